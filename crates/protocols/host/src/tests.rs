@@ -272,6 +272,34 @@ fn stuck_queries_of_one_call_do_not_wake_each_other_ever_more_often() {
     assert!((20..23).all(|n| matches!(b.reply(n), Some(Reply::Answer(_)))));
 }
 
+/// Each attempt at the older query wounds the younger one at the item, and then gives that lock up. Whatever
+/// notifies an item notifies its bag's head, where the older query waits.
+#[test]
+fn queries_that_wake_each_other_in_a_cycle_do_not_hang_the_leader() {
+    let mut b = Bench::new();
+    b.speculative.mutation(Mutation::Create(BAG.var, Shape::Bag, Timestamp(1)));
+    b.prepare(5, Write::Put(BAG.var, Value::default()));
+    b.decide(5);
+    b.ask(6, BAG, Want::Item { taken: Taken::default() }, Lock::None);
+    let Some(&Found::Item { index, .. }) = b.count_read_by(6) else { panic!("there is no item") };
+    let item = BAG.var.at(index);
+    b.send(0, Request::Leave(priority(6)));
+    b.prepare(10, Write::Take(item));
+    b.wait_ms(1100);
+    b.ask(21, item, Want::Exact, Lock::Shared);
+    let asks = [BAG, item].map(|key| Ask { key, want: Want::Exact, lock: Lock::Batch }).into();
+    b.send(20, Request::Query(priority(20), Query::Read { asks, at: Timestamp::NEVER }.into()));
+    for _ in 0..300 {
+        b.out.clear();
+        b.wait_ms(1);
+        assert!(b.out.len() < 40, "{} attempts in one turn", b.out.len());
+    }
+    b.decide(10);
+    assert!(matches!(b.reply(20), Some(Reply::Answer(_))));
+    b.send(0, Request::Leave(priority(20)));
+    assert!(matches!(b.reply(21), Some(Reply::Answer(_))));
+}
+
 /// Only a hostile worker gives so many queries one priority.
 #[test]
 fn stuck_queries_of_one_call_do_not_each_examine_all_the_others() {

@@ -46,6 +46,7 @@ pub use self::queue::{Pass, Pending};
 use self::wide::WideWork;
 use super::participant::{DurableVote, Prepared, View};
 use super::request::{Asker, Wait};
+use crate::timing;
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
@@ -134,6 +135,12 @@ impl Scheduler {
     /// Makes the key's waiters try again.
     pub fn notify(&mut self, key: Key) {
         self.notified.push(key);
+    }
+
+    /// Makes the key's waiters try again soon, but not in this turn.
+    fn notify_later(&mut self, key: Key, now: Time) {
+        let at = now + timing::SWEEP_INTERVAL;
+        self.notified_later.get_or_insert((at, BTreeSet::new())).1.insert(key);
     }
 
     /// Notifies a key that has changed, if it is in use.

@@ -2,6 +2,10 @@
 //!
 //! A request waits on one key. Whatever ends an intent, a lock or a read barrier notifies its key.
 //! The key's blocked requests are then retried, and after them its wait queue, oldest first.
+//!
+//! An attempt that fails can notify keys too, since it takes locks and gives them up. So requests can wake
+//! each other in a cycle. A request is therefore retried only [`MAX_RETRIES`] times in a **round**, which
+//! ends when some request is answered or no key is left to visit. After that its key is notified later.
 
 use std::collections::{BTreeMap, BTreeSet, btree_set};
 
@@ -21,6 +25,16 @@ use crate::participant::View;
 use crate::request::{Asker, Wait, Work};
 use crate::timing;
 
+/// How often one request may be retried in one [round](self).
+const MAX_RETRIES: u8 = 8;
+
+/// How often a request was retried in the last round that retried it.
+#[derive(Clone, Copy, Debug, Default)]
+struct Retries {
+    round: u64,
+    count: u8,
+}
+
 /// A request that is to be attempted now, and then given to [`Scheduler::on_attempted`].
 pub struct Pending {
     pub asker: Asker,
@@ -28,9 +42,14 @@ pub struct Pending {
     pub arrived: Time,
     /// Where it was waiting, unless this is its first attempt.
     waited: Option<Wait>,
+    retries: Retries,
 }
 
 impl Pending {
+    fn new(asker: Asker, work: Work, now: Time) -> Self {
+        Self { asker, work, arrived: now, waited: None, retries: Retries::default() }
+    }
+
     /// Whether this is the first attempt at a gateway's request.
     pub fn is_new_request(&self) -> bool {
         self.waited.is_none() && !matches!(self.work, Work::Fire(_))
@@ -44,6 +63,7 @@ struct Waiter {
     wait: Wait,
     /// When to attempt the request again even if its key is not notified.
     deadline: Option<Time>,
+    retries: Retries,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -55,6 +75,8 @@ pub struct Waiters {
     /// The requests whose first attempt is delayed, and until when.
     delayed: BTreeMap<(Time, Asker), Work>,
     swept_at: Time,
+    /// The number of the current [round](self).
+    round: u64,
     /// Whether a request has waited long for a lock since the detector was last told.
     has_waited_long: bool,
 }
@@ -138,7 +160,7 @@ impl Scheduler {
             if let Work::Query(priority, query) = &work {
                 self.stop_keeping_empty(*priority, query.asks());
             }
-            Some(Pending { asker, work, arrived: now, waited: None })
+            Some(Pending::new(asker, work, now))
         }
     }
 
@@ -157,7 +179,7 @@ impl Scheduler {
 
     /// Records that a request has been answered, or else makes it wait at `wait`.
     pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, view: View) {
-        let Pending { asker, work, arrived, waited } = pending;
+        let Pending { asker, work, arrived, waited, retries } = pending;
         let (priority, now) = (priority_of(&work), view.now);
         if let Work::Query(..) = work {
             self.leases.on_query(priority, asker, matches!(wait, Some(Wait::Queued(..))), now);
@@ -167,7 +189,9 @@ impl Scheduler {
         }
         if let Some(wait) = wait {
             let deadline = deadline_of(&work, arrived, now).filter(|&deadline| now < deadline);
-            self.add_waiter(asker, Waiter { work, arrived, wait, deadline });
+            self.add_waiter(asker, Waiter { work, arrived, wait, deadline, retries });
+        } else {
+            self.waiters.round += 1;
         }
         let Some(waited) = waited else { return };
         self.waiters.has_waited_long |=
@@ -182,13 +206,17 @@ impl Scheduler {
     pub fn next_ready(&mut self, pass: &mut Pass, view: View) -> Option<Pending> {
         loop {
             let Some((key, stage)) = &mut pass.0 else {
-                let key = self.barriers.next_retry(view.now).or_else(|| self.notified.pop())?;
+                let next = self.barriers.next_retry(view.now).or_else(|| self.notified.pop());
+                let Some(key) = next else {
+                    self.waiters.round += 1;
+                    return None;
+                };
                 pass.0 = self.first_stage(key, view).map(|stage| (key, stage));
                 continue;
             };
             match self.next_waiter(*key, stage, view) {
                 Some(asker) => {
-                    if let Some(pending) = self.take_waiter(asker) {
+                    if let Some(pending) = self.take_for_retry(asker, view.now) {
                         return Some(pending);
                     }
                 }
@@ -198,6 +226,22 @@ impl Scheduler {
                 }
             }
         }
+    }
+
+    /// Takes a waiting request, unless it has had all its retries in this round.
+    fn take_for_retry(&mut self, asker: Asker, now: Time) -> Option<Pending> {
+        let round = self.waiters.round;
+        let waiter = self.waiters.by_asker.get_mut(&asker)?;
+        let count = if waiter.retries.round == round { waiter.retries.count } else { 0 };
+        if count < MAX_RETRIES {
+            waiter.retries = Retries { round, count: count + 1 };
+            return self.take_waiter(asker);
+        }
+        // The pass has taken the blocked requests out of the lock table.
+        let wait = waiter.wait;
+        self.locks.add_waiter(wait, priority_of(&waiter.work), asker);
+        self.notify_later(wait.key(), now);
+        None
     }
 
     fn first_stage(&mut self, key: Key, view: View) -> Option<Stage> {
@@ -285,11 +329,11 @@ impl Scheduler {
             return self.take_waiter(asker);
         }
         if let Some((asker, commit)) = self.large.next_ready() {
-            return Some(Pending { asker, work: Work::Commit(commit), arrived: now, waited: None });
+            return Some(Pending::new(asker, Work::Commit(commit), now));
         }
         let first = self.waiters.delayed.first_entry().filter(|first| first.key().0 <= now)?;
         let ((_, asker), work) = first.remove_entry();
-        Some(Pending { asker, work, arrived: now, waited: None })
+        Some(Pending::new(asker, work, now))
     }
 
     /// Every request that is waiting.
@@ -320,9 +364,9 @@ impl Scheduler {
 
     /// Has a request that was not attempted after all wait where it was, until `deadline`.
     pub(super) fn put_back(&mut self, pending: Pending, deadline: Time) {
-        let Pending { asker, work, arrived, waited } = pending;
+        let Pending { asker, work, arrived, waited, retries } = pending;
         let wait = waited.expect("only a request that has waited is put back");
-        self.add_waiter(asker, Waiter { work, arrived, wait, deadline: Some(deadline) });
+        self.add_waiter(asker, Waiter { work, arrived, wait, deadline: Some(deadline), retries });
     }
 
     fn add_waiter(&mut self, asker: Asker, waiter: Waiter) {
@@ -337,13 +381,14 @@ impl Scheduler {
     }
 
     pub(super) fn take_waiter(&mut self, asker: Asker) -> Option<Pending> {
-        let Waiter { work, arrived, wait, deadline } = self.waiters.by_asker.remove(&asker)?;
+        let Waiter { work, arrived, wait, deadline, retries } =
+            self.waiters.by_asker.remove(&asker)?;
         self.locks.remove_waiter(wait, priority_of(&work), asker);
         self.waiters.prepares.remove(&asker);
         if let Some(deadline) = deadline {
             self.waiters.deadlines.remove(&(deadline, asker));
         }
-        Some(Pending { asker, work, arrived, waited: Some(wait) })
+        Some(Pending { asker, work, arrived, waited: Some(wait), retries })
     }
 }
 

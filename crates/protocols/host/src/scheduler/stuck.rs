@@ -7,8 +7,6 @@
 //! The transaction may only be slow. So an intent that came after the query must have lasted as long
 //! as the query had waited by then, and no stream of slow commits can starve it.
 
-use std::collections::BTreeSet;
-
 use tessel_base::Time;
 use tessel_wire::host::Reply;
 use tessel_wire::{Access, Freeze, Priority};
@@ -52,8 +50,7 @@ impl Scheduler {
                 self.unlock(priority, key, access);
             } else {
                 self.locks.unlock(key, access, priority);
-                let at = view.now + timing::SWEEP_INTERVAL;
-                self.notified_later.get_or_insert((at, BTreeSet::new())).1.insert(key);
+                self.notify_later(key, view.now);
             }
         }
     }
