@@ -241,3 +241,33 @@ fn an_undecided_claim_keeps_its_place_in_its_group() {
     };
     assert_eq!([second(), rules::GroupsUseEscrow.broken_in(second)], [None, Some(2)]);
 }
+
+/// The rerun prefetches the counts, but not the head of the dead letters, since it had asked for an item there.
+#[test]
+fn a_reruns_counts_agree_with_a_head_that_changed_after_its_prefetch() {
+    let ((mut world, queue), flag) = (queue_in(Format::NEWEST), B.var.at(101));
+    let letters = Items::Queue(queue.dead_letters());
+    let (pauses, seen) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(None)));
+    let (paused, witness) = (pauses.clone(), seen.clone());
+    world.spawn(0, async move |context| {
+        let body = async |tx: &Tx, _: &_| {
+            if tx.read(flag).await? != job(1) {
+                tx.or_else(tx.pop(letters), async { Ok(job(0)) }).await?;
+                queue.counts(tx).await?;
+            }
+            paused.set(paused.get() + 1);
+            context.sleep(ms(50)).await;
+            if paused.get() > 1 {
+                witness.set(Some((tx.len(letters).await?, queue.counts(tx).await?.dead)));
+            }
+            tx.write(flag, job(2))
+        };
+        context.call_with_timer_events(body, ms(20_000)).await;
+    });
+    world.run_until("the first attempt", |_| pauses.get() == 1).unwrap();
+    transact(&mut world, async move |tx| tx.write(flag, job(1)));
+    world.run_until("the rerun", |_| pauses.get() == 2).unwrap();
+    transact(&mut world, async move |tx| tx.put(letters, job(3)));
+    world.run_until("the counts", |_| seen.get().is_some()).unwrap();
+    assert_eq!(seen.get(), Some((1, 1)));
+}
