@@ -55,12 +55,17 @@ A fourth showed in one seed of some thousands. Counts rest on three keys: the ta
 letters. A rerun paired prefetched counts with a newer head, and so missed a plain put. Now the counts are never older than
 the heads, and the host dates them by all three keys.
 
-Two of 5,000 seeds still fail, on `87a6c283` with that fix (`a669f76a`) applied:
+Two more of 5,000 seeds failed, on `87a6c283` with that fix (`a669f76a`) applied. Both histories were valid, and the
+checkers were wrong. The same histories pass now, and neither checker accepts any further kind of order.
 
-- `--timers --seed 3643`: after a failover, a claim that found its first queue empty has the same timestamp as a submit to
-  that queue. The history seems valid if the claim goes first, but the model tries only one order for a tie.
-- `--timers --deferred --seed 1580`: the general checker finds no place for an attempt that committed nothing and used no
-  work queue. It read a queue at the timestamp of a deferred take from it. The cause is not known.
+- `--timers --seed 3643`: two commits shared a timestamp, a worker and a starting time, so the model interleaved their events.
+  It saw a job as ready that one transaction had both submitted and claimed. The first guess was that the model should try
+  both orders of a tie, but commits that share a timestamp must commute. It now replays each commit whole.
+- `--timers --deferred --seed 1580`: a transaction popped an item and pushed it again, which the search for an order counted
+  as neither a pop nor a push. So it could go before an earlier push. The search remembers a dead end by the set of transactions
+  placed, and then refused the true order too. The attempt that it named was only the first to meet the wrong queue.
+
+The same load also found [a cycle of retries that hung a leader](bugs/retries-in-a-cycle.md).
 
 ## Figures
 

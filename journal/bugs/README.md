@@ -203,6 +203,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Calls that wait too long
 
+- [Waiting requests woke each other for ever](retries-in-a-cycle.md), and hung their leader.
 - [The releases that a worker repeated flooded the hosts](repeated-releases-flood-the-hosts.md).
 - [Enrolments used up a connection's bytes, until every request over 2 KiB failed](enrolments-use-up-a-connection.md).
 - [Calls that waited for a lock filled their connection, so its holder could not commit](waiting-requests-fill-a-connection.md).
