@@ -272,8 +272,8 @@ fn stuck_queries_of_one_call_do_not_wake_each_other_ever_more_often() {
     assert!((20..23).all(|n| matches!(b.reply(n), Some(Reply::Answer(_)))));
 }
 
-/// Each attempt at the older query wounds the younger one at the item, and then gives that lock up. Whatever
-/// notifies an item notifies its bag's head, where the older query waits.
+/// Each attempt at the older query wounds the younger one at the job, and then gives that lock up. Whatever
+/// notifies a job notifies the head of a bag that has had consumers, and the older query waits there.
 #[test]
 fn queries_that_wake_each_other_in_a_cycle_do_not_hang_the_leader() {
     let mut b = Bench::new();
@@ -281,13 +281,14 @@ fn queries_that_wake_each_other_in_a_cycle_do_not_hang_the_leader() {
     b.prepare(5, Write::Put(BAG.var, Value::default()));
     b.decide(5);
     b.ask(6, BAG, Want::Item { taken: Taken::default() }, Lock::None);
-    let Some(&Found::Item { index, .. }) = b.count_read_by(6) else { panic!("there is no item") };
-    let item = BAG.var.at(index);
     b.send(0, Request::Leave(priority(6)));
-    b.prepare(10, Write::Take(item));
+    let job = BAG.var.at(jobs::JobKey::Named.at(2));
+    let conditions = vec![ReadCondition::Version(job, b.speculative.state().version(job))];
+    let writes = vec![Write::Put(BAG.var, Value::default())];
+    b.prepare_part(priority(10), 10, Part { conditions, writes, ..Part::default() });
     b.wait_ms(1100);
-    b.ask(21, item, Want::Exact, Lock::Shared);
-    let asks = [BAG, item].map(|key| Ask { key, want: Want::Exact, lock: Lock::Batch }).into();
+    b.ask(21, job, Want::Exact, Lock::Exclusive);
+    let asks = [BAG, job].map(|key| Ask { key, want: Want::Exact, lock: Lock::Batch }).into();
     b.send(20, Request::Query(priority(20), Query::Read { asks, at: Timestamp::NEVER }.into()));
     for _ in 0..300 {
         b.out.clear();
