@@ -81,7 +81,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [test-stages](test-stages.md) | running the tests side by side, on the shipped configuration | current |
 | [first-checks](first-checks.md) | the first runs of the checks, on one machine and on seventeen | history |
 | [fault-runs](fault-runs.md) | wait queues for locks under overload, large commits, and a late enrolment | current |
-| [promises-of-0.3](promises-of-0.3.md) | pushes across hosts and a setting in the checks from outside, and every run of them | current |
+| [promises-of-0.3](promises-of-0.3.md) | what the checks from outside gained for 0.3, and every run of them | current |
 | [checking-deferred-operations](checking-deferred-operations.md) | how the checks from outside judge results that no body sees, and what their runs found | current |
 | [benchmark-harness](benchmark-harness.md) | how the benchmarks keep their books | current |
 | [baseline](baseline.md) | the first version that ran, and its figures | history |

@@ -1,6 +1,6 @@
 # Checking the promises of 0.3
 
-The nodes in every run were a debug build of `d2fc28a5`. The machine had 32 cores, and a load average of 35 to 78 from
+The last section has the latest runs. Before it, the nodes in every run were a debug build of `d2fc28a5`. The machine had 32 cores, and a load average of 35 to 78 from
 compilers and from the other runs, unless a row says otherwise. Each run's seed was written down before it began. No run
 lost data or gave a wrong answer. Torture missed time limits in four of its seven runs with the new load.
 
@@ -114,3 +114,69 @@ same. All used the new workers. The first two ran beside seventeen other cluster
 No run lost data or gave a wrong answer. But **the dock misses its time limits more often than with 0.2's nodes,** and
 the late wake has been seen only with the new ones. Pushes that no longer take turns may simply outrun the readers, which
 still do. That has not been shown, and both are open.
+
+## Work queues, ranges, expiry, growth and the feed
+
+These 24 runs were the first with all of those features together. **None that was judged lost data or gave a wrong
+answer.** Sixteen held, six missed time limits, and two failed because the check's own programs do not expect a documented
+error. Each seed and its options were written down before the run, and none was repeated. Some seeds have the numbers of
+runs above, but other options.
+
+Three ran side by side, on 32 cores with a load average of 100 to 240. The nodes were debug builds: A is `3d2f7c27` with
+early versions of `830ed085`, `adb6ba19` and `4d4c47e3`, B is `0da02b86`, C is `2e0f8361` and D is `db6ab662`. Faults were
+started for 60 s unless a row says otherwise. `elastic*` lacks `spread_anew`, which is documented to lose a consumer.
+The usual load always waits on ranges, 64 to 78 times in each of the five runs where that was counted. Only Python's
+workers ran.
+
+| seed | build | faults and options | calls | verdict |
+| --- | --- | --- | ---: | --- |
+| 4501 | A | `crash power --nodes 3 --shelves --feed --pages` | 40,445 | held |
+| 4502 | A | `elastic --nodes 3 --hosts 6 --shelves --each 1 --seconds 0` | 41,853 | held |
+| 4503 | A | `--contention --nodes 3` | 146,120 | held |
+| 4504 | A | `elastic* --nodes 3 --hosts 6 --shelves --feed --each 1 --seconds 0` | 41,237 | held |
+| 4505 | A | `folders members --shelves --feed` | 53,417 | held |
+| 4506 | A | `network --nodes 3 --shelves --feed` | 65,243 | held |
+| 4507 | A | `chaos --nodes 3 --shelves --feed --handles` | 55,902 | held |
+| 4508 | A | `--contention crash power --nodes 3 --each 0` |  | G2 and O2, once each. Its data was **not judged** |
+| 4509 | A | `pairs --nodes 3 --shelves --feed` | 74,344 | held |
+| 4510 | A | `twins joins --nodes 3 --shelves --feed` | 60,101 | held |
+| 4511 | A | `restarts filling --nodes 3 --shelves --feed` | 86,074 | O1, 15 times |
+| 4512 | A | `five --shelves --feed --tls --clocks` | 45,920 | G2: 2 snapshots, of up to 12 s |
+| 4521 | A | `elastic --nodes 3 --hosts 6 --shelves --each 1 --seconds 0` | 56,712 | held |
+| 4522 | B | `crash power folders --nodes 3 --shelves --feed` | 30,831 | G2: 14 calls, of up to 18 s |
+| 4523 | B | `--contention chaos --nodes 3 --each 0` | 105,064 | held |
+| 4524 | B | `elastic* --nodes 3 --hosts 6 --shelves --feed --each 1` | 49,330 | held |
+| 4525 | B | `chaos --shelves --feed` | 25,597 | held |
+| 4526 | B | `spread_anew --nodes 3 --hosts 6 --shelves` | 39,896 | held |
+| 4527 | B | `network detours --nodes 3 --shelves --feed` | 33,097 | held |
+| 4528 | C | `--contention --nodes 3` | 109,929 | `progress`: 94 calls, of up to 13 s |
+| 4529 | C | `crash --nodes 3 --shelves --feed --bulk` | 17,580 | G2: 9 calls, of up to 29 s |
+| 4531 | D | `crash power folders --nodes 3 --shelves --feed` | 33,665 | G2: 34 calls, of up to 27 s |
+| 4532 | D | `elastic --nodes 3 --hosts 6 --shelves --each 1 --seconds 0` | 28,736 | held |
+| 4533 | D | `--contention crash --nodes 3 --each 0` | 48,828 | `progress`: 147 violations |
+
+**Slow snapshots.** In 4531 one took 24 s to open. Meanwhile 1,808 writes were begun that succeeded, and then twelve snapshots opened
+together. The median wait was 0.6 to 1.1 s in five runs. That fits the rest of 128 times a pause, but no log shows the rests.
+A cap on the rest would break G9's limit of 1%, so it was left. All five runs of `elastic` held.
+
+**Other slow calls** were at the dock, large transactions of `--bulk`, the parkers' harmless writes, and in `--contention`
+mostly `crowded` and `purses`. In 4522 the median call took 250 ms until node 2 was paused and lost its lead, and 70 ms afterwards.
+No cause was established. The later builds missed more limits, while the machine's other work changed too.
+So two more runs compared builds side by side: seed 4541, `--contention pause_one --nodes 3 --each 0 --seconds 25`. A time limit
+cut both short while they were being judged, and their records were judged afterwards. Both broke only `progress`, A 70 times
+and D 61 times. That points to the machine, and not to a change between the builds.
+
+**The check's two gaps** were left as they are.
+
+- In 4508, `full_disk` gave the workers of `--contention` the error `Full`, which they do not catch. The one that is a node
+  exited, so the cluster never became healthy and there was no final state to judge.
+- In 4511, full nodes lost the consumer. F2 allows that, but O1 takes each traceback of its `FeedLost` for a crash.
+
+**`backup --follow` exits on `Full`.** In 4511 it was lost too, and a full disk then refused it as it began a new base. It
+took one when it was started again, as a supervisor would start it. It does not wait for room by itself.
+
+**`restore --at` by hand,** on builds A and D, with no fault but one kill of the follower. The cluster had ready, delayed,
+leased, dead and remembered jobs, groups, expiring entries of a spread map and a record map, and a spread ordered map with an
+index and a counter. Some were made before the base, and some after. Two moments were restored, onto three nodes and onto one.
+Each equalled a snapshot of that moment, and every delay, lease and expiry had its remaining time to within 0.2 s. Afterwards
+jobs came in order, a stored lease could be finished and freed its group, and short leases and entries ran out.
