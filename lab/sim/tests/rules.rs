@@ -216,13 +216,35 @@ fn extremes_are_noted() {
         let count = world.create(0, [Create(HostId(1), Shape::One(Content::Count(1)))])?[0].head();
         begin(world, 2, [Take(count, 1), Sleep(ms(100)), Read(B)]);
         transact(world, 0, [Deduct(count, 1), Set(B)])?;
-        world.hold(|it| {
-            it.from == NodeId(3)
-                && matches!(it.request(), Some(Request::Query(_, it)) if matches!(**it, Query::Extend { .. }))
-        });
-        world.run_for(ms(100));
-        assert!(!world.held().is_empty(), "the body must wait for its extension");
+        hold_next_extension(world);
         transact(world, 0, [Add(count, 1), Set(B)])?;
+        world.release();
+        world.run_for(ms(1000));
+        Ok(())
+    });
+}
+
+fn hold_next_extension(world: &mut World) {
+    world.hold(|it| {
+        it.from == NodeId(3)
+            && matches!(it.request(), Some(Request::Query(_, it)) if matches!(**it, Query::Extend { .. }))
+    });
+    world.run_for(ms(100));
+    assert!(!world.held().is_empty(), "the body must wait for its extension");
+}
+
+/// The same, but only in real time. Both changes of the count have lower timestamps than those of `B`.
+#[test]
+fn last_answer_is_confirmed_after_lapse() {
+    story_needs(rules::LastAnswerIsConfirmedAfterLapse, 3, |world| {
+        let count = world.create(0, [Create(HostId(1), Shape::One(Content::Count(1)))])?[0].head();
+        set_host_two_ahead(world)?;
+        begin(world, 2, [Take(count, 1), Sleep(ms(100)), Read(B), Fail]);
+        transact(world, 0, [Take(count, 1)])?;
+        transact(world, 1, [Set(B)])?;
+        hold_next_extension(world);
+        transact(world, 1, [Set(B)])?;
+        transact(world, 0, [Add(count, 1)])?;
         world.release();
         world.run_for(ms(1000));
         Ok(())

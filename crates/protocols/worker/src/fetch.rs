@@ -160,7 +160,7 @@ impl Tx {
 
     /// Receives the prefetched answers that came with a wakeup.
     pub(super) fn hand_over(&self, asks: Asks, answers: Vec<Answer>) -> Result<(), Stop> {
-        self.keep(self.receive(asks, answers)?.sightings)
+        self.keep(self.receive(asks, answers, 0)?.sightings)
     }
 
     fn keep(&self, sightings: Vec<Sighting>) -> Result<(), Stop> {
@@ -205,21 +205,30 @@ impl Tx {
             return Ok(Fetched::default());
         }
         let mut asks = Asks::new(asks);
-        let at = self.with(|state| {
+        let (at, rounds_before) = self.with(|state| {
             if let Some(expected) = state.expected.take().filter(|_| state.attempt.view.is_empty())
             {
                 state.first_pop = asks.adapt(expected, state.wants_queue);
             }
-            Ok(state.attempt.view.start())
+            Ok((state.attempt.view.start(), state.rounds_done))
         })?;
         let answers = self.round(asks.queries(at)).await?;
-        self.receive(asks, answers)
+        self.receive(asks, answers, rounds_before)
     }
 
-    fn receive(&self, asks: Asks, answers: Vec<Answer>) -> Result<Fetched, Stop> {
+    /// `rounds_before` is how many rounds had come when this one was asked for.
+    fn receive(
+        &self,
+        asks: Asks,
+        answers: Vec<Answer>,
+        rounds_before: u32,
+    ) -> Result<Fetched, Stop> {
         self.with(|state| {
             let mut fetched = Fetched::default();
             state.rounds_done += 1;
+            if state.rounds_done > rounds_before + 1 {
+                state.attempt.view.last_joined_round = state.rounds_done;
+            }
             state.locks.was_answered |= state.locks.may_hold && !answers.is_empty();
             for (of_host, answer) in asks.by_host().zip(answers) {
                 state.receive(of_host, answer, asks.is_confirmed, &mut fetched)?;
@@ -249,8 +258,6 @@ impl Tx {
         let call = self.with(|state| {
             if state.rounds_open == 0 {
                 state.stopwatch.waiting_since = self.worker().0.driver.now();
-            } else {
-                state.attempt.view.last_joined_round = state.rounds_done + state.rounds_open + 1;
             }
             state.rounds_open += 1;
             state.running = None;

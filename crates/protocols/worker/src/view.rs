@@ -110,8 +110,9 @@ pub struct View {
     start: Timestamp,
     first_round: Option<u32>,
     many_rounds: bool,
-    /// No later round than this was under way together with another.
+    /// Each later round than this was asked for after all those before it had come.
     pub last_joined_round: u32,
+    was_extended: bool,
     has_speculative_value: bool,
     /// Whether some answer was not confirmed when it was sent.
     has_unconfirmed: bool,
@@ -192,6 +193,7 @@ impl View {
         answers: Vec<Answer>,
         new: &mut [Sighting],
     ) -> Result<(), Stop> {
+        self.was_extended = true;
         for ((id, count), answer) in hosts.into_iter().zip(answers) {
             let Answer::Holds { clock, term } = answer else { return Err(Stop::Conflict) };
             let stretch = |until: &mut Timestamp| {
@@ -270,17 +272,38 @@ impl View {
     /// The conditions that must still hold, if the whole view is to have been current at one moment.
     ///
     /// An answer that was asked for after all the others had come needs none. If those others are still
-    /// true, then they were when it was given.
+    /// true, then they were when it was given, unless one [may have lapsed](Self::may_have_lapsed) meanwhile.
     pub fn conditions_to_confirm(&self) -> impl Iterator<Item = (HostId, Vec<ReadCondition>)> {
         let latest = |host: &HostView| host.conditions.iter().map(|it| it.2).max();
         let last = self.hosts.values().filter_map(latest).max().filter(|&round| {
             let answers = self.hosts.values().filter(|host| latest(host) == Some(round));
-            round > self.last_joined_round && answers.count() == 1
+            let mut all = self.hosts.values().flat_map(|host| &host.conditions);
+            round > self.last_joined_round
+                && answers.count() == 1
+                && !all.any(|it| it.2 != round && self.may_have_lapsed(it.0))
         });
         self.hosts.iter().map(move |(&id, host)| {
             let earlier = host.conditions.iter().filter(|it| Some(it.2) != last);
             (id, earlier.map(|it| it.0).collect())
         })
+    }
+
+    /// Whether a condition that is confirmed may yet have been false for a while. A count can come back within
+    /// its bounds, and a purge gives an empty element its old version. Its host accepts either if it came about
+    /// below the timestamp of an extension, though that may be later in real time than another host's answer.
+    fn may_have_lapsed(&self, condition: ReadCondition) -> bool {
+        let may_be_empty = |key: Key, known: &Known| {
+            key != key.var.head()
+                && known.exact.iter().flatten().all(|it| it.is_blank_at(key.index))
+        };
+        self.was_extended
+            && rules::LastAnswerIsConfirmedAfterLapse.kept()
+            && match condition {
+                ReadCondition::Version(key, _) => {
+                    self.known(key).is_some_and(|known| may_be_empty(key, known))
+                }
+                _ => true,
+            }
     }
 
     /// Every reference that the attempt has read, with the host that stores it.
