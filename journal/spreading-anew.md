@@ -24,7 +24,8 @@ Each of these was found by reasoning before it was built.
 - Answering `Busy` to a commit on a frozen part would deadlock. Its other parts keep their intents on hosts that
   froze a moment later, and the mover waits for those. So the commit is refused, and its rerun waits for a lock.
 - A copy's version says when it was copied, and not since when it has been true. A cell that went from 1 to 2 and back
-  is not copied again. So no answer of a host now holds from before the switch.
+  is not copied again. So no answer of a host now holds from before the switch. At first that began only once the host
+  had heard of the switch's decision, though workers may have the new list sooner. It now begins at the prepare.
 - A snapshot cannot use the remembered list. It may be from before the switch, when the new parts were half filled.
 - A deleted variable has no version, so it woke no one. A host now remembers the parts that it has deleted, and reports
   the record's version for them. A body that catches the error for such a part and then retries is rerun without pause.

@@ -75,6 +75,7 @@ impl Participant {
 
     pub(super) fn add_prepared(&mut self, prepared: Prepared) {
         self.members.add(&prepared.proposal);
+        self.note_undecided_freeze(&prepared);
         self.recover_at = self.recover_at.min(prepared.recovery.first_check());
         self.intents.insert(prepared);
     }

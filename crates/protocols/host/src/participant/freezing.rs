@@ -7,8 +7,8 @@
 //! - No commit that uses a frozen variable is accepted.
 //! - A write of the record waits for every undecided transaction that uses a frozen variable.
 //! - A frozen variable can be read, except while a write of the record is undecided. That may have deleted it.
-//! - No answer's validity interval starts before the record's last write. A copy is thus never taken to
-//!   have been true before it replaced its original.
+//! - No answer's validity interval starts before the record's last write, or the id of an undecided one.
+//!   A copy is thus never taken to have been true before its original's last change.
 //! - A freeze that lapses does so by a change of the record, so its mover can no longer commit.
 
 use tessel_base::Time;
@@ -16,7 +16,7 @@ use tessel_state::State;
 use tessel_wire::log::Mutation;
 use tessel_wire::*;
 
-use super::{Obstacle, Participant};
+use super::{Obstacle, Participant, Prepared};
 use crate::request::Wait;
 use crate::{Step, rules, timing};
 
@@ -24,7 +24,9 @@ use crate::{Step, rules, timing};
 #[derive(Clone, Debug, Default)]
 pub struct Frozen {
     record: Freeze,
-    pub version: Timestamp,
+    version: Timestamp,
+    /// No validity interval starts before this.
+    pub floor: Timestamp,
     lapses: Option<Time>,
 }
 
@@ -36,7 +38,7 @@ impl Frozen {
         };
         let Some(record) = Freeze::stored_in(value) else { return Self::default() };
         let lapses = (!record.frozen.is_empty()).then(|| now + timing::FREEZE_LIFE);
-        Self { record, version: *version, lapses }
+        Self { record, version: *version, floor: *version, lapses }
     }
 
     pub fn next_timer(&self) -> Time {
@@ -90,6 +92,14 @@ impl Participant {
             }
         };
         if waits { Err(Wait::Blocked(record)) } else { Ok(()) }
+    }
+
+    /// Workers may read a copy before its host hears that the commit which lists it has been decided.
+    pub(super) fn note_undecided_freeze(&mut self, prepared: &Prepared) {
+        if prepared.accesses.binary_search_by_key(&Freeze::key(self.host), |it| it.key).is_ok() {
+            let born = prepared.proposal.id.born.min(self.clock.last());
+            self.frozen.floor = self.frozen.floor.max(born);
+        }
     }
 
     /// Follows a change of the record.

@@ -267,7 +267,7 @@ impl Participant {
                 (found, since.max(heads_behind(ask, view)))
             }
         };
-        let since = if since == Timestamp::NEVER { since } else { since.max(self.frozen.version) };
+        let since = if since == Timestamp::NEVER { since } else { since.max(self.frozen.floor) };
         let durable = self.clock.is_durable(cell.version);
         Ok(Seen { found, version: cell.version, since, durable })
     }

@@ -62,9 +62,20 @@ fn a_frozen_variable_is_read_until_it_may_have_been_deleted() {
 fn no_answer_holds_from_before_the_records_last_write() {
     let b = &mut Bench::new();
     freeze(b);
+    assert_eq!(start_of_an_answer(b), Timestamp(10));
+}
+
+#[test]
+fn nor_from_before_a_write_that_is_undecided_here() {
+    let b = &mut Bench::new();
+    b.prepare(10, record(1, true));
+    assert_eq!(start_of_an_answer(b), Timestamp(10));
+}
+
+fn start_of_an_answer(b: &mut Bench) -> Timestamp {
     b.ask(15, VALUE, Want::Exact, Lock::None);
     let Some(Reply::Answer(Answer::Read { seen, .. })) = b.reply(15) else { panic!("no answer") };
-    assert_eq!(seen[0].since, Timestamp(10));
+    seen[0].since
 }
 
 #[test]
