@@ -54,12 +54,15 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-/// What a body has learnt of the state. A take of no more than it has itself added says nothing of that.
+/// What a body has learnt of the state. A take that its own changes still cover says nothing of that.
 fn told(ops: &[Op]) -> Vec<&Act> {
     let (mut added, mut told) = (BTreeMap::<Key, i128>::new(), Vec::new());
     for op in ops {
         match op {
             Op::On(key, Act::Add(amount)) => *added.entry(*key).or_default() += i128::from(*amount),
+            Op::On(key, Act::Deduct(amount)) => {
+                *added.entry(*key).or_default() -= i128::from(*amount)
+            }
             Op::On(key, Act::Take(amount))
                 if let Some(own) = added.get_mut(key)
                     && *own >= i128::from(*amount) =>

@@ -3,9 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use tessel_sim::check::jobs::{FIRST_JOB, FOR_EVER, JobEvent, replay};
 use tessel_sim::{Hardware, rules};
 use tessel_wire::jobs::{Cursor, NO_RECORDS, State, with_tries};
-use tessel_wire::{Delivery, Due, Format, Value};
+use tessel_wire::{Delivery, Due, Format, Timestamp, Value};
 use tessel_worker::{Error, JobOptions, Lease, Stop, Tx, WorkQueue};
 
 use super::*;
@@ -270,4 +271,21 @@ fn a_reruns_counts_agree_with_a_head_that_changed_after_its_prefetch() {
     transact(&mut world, async move |tx| tx.put(letters, job(3)));
     world.run_until("the counts", |_| seen.get().is_some()).unwrap();
     assert_eq!(seen.get(), Some((1, 1)));
+}
+
+#[test]
+fn the_model_notices_a_group_that_is_out_of_order_or_over_its_limit() {
+    let submit = |job| {
+        let (name, priority, delay) = Default::default();
+        JobEvent::Submitted { job, name, group: Some(0), priority, delay, is_new: true }
+    };
+    let claim = |&job: &u64| JobEvent::Claimed { job, tries: 1, lease: job, length: FOR_EVER };
+    let [first, second] = [FIRST_JOB, FIRST_JOB + 2];
+    let judge = |claimed: &[u64]| {
+        let events = [first, second].map(submit).into_iter().chain(claimed.iter().map(claim));
+        replay((1..).map(Timestamp).zip(events)).map_err(|it| it.to_string())
+    };
+    judge(&[first]).unwrap();
+    assert!(judge(&[second]).unwrap_err().contains("an earlier job of its group was ready"));
+    assert!(judge(&[first, second]).unwrap_err().contains("its group was at its limit"));
 }
