@@ -24,7 +24,7 @@ A rush job that refers to a third host cannot be stored by a host, so its claim 
 
 The second rule was wrong at first. It took an earlier answer that is still true to have been true all along. But a count can leave its bounds and return below the
 timestamp of an extension, though later in real time than the last answer, and a purged element can do the same. No seed showed it, since it needs clocks that are far
-apart. After an extension of a view with such an answer, the last one is now confirmed too.
+apart. Such an answer is now confirmed from where its extension began. Confirming the last answer too was tried first, but a reader of an empty element and a busy count reran again.
 
 For the first cause, keeping sums of the changes since a few checkpoints was also considered. It needs no argument about order, but the bounds that it can prove
 loosen with every change, so it would serve only bodies of a few tens of milliseconds.

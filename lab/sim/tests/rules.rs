@@ -235,8 +235,8 @@ fn hold_next_extension(world: &mut World) {
 
 /// The same, but only in real time. Both changes of the count have lower timestamps than those of `B`.
 #[test]
-fn last_answer_is_confirmed_after_lapse() {
-    story_needs(rules::LastAnswerIsConfirmedAfterLapse, 3, |world| {
+fn earlier_answers_never_lapsed() {
+    story_needs(rules::EarlierAnswersNeverLapsed, 3, |world| {
         let count = world.create(0, [Create(HostId(1), Shape::One(Content::Count(1)))])?[0].head();
         set_host_two_ahead(world)?;
         begin(world, 2, [Take(count, 1), Sleep(ms(100)), Read(B), Fail]);

@@ -14,8 +14,8 @@ tessel_base::rules! {
     ErrorIsConfirmed,
     /// A call that writes nothing returns only if every answer but its last is still true.
     EarlierAnswersAreConfirmed,
-    /// So must the last be, if an earlier one may have been false for a while.
-    LastAnswerIsConfirmedAfterLapse,
+    /// Those answers must have been true all along, and not only from an extension's timestamp on.
+    EarlierAnswersNeverLapsed,
     /// A request for a commit's outcome that is handed back says nothing of that outcome.
     StuckIsNoOutcome,
 

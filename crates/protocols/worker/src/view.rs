@@ -112,7 +112,8 @@ pub struct View {
     many_rounds: bool,
     /// Each later round than this was asked for after all those before it had come.
     pub last_joined_round: u32,
-    was_extended: bool,
+    /// For each host, the lowest end from which a condition that [may recur](may_recur) was extended.
+    extended_from: SmallMap<HostId, Timestamp>,
     has_speculative_value: bool,
     /// Whether some answer was not confirmed when it was sent.
     has_unconfirmed: bool,
@@ -161,19 +162,23 @@ impl View {
         // A count may leave its bounds and come back, so an extended interval starts anew at `at`.
         // Raising `start` now keeps that true even if `new` is never admitted.
         self.start = new.iter().map(|new| new.seen.since).fold(self.start, Timestamp::max);
-        let mut ends =
+        let ends =
             self.hosts.values().map(|host| host.until).chain(new.iter().map(|new| new.until));
-        if ends.all(|end| end >= self.start) { None } else { self.plan_extension(new) }
+        if ends.min()? >= self.start { None } else { self.plan_extension(new) }
     }
 
     #[cold]
-    fn plan_extension(&self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
+    fn plan_extension(&mut self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
         let at = self.start;
         let old = (self.hosts.values().filter(|host| host.until < at))
             .flat_map(|host| host.conditions.iter().map(|it| (it.0, it.1)));
         let new = new.iter().filter_map(|new| Some((new.condition()?, new.until)));
         let mut short = BTreeMap::<HostId, Vec<ReadCondition>>::new();
-        for (condition, _) in old.chain(new).filter(|&(_, until)| until < at) {
+        for (condition, until) in old.chain(new).filter(|&(_, until)| until < at) {
+            if may_recur(condition) && rules::EarlierAnswersNeverLapsed.kept() {
+                let from = self.extended_from.entry(condition.key().host()).or_insert(until);
+                *from = until.min(*from);
+            }
             short.entry(condition.key().host()).or_default().push(self.weaken(condition));
         }
         if short.is_empty() || !rules::IntervalsOverlap.kept() {
@@ -193,7 +198,6 @@ impl View {
         answers: Vec<Answer>,
         new: &mut [Sighting],
     ) -> Result<(), Stop> {
-        self.was_extended = true;
         for ((id, count), answer) in hosts.into_iter().zip(answers) {
             let Answer::Holds { clock, term } = answer else { return Err(Stop::Conflict) };
             let stretch = |until: &mut Timestamp| {
@@ -271,39 +275,19 @@ impl View {
 
     /// The conditions that must still hold, if the whole view is to have been current at one moment.
     ///
-    /// An answer that was asked for after all the others had come needs none. If those others are still
-    /// true, then they were when it was given, unless one [may have lapsed](Self::may_have_lapsed) meanwhile.
-    pub fn conditions_to_confirm(&self) -> impl Iterator<Item = (HostId, Vec<ReadCondition>)> {
+    /// An answer that was asked for after all the others had come needs none, if those others have been
+    /// true ever since. An extension does not show that, so they are confirmed from where it began.
+    pub fn confirmations(&self) -> impl Iterator<Item = (HostId, Query)> {
         let latest = |host: &HostView| host.conditions.iter().map(|it| it.2).max();
         let last = self.hosts.values().filter_map(latest).max().filter(|&round| {
             let answers = self.hosts.values().filter(|host| latest(host) == Some(round));
-            let mut all = self.hosts.values().flat_map(|host| &host.conditions);
-            round > self.last_joined_round
-                && answers.count() == 1
-                && !all.any(|it| it.2 != round && self.may_have_lapsed(it.0))
+            round > self.last_joined_round && answers.count() == 1
         });
         self.hosts.iter().map(move |(&id, host)| {
             let earlier = host.conditions.iter().filter(|it| Some(it.2) != last);
-            (id, earlier.map(|it| it.0).collect())
+            let at = last.and(self.extended_from.get(&id).copied()).unwrap_or(self.start);
+            (id, Query::Confirm { conditions: earlier.map(|it| it.0).collect(), at })
         })
-    }
-
-    /// Whether a condition that is confirmed may yet have been false for a while. A count can come back within
-    /// its bounds, and a purge gives an empty element its old version. Its host accepts either if it came about
-    /// below the timestamp of an extension, though that may be later in real time than another host's answer.
-    fn may_have_lapsed(&self, condition: ReadCondition) -> bool {
-        let may_be_empty = |key: Key, known: &Known| {
-            key != key.var.head()
-                && known.exact.iter().flatten().all(|it| it.is_blank_at(key.index))
-        };
-        self.was_extended
-            && rules::LastAnswerIsConfirmedAfterLapse.kept()
-            && match condition {
-                ReadCondition::Version(key, _) => {
-                    self.known(key).is_some_and(|known| may_be_empty(key, known))
-                }
-                _ => true,
-            }
     }
 
     /// Every reference that the attempt has read, with the host that stores it.
@@ -448,6 +432,12 @@ impl Known {
         (self.version, self.durable, self.exact) = (seen.version, seen.durable, Some(content));
         Ok(true)
     }
+}
+
+/// Whether a condition can turn false, and then true again. A count can come back within its bounds, and a
+/// purge gives an empty element its old version.
+fn may_recur(condition: ReadCondition) -> bool {
+    !matches!(condition, ReadCondition::Version(key, _) if key == key.var.head())
 }
 
 /// A leader shows mutations before they are durable, and the next leader may not have them.

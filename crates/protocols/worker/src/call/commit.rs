@@ -191,7 +191,7 @@ impl Call {
         } else if view.is_one_answer() || !rules::EarlierAnswersAreConfirmed.kept() {
             view.hosts().map(|host| confirm((host, Vec::new()))).collect()
         } else {
-            view.conditions_to_confirm().map(confirm).collect()
+            view.confirmations().collect()
         };
         let &mut Locks { priority, attempt, .. } = self.locks();
         let answers = self.worker.query(priority, attempt, queries, sources).await?;

@@ -48,14 +48,14 @@ fn earlier_reads_are_extended_to_meet_a_later_one_then_all_are_confirmed() {
 
 /// The element may have been filled when `Y` was read, and then emptied and purged before the extension.
 #[test]
-fn the_last_read_is_confirmed_too_if_an_empty_element_was_extended() {
+fn an_element_is_confirmed_from_where_its_extension_began() {
     let element = X.var.at(7);
     let mut s = start!(async |tx| Ok((tx.read(X.var.at(7)).await?, tx.read(Y).await?)));
     s.serve(element, Want::Exact, text("", 5, 10));
     s.serve(Y, Want::Exact, text("y", 15, 20));
     assert_eq!(s.queries(), [(A, extend(&[version(element, 5)], 15))]);
     s.answer([holds(15)]);
-    let confirms = [(A, confirm(&[version(element, 5)], 15)), (B, confirm(&[version(Y, 15)], 15))];
+    let confirms = [(A, confirm(&[version(element, 5)], 10)), (B, confirm(&[], 15))];
     assert_eq!(s.queries(), confirms);
 }
 
