@@ -96,6 +96,8 @@ pub struct History {
     queried: FxHashMap<(usize, RequestId), Priority>,
     /// The queries whose answers are already confirmed.
     confirmed_reads: FxHashSet<(usize, RequestId)>,
+    /// The timestamp of each attempt's last extension, and the latest start of an answer since.
+    extended: FxHashMap<AttemptId, (Timestamp, Timestamp)>,
     /// The speculative values that were prefetched for attempts that have not yet begun.
     speculative_values: FxHashMap<Priority, Vec<TxId>>,
 }
@@ -384,9 +386,16 @@ impl History {
                 }
                 self.queried.insert((worker, message.id), *priority);
                 match queries.first() {
-                    Some((_, Query::Confirm { at, .. })) => {
-                        self.attempt_mut(self.priorities[priority]).confirmed = Some(*at)
+                    Some((_, Query::Confirm { .. })) => {
+                        // A host that was extended may be asked from before the view's start.
+                        let id = self.priorities[priority];
+                        let asked = queries.iter().map(|(_, query)| query.at()).max();
+                        let later = self.extended.get(&id).filter(|it| Some(it.0) > asked);
+                        self.attempt_mut(id).confirmed = later.map(|it| it.1).or(asked);
                     }
+                    Some(&(_, Query::Extend { at, .. })) => self
+                        .extended
+                        .extend(self.priorities.get(priority).map(|&id| (id, (at, at)))),
                     Some((_, Query::Read { .. })) => {
                         if let Some(&id) = self.priorities.get(priority)
                             && self.deferred_after.contains_key(&id)
@@ -453,6 +462,14 @@ impl History {
             {
                 Some(&id) => self.attempt_mut(id).speculative_values.extend(writers),
                 None => _ = self.speculative_values.insert(priority, writers.collect()),
+            }
+            for answer in answers {
+                if let Answer::Read { seen, .. } = answer
+                    && let Some(id) = self.priorities.get(&priority)
+                    && let Some((_, start)) = self.extended.get_mut(id)
+                {
+                    *start = seen.iter().map(|it| it.since).fold(*start, Timestamp::max);
+                }
             }
             if self.confirmed_reads.remove(&(worker, message.id))
                 && let [Answer::Read { seen, .. }] = &answers[..]
