@@ -54,6 +54,7 @@ fn reruns_adopt_from_cuts() {
         let call = world.call(2, [Read(B), Grab(A), Sleep(2 * MINUTE)]);
         world.run_for(ms(100));
         plant(world, 0, 2, A)?;
+        transact(world, 0, [Set(B)])?;
         world.run_for(2 * MINUTE);
         assert!(world.history().calls[call].attempts[1].is_on_cut);
         transact(world, 0, [Set(A)])?;
