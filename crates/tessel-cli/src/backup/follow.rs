@@ -69,7 +69,12 @@ pub fn follow(path: &Path, client: &Client, limits: Limits) -> Result<()> {
             let Err(error) = follower.run(&stop).await else { return Ok(()) };
             match error.downcast_ref() {
                 Some(Error::FeedLost(Loss::Lapsed(_) | Loss::Saved(_))) => follower.head.end = None,
-                Some(Error::Unreachable(_) | Error::Disconnected | Error::Snapshot(_)) => {}
+                Some(
+                    Error::Unreachable(_)
+                    | Error::Disconnected
+                    | Error::Snapshot(_)
+                    | Error::Full(_),
+                ) => {}
                 _ if error.is::<NoBase>() => {}
                 _ => return Err(error),
             }
