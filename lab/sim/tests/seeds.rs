@@ -230,11 +230,12 @@ fn check_seeds(options: Options, rare_paths: &[&str]) {
 
 fn check_many_seeds(count: u64, options: Options, rare_paths: &[&str]) {
     let reports: Vec<_> = (0..count).into_par_iter().map(|seed| run(seed, options)).collect();
-    let mut probes = Probes::default();
+    let (mut probes, mut failures) = (Probes::default(), Vec::new());
     for (seed, report) in reports.into_iter().enumerate() {
-        report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        failures.extend(report.verdict.err().map(|violation| format!("seed {seed}: {violation}")));
         probes.merge(report.probes);
     }
+    assert!(failures.is_empty(), "{}", failures[..failures.len().min(10)].join("\n"));
     for path in rare_paths {
         assert!(probes.0.contains_key(path), "no seed reached {path:?}");
     }
