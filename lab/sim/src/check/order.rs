@@ -7,8 +7,6 @@
 //! Every attempt on a cut is in that order too, even one that was rerun. Its place must be between the
 //! start of its call and the start of its body. If its call succeeded with it, it must have changed nothing.
 
-use std::collections::VecDeque;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
 use tessel_wire::{Access, Key, Timestamp, Value};
@@ -40,6 +38,8 @@ struct Transaction<'a> {
     known: Time,
     ops: &'a [Op],
     uses: Vec<(Key, Access)>,
+    /// The queues that it left as they were, but only because of what they held. See [`rotates`].
+    rotated: Vec<Key>,
     is_on_cut: bool,
     /// For an attempt on a cut, the first acceptance that it seems to lack.
     lacks_from: Option<usize>,
@@ -107,6 +107,9 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
         let before = Timestamp(timestamp.0 - u64::from(effect == Effect::Applied));
         let used = |key| (key, access(key, &serial.at(key, before), ops, effect));
         let uses = model::keys(ops, |_| true).into_iter().map(used).collect();
+        let mut rotated = Vec::from_iter(model::keys(ops, |act| matches!(act, Act::Pop(_))));
+        rotated
+            .retain(|&key| effect == Effect::Applied && rotates(key, &serial.at(key, before), ops));
         let accepted = acceptances.get(&id).copied().filter(|_| effect == Effect::Applied);
         transactions.push(Transaction {
             id,
@@ -116,6 +119,7 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
             known,
             ops,
             uses,
+            rotated,
             is_on_cut: false,
             lacks_from: None,
             accepted,
@@ -134,6 +138,7 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
         known: attempt.began,
         ops: &attempt.ops,
         uses: Vec::new(),
+        rotated: Vec::new(),
         is_on_cut: true,
         lacks_from: None,
         accepted: None,
@@ -177,9 +182,6 @@ fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
     access.set(Access::READ, model::acts(ops).any(is_exact));
     let after = before.after(key, ops).filter(|after| effect == Effect::Applied && after != before);
     match (before, after) {
-        (Thing::Queue(old, _), None) if effect == Effect::Applied && rotates(key, old, ops) => {
-            access |= Access::PUSH | Access::POP;
-        }
         (_, None) => {}
         (Thing::Queue(old, _), Some(Thing::Queue(new, _))) => {
             // An item that is popped and pushed again is in both, so only the order shows what happened.
@@ -193,10 +195,12 @@ fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
     access
 }
 
-/// Whether `ops`, which leave a queue's `items` as they are, would move them behind one more item.
-fn rotates(key: Key, items: &VecDeque<Value>, ops: &[Op]) -> bool {
+/// Whether `ops` leave a queue as it was `before`, but would move its items behind one more.
+fn rotates(key: Key, before: &Thing, ops: &[Op]) -> bool {
+    let Thing::Queue(items, _) = before else { return false };
     let longer = Thing::Queue(items.iter().cloned().chain([Value::default()]).collect(), None);
-    longer.after(key, ops).is_some_and(|after| after != longer)
+    before.after(key, ops).as_ref() == Some(before)
+        && longer.after(key, ops).is_some_and(|after| after != longer)
 }
 
 impl Transaction<'_> {
@@ -205,7 +209,16 @@ impl Transaction<'_> {
             other.uses.iter().any(|(on, used)| on == key && used.conflicts_with(*access))
         };
         self.uses.iter().any(clash)
+            || self.rotates_a_queue_of(other)
+            || other.rotates_a_queue_of(self)
             || self.lacks_from.is_some_and(|first| Some(first) <= other.accepted)
+    }
+
+    /// A rotation changes no version, so a later reader may have an earlier timestamp. Only writers count.
+    fn rotates_a_queue_of(&self, other: &Self) -> bool {
+        let mut changed =
+            other.uses.iter().filter(|it| it.1.intersects(Access::PUSH | Access::POP));
+        changed.any(|(key, _)| self.rotated.contains(key))
     }
 }
 
