@@ -277,8 +277,8 @@ impl Node {
             // A run does not say where it is.
             return self.give_way(AddressClaim { generation: rival.claim, address: String::new() });
         }
-        if age.is_none() {
-            // The peer will give the rival's age when it drops this run's next question.
+        // The peer will give the rival's age when it drops this run's next question.
+        if age.is_none() || self.fence.superseded_by.is_some() {
             return;
         }
         tracing::info!("the peers know of a later start of this node than its folder does");
