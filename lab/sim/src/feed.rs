@@ -289,7 +289,8 @@ fn comparable(index: u64, content: &Content) -> Result<Content, Value> {
 
 fn apply(hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {
     let host = change.var().host;
-    let state = hosts.entry(host).or_insert_with(|| State::founding(host));
+    hosts.entry(host).or_insert_with(|| State::founding(host));
+    let state = &hosts[&host];
     let fits = match change {
         // A replay counts a work queue's jobs for itself.
         Change::Cell { key: Key { var, index: 0 }, .. }
@@ -309,6 +310,8 @@ fn apply(hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {
         Change::Item { key, value, is_put, .. } => {
             let items = state.variable(key.var).and_then(|it| it.items());
             items.is_some_and(|it| *is_put || it.items.values().any(|it| it == value))
+                // A backup may have a work queue's item as a record, if its commit was undecided.
+                || contents(hosts, key.var).is_some_and(|(_, items)| items.contains(value))
         }
         Change::Free(..) => return Ok(()),
         Change::Other(..) | Change::Context(..) => true,
@@ -319,6 +322,7 @@ fn apply(hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {
             state.variable(change.var())
         ));
     }
+    let state = hosts.get_mut(&host).expect("it was added above");
     state.replay(change.clone()).expect("a host has encoded it");
     Ok(())
 }
