@@ -52,6 +52,12 @@ impl Images {
         self.stages.contains_key(&Owner::Snapshot(cut))
     }
 
+    /// When the last lease of an image ends, if there is such an image.
+    pub fn kept_until(&self, cut: CutId) -> Option<Time> {
+        let last = self.snapshots.leases.get(&cut).and_then(|it| it.values().max().copied());
+        self.has(cut).then(|| last.unwrap_or(Time::NEVER))
+    }
+
     /// Keeps an image that has no readers yet, for the node that is making its cut.
     pub fn keep_for_cutter(&mut self, cut: CutId, until: Time) {
         if let Some(leases) = self.snapshots.leases.get_mut(&cut).filter(|it| it.is_empty()) {

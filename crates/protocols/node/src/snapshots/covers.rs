@@ -2,6 +2,7 @@
 //!
 //! - A cover is counted from when it was asked for, so it ends here before it expires in the log.
 //! - The readers' nodes renew it too, in case this one is cut off from the leader.
+//! - A cover that outlasts its image's leases is not renewed, since it keeps garbage too.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,8 @@ struct Cover {
     term: Term,
     /// When it was last asked for with success.
     since: Time,
+    /// When the last lease of its image ends.
+    needed_until: Time,
     /// The renewals that are unanswered, and when each was sent.
     asked: BTreeMap<RequestId, Time>,
 }
@@ -30,7 +33,10 @@ struct Cover {
 impl Covers {
     /// Notes that the leader of `term` has just logged a cover.
     pub fn begin(&mut self, image: (HostId, CutId), term: Term, now: Time) {
-        self.all.insert(image, Cover { term, since: now, asked: BTreeMap::new() });
+        self.all.insert(
+            image,
+            Cover { term, since: now, needed_until: Time::NEVER, asked: BTreeMap::new() },
+        );
     }
 
     /// Whether an image's cover was in force throughout, and was last renewed after `time`.
@@ -51,9 +57,11 @@ impl Covers {
         true
     }
 
-    /// Drops the covers whose images are gone.
-    pub fn prune(&mut self, mut has_image: impl FnMut(HostId, CutId) -> bool) {
-        self.all.retain(|&(host, cut), _| has_image(host, cut));
+    /// Notes how long each image is kept, and drops the covers whose images are gone.
+    pub fn prune(&mut self, mut kept_until: impl FnMut(HostId, CutId) -> Option<Time>) {
+        self.all.retain(|&(host, cut), cover| {
+            kept_until(host, cut).map(|until| cover.needed_until = until).is_some()
+        });
     }
 
     pub fn renew(&mut self, post: &mut Post) {
@@ -62,6 +70,7 @@ impl Covers {
         for (&(host, _), cover) in &mut self.all {
             let last_asked = cover.asked.values().copied().fold(cover.since, Time::max);
             if now - last_asked >= life / 6
+                && cover.since + life * 5 / 6 < cover.needed_until
                 && let Some(id) = renew(host, cover.term, post)
             {
                 cover.asked.insert(id, now);

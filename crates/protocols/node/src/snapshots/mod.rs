@@ -192,7 +192,7 @@ impl Node {
     fn poll_covers(&mut self, now: Time) {
         if now >= self.snapshots.covers.next_timer() {
             let mut covers = std::mem::take(&mut self.snapshots.covers);
-            covers.prune(|host, cut| self.images(host, cut).is_some_and(|images| images.has(cut)));
+            covers.prune(|host, cut| self.images(host, cut)?.kept_until(cut));
             covers.renew(&mut self.snapshot_parts(now).1);
             self.snapshots.covers = covers;
         }
