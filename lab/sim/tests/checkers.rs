@@ -213,6 +213,20 @@ fn a_queue_is_rotated_in_the_order_of_timestamps() {
     }
 }
 
+/// A rotation changes no version, so a later reader may have an earlier timestamp. A later writer may not.
+#[test]
+fn only_a_reader_may_follow_a_rotation_with_an_earlier_timestamp() {
+    let count = |items| Op::On(THING, Act::Count(items));
+    for flaw in [count(0), count(2), put("b"), pop("a")] {
+        tells_apart(Promise::InOrder, |story, flawed| {
+            let create = Op::On(THING, Act::Create(Thing::Queue([].into(), None)));
+            story.commit(0, 5, &[create, put("a")]);
+            story.commit(2, 20, &[pop("a"), put("a")]);
+            story.commit(10, 10, &[if flawed { flaw.clone() } else { count(1) }, write(X, "x")]);
+        });
+    }
+}
+
 #[test]
 fn write_skew_is_noticed() {
     tells_apart(Promise::InOrder, |story, flawed| {

@@ -397,3 +397,25 @@ fn an_original_that_is_still_waiting_gives_way_to_its_replacement() {
         assert!(original.superseded_by().is_some());
     }
 }
+
+/// Two peers give the rival's age in one turn, before the driver has stopped the node.
+#[test]
+fn a_run_that_has_given_way_outbids_no_rival() {
+    use tessel_wire::{ClusterId, Member, WallTime};
+
+    let member = Member { permanent: true, ..Member::default() };
+    let map = std::sync::Arc::new(tessel_placement::found(ClusterId(1), vec![member; 3]));
+    let (me, began) = (NodeId(1), WallClock { reading: WallTime(100), at: Time(0) });
+    for has_given_way in [false, true] {
+        let (stored, seeds) = Default::default();
+        let fence = Fence::new(me, Runs::new(), began, 0);
+        let mut node = Node::start(me, map.clone(), stored, fence, seeds, 0, Time(0));
+        let rival = Runs::from([(me, Run { generation: 105, ..node.run() })]);
+        if has_given_way {
+            node.learn_runs(NodeId(2), &rival, Some(4), Time(9));
+        }
+        node.learn_runs(NodeId(3), &rival, Some(60), Time(9));
+        assert_eq!(node.superseded_by().is_some(), has_given_way);
+        assert_eq!(node.run() < rival[&me], has_given_way);
+    }
+}
