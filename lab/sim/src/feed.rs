@@ -309,9 +309,9 @@ fn apply(hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {
         }
         Change::Item { key, value, is_put, .. } => {
             let items = state.variable(key.var).and_then(|it| it.items());
-            items.is_some_and(|it| *is_put || it.items.values().any(|it| it == value))
-                // A backup may have a work queue's item as a record, if its commit was undecided.
-                || contents(hosts, key.var).is_some_and(|(_, items)| items.contains(value))
+            // A backup may have a work queue's item as a record, if its commit was undecided.
+            let is_held = || contents(hosts, key.var).is_some_and(|it| it.1.contains(value));
+            items.is_some() && (*is_put || is_held())
         }
         Change::Free(..) => return Ok(()),
         Change::Other(..) | Change::Context(..) => true,
