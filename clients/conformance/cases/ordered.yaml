@@ -1,4 +1,5 @@
 - case: ranges and prefixes of an ordered map, in both directions
+  cluster: three nodes
   steps:
     - tx: [let, m, [new.spread_ordered_map, null, [schema, {}, [list]]]]
     - { tx: [list, [ordered-map.first, $m, [range, {}]], [ordered-map.range, $m, [range, {}]]], gives: [[], []] }
