@@ -21,8 +21,10 @@
 
 mod alarms;
 mod claims;
+mod decisions;
 mod expiries;
 mod feed;
+mod firing;
 mod participant;
 mod request;
 pub mod rules;
@@ -42,17 +44,17 @@ use tessel_state::{SpeculativeState, State};
 use tessel_wire::activity::Awaited;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, FromHost, Proposal, Reply, Request, ToHost};
-use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
+use tessel_wire::log::Arrival;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
-    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId, Write,
+    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
 };
 
 use self::alarms::Alarms;
 use self::claims::Claims;
 use self::feed::Feed;
 pub use self::participant::covers::cover_of;
-use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
+use self::participant::{DurableVote, Obstacle, Participant, Pause};
 pub use self::participant::{Owner, TimerClocks, wake_dormant};
 use self::request::{Asker, Commit, Firing, Wait, Work};
 #[cfg(feature = "sabotage")]
@@ -385,47 +387,6 @@ impl Leader {
         }
     }
 
-    fn decide(
-        &mut self,
-        asker: Asker,
-        id: TxId,
-        decision: Decision,
-        returns: Option<Arc<Returns>>,
-        step: &mut Step,
-    ) {
-        if !matches!(decision, Decision::Commit(_)) {
-            self.withdraw_claim(id, asker);
-            self.scheduler.cancel_prepare(id);
-        }
-        let before = self.versions_before_slow_decision(id, step);
-        if let Some(resolved) = self.participant.decide(asker, id, decision, returns, step) {
-            self.watches.foretell(before, resolved.prepared.since, step);
-            self.on_resolved(resolved, step);
-        }
-    }
-
-    /// Drops a claim that the request `by` has overtaken. That may have taken the claim's own id.
-    fn withdraw_claim(&mut self, id: TxId, by: Asker) {
-        if let Some(claim) = self.claims.withdraw(id).filter(|&claim| claim != by) {
-            self.reply(claim, Reply::Dropped);
-        }
-    }
-
-    /// The durable versions of the keys that an undecided transaction writes, if the record of its
-    /// decision would be slow to become durable.
-    fn versions_before_slow_decision(
-        &mut self,
-        id: TxId,
-        step: &Step,
-    ) -> Vec<(Key, [Timestamp; 2])> {
-        let Some(Outcome::Prepared(proposal)) = step.state().outcome(id) else { return Vec::new() };
-        if !self.scheduler.large.would_delay(proposal) || !rules::DecisionsGoAhead.kept() {
-            return Vec::new();
-        }
-        let keys = proposal.part.writes.iter().map(Write::cell);
-        keys.filter_map(|key| self.watches.before_decision(key, step, &self.participant)).collect()
-    }
-
     fn submit(&mut self, asker: Asker, work: Work, step: &mut Step) {
         if let Some(pending) = self.scheduler.submit(asker, work, step.now) {
             self.attempt(pending, step);
@@ -568,76 +529,8 @@ impl Leader {
         self.follow_timer(key, step);
     }
 
-    /// Fires one slice of the timers that are due.
-    fn fire_timers(&mut self, step: &mut Step) {
-        let (clocks, now) = (&self.participant.timer_clocks, step.now);
-        if now < self.timers.next_timer(clocks) {
-            return;
-        }
-        let priority = self.participant.draw_priority(now);
-        let mut slice = self.timers.start_slice(priority, clocks, step.speculative, now);
-        // A timer that waits for room has stopped being a root, though it has not been tried.
-        let targets = self.timers.take_lengthened();
-        if !targets.is_empty() {
-            step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(targets)));
-        }
-        while let Some((asker, firing)) = self.timers.next_firing(&mut slice, step.speculative) {
-            self.submit(asker, Work::Fire(firing), step);
-        }
-        self.retry_ready(step);
-    }
-
-    fn fire(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
-        let result =
-            self.participant.fire(firing, &self.scheduler.start_fresh(firing.priority), step);
-        let changed = match result {
-            Ok(changed) => changed,
-            Err(why) => {
-                return self.timers.on_unfired(firing.timer, why, step.now).map_or(Ok(()), Err);
-            }
-        };
-        for key in changed {
-            self.claims.uses.note_firing(key);
-            self.on_changed(key, step);
-        }
-        Ok(())
-    }
-
-    /// Notes a change to `key`, in case it is a timer's cell.
-    fn follow_timer(&mut self, key: Key, step: &Step) {
-        if key.index != 0 {
-            return;
-        }
-        let priority = self.participant.draw_priority(step.now);
-        let (clocks, armed) =
-            (&mut self.participant.timer_clocks, step.state().timers().get(key.var));
-        clocks.on_changed(key.var, armed);
-        if let Some(void) = self.timers.on_changed(key.var, armed, priority, clocks) {
-            self.scheduler.cancel(void);
-        }
-    }
-
     fn vote(&mut self, vote: DurableVote, now: Time) {
         self.participant.vote(vote, now, |prepared| self.scheduler.may_vote(vote, prepared, now));
-    }
-
-    /// An aborted transaction keeps its locks, since its retry would only take them again.
-    fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &mut Step) {
-        prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
-        self.watches.on_decided(&prepared, self.participant.timer_clocks.format(), step);
-        let Some(changed) = changed else {
-            // A look may be waiting for a put to be decided.
-            return prepared.accesses.iter().for_each(|access| self.claims.stir(access.key));
-        };
-        self.claims.uses.note_part(&prepared.proposal.part);
-        self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
-        for key in changed {
-            self.watches.fire(key, prepared.since, step);
-            self.scheduler.notify(key);
-            self.claims.stir(key);
-            self.follow_timer(key, step);
-        }
-        self.scheduler.release(prepared.proposal.priority);
     }
 
     fn reply(&mut self, asker: Asker, reply: Reply) {

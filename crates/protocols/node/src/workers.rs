@@ -1,0 +1,73 @@
+//! Requests from workers and operators. The node answers those about itself, and passes the rest to
+//! its gateway.
+
+use tessel_base::{ConnId, Time};
+use tessel_host::Owner;
+use tessel_wire::activity::{self, Activity};
+use tessel_wire::handshake::Rejection;
+use tessel_wire::status::NodeStatus;
+use tessel_wire::worker::{FromWorker, Request, Response};
+use tessel_wire::{Role, backup};
+
+use crate::Node;
+use crate::inquiries::Inquiry;
+
+impl Node {
+    pub(super) fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
+        let needed = message.request.needs();
+        if needed > Role::Worker && self.gateway.role(conn) < needed {
+            let complaint = Response::Invalid(Rejection::NeedsRole(needed).to_string());
+            return self.gateway.respond(conn, message.id, complaint, now);
+        }
+        let response = match message.request {
+            Request::Status => return self.inquire(conn, message.id, Inquiry::Status, now),
+            // The driver fills this in.
+            Request::Headroom => Response::Headroom(Vec::new()),
+            Request::Awaited => {
+                let all = self.replicas.values().flat_map(|hosted| hosted.awaited(now));
+                Response::Awaited(activity::Awaited::worst(all))
+            }
+            Request::Load => return self.inquire(conn, message.id, Inquiry::Load, now),
+            Request::NewHost(wish) => self.ask_for_host(wish, now),
+            Request::Condemn(machine) => {
+                self.reclaimer.condemn(machine, &self.gateway);
+                self.status_response(now)
+            }
+            Request::Override { host, gone } => self.override_wait(host, gone, now),
+            Request::OverrideSeed(address) => self.override_seed(&address, now),
+            Request::Stopped(processes) => self.note_stopped(&processes),
+            Request::Found(host) => {
+                self.replicas.entry(host).and_modify(|hosted| hosted.replica.found());
+                self.status_response(now)
+            }
+            Request::Backup(host, order) => Response::Backup(match self.replicas.get_mut(&host) {
+                Some(hosted) => {
+                    hosted.obey(Owner::Backup(conn), order, now, &mut self.from_leaders)
+                }
+                None => backup::Report::Lapsed,
+            }),
+            Request::Snapshot(..) => return self.handle_reader(conn, message, now),
+            Request::Why(var) => return self.inquire(conn, message.id, Inquiry::Why(var), now),
+            Request::Residences(vars) => {
+                let mut site = self.site(now);
+                Response::Residences(vars.into_iter().map(|var| site.residence(var)).collect())
+            }
+            // The node is stopping. The worker will ask another node for the commit's outcome, and
+            // then run it again.
+            Request::Commit { .. } if self.is_closed() => return,
+            _ => return self.gateway.handle_worker(conn, message, now),
+        };
+        self.gateway.respond(conn, message.id, response, now);
+    }
+
+    pub(super) fn status_response(&self, now: Time) -> Response {
+        Response::Status(Box::new(NodeStatus { activity: self.activity(now), ..self.status() }))
+    }
+
+    fn activity(&self, now: Time) -> Activity {
+        let mut hot: Vec<_> = self.replicas.values().flat_map(|hosted| hosted.hot(now)).collect();
+        hot.sort_by(|a, b| b.heat().total_cmp(&a.heat()).then(a.key.cmp(&b.key)));
+        hot.truncate(activity::LINES);
+        Activity { hot, ..self.gateway.activity(now) }
+    }
+}
