@@ -259,6 +259,29 @@ pub fn surely_read(ops: &[Op]) -> Vec<Key> {
     read
 }
 
+/// Leaves out the reads that gave a body what it had written itself. Neither the write nor such a read
+/// asks a host, so they do not even show that the variable exists in the state that the body sees.
+pub fn without_reads_of_own_writes(ops: &[Op]) -> Vec<Op> {
+    let (mut written, mut branches) = (Vec::new(), Vec::new());
+    let mut kept = Vec::new();
+    for op in ops {
+        match op {
+            Op::On(key, Act::Write(value)) => written.push((key, value)),
+            Op::On(key, Act::Read(seen))
+                if written.iter().rfind(|it| it.0 == key).is_some_and(|it| it.1 == seen) =>
+            {
+                continue;
+            }
+            Op::On(..) => {}
+            Op::Branch => branches.push(written.len()),
+            Op::Keep => drop(branches.pop()),
+            Op::Undo => written.truncate(branches.pop().expect("only a branch that began can end")),
+        }
+        kept.push(op.clone());
+    }
+    kept
+}
+
 /// Each key on which `ops` do something that `counts`, once.
 pub fn keys(ops: &[Op], counts: impl Fn(&Act) -> bool) -> Vec<Key> {
     let mut keys: Vec<_> = acts(ops).filter(|(_, act)| counts(act)).map(|(key, _)| key).collect();

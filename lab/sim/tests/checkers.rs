@@ -3,13 +3,14 @@
 use tessel_base::Time;
 use tessel_sim::check::residue::{self, Fences};
 use tessel_sim::check::{self, Promise, Serial, saved};
+use tessel_sim::deferred::Deferred;
 use tessel_sim::history::{Attempt, Call, Commit, Draw, End, History};
 use tessel_sim::model::{Act, Op, Thing};
 use tessel_sim::{Fault, Hardware, Step, World, ms};
 use tessel_wire::snapshot::Failure;
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, NodeId, Priority, SessionId, Timestamp, TxId, VarId};
-use tessel_worker::Error;
+use tessel_worker::{Error, Items, Later};
 
 const X: Key = VarId::root(HostId(1)).at(0);
 const Y: Key = VarId::root(HostId(1)).at(1);
@@ -223,6 +224,45 @@ fn only_a_reader_may_follow_a_rotation_with_an_earlier_timestamp() {
             story.commit(0, 5, &[create, put("a")]);
             story.commit(2, 20, &[pop("a"), put("a")]);
             story.commit(10, 10, &[if flawed { flaw.clone() } else { count(1) }, write(X, "x")]);
+        });
+    }
+}
+
+/// The put-back was applied while the earlier put was undecided, so it changed no version.
+#[test]
+fn a_reader_may_follow_a_put_back_in_a_bag_with_an_earlier_timestamp() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.commit(0, 5, &[Op::On(THING, Act::Create(Thing::Bag(Vec::new()))), put("a")]);
+        story.commit(2, 10, &[put("b")]);
+        story.commit(2, 20, &[pop("a"), put("a")]);
+        let count = Op::On(THING, Act::Count(if flawed { 1 } else { 2 }));
+        story.call(10, &[count], End::Done).attempts[0].confirmed = Some(Timestamp(10));
+    });
+}
+
+#[test]
+fn a_read_of_a_bodys_own_write_is_not_stale_though_it_equals_an_old_value() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.commit(0, 5, &[write(X, "a")]);
+        story.commit(2, 10, &[write(X, "b")]);
+        let ops = [write(if flawed { Y } else { X }, "a"), read(X, "a")];
+        story.call(10, &ops, End::Failed).attempts[0].confirmed = Some(Timestamp(5));
+    });
+}
+
+/// The deferred take would have retried. A body that had popped before it needs no read to know of room.
+#[test]
+fn a_new_read_after_a_deferred_take_that_would_have_retried_is_noticed() {
+    let bag = VarId { serial: 2, ..THING.var };
+    for later in [Op::On(THING, Act::Room(true)), pop("b")] {
+        tells_apart(Promise::Consistent, |story, flawed| {
+            let queue = Op::On(THING, Act::Create(Thing::Queue([].into(), Some(3))));
+            let empty = Op::On(bag.head(), Act::Create(Thing::Bag(Vec::new())));
+            story.commit(0, 5, &[queue, empty, put("a"), put("b")]);
+            let call = story.call(10, &[pop("a"), later.clone(), put("c")], End::Abandoned);
+            let take = Deferred::Take(vec![Items::Bag(bag)], Vec::new());
+            call.attempts[0].deferred.push((take, Later::default()));
+            story.0.deferred_after.insert((1, 0), usize::from(!flawed));
         });
     }
 }

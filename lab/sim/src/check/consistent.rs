@@ -15,7 +15,7 @@ use tessel_wire::{HostId, Key, Timestamp, TxId};
 use super::serial::Serial;
 use crate::history::{Attempt, AttemptId, History};
 use crate::model;
-use crate::model::{Act, Op};
+use crate::model::{Act, Op, without_reads_of_own_writes};
 use crate::verdict::{Promise, Verdict};
 
 /// See the [module](self).
@@ -85,39 +85,20 @@ fn reads_past_deferral(history: &History, id: AttemptId) -> Option<(&[Op], &[Op]
     let (before, after) = own.split_at(*history.deferred_after.get(&id)?);
     // A body may read what it has created, and take what it has added or put, without asking a host.
     let made = model::keys(own, |act| matches!(act, Act::Create(_)));
-    let fed = model::keys(own, |act| matches!(act, Act::Add(_) | Act::Put(_)));
     let read = |ops| {
-        let mut ops = without_reads_of_own_writes(ops);
-        ops.retain(|op| !matches!(op, Op::On(key, Act::Take(_) | Act::Pop(_) | Act::Overflow(_)) if fed.contains(key)));
+        let (mut ops, mut fed) = (without_reads_of_own_writes(ops), BTreeSet::new());
+        ops.retain(|op| {
+            if let Op::On(key, Act::Add(_) | Act::Put(_)) = op {
+                fed.insert(*key);
+            }
+            !matches!(op, Op::On(key, Act::Take(_) | Act::Pop(_) | Act::Overflow(_)) if fed.contains(key))
+        });
         ops.retain(
             |op| !matches!(op, Op::On(key, act) if made.contains(key) && *act != Act::NotFound),
         );
         model::keys(&ops, Act::observes)
     };
     (read(own) != read(before)).then_some((before, after))
-}
-
-/// Leaves out the reads that gave a body what it had written itself. Neither the write nor such a read
-/// asks a host, so they do not even show that the variable exists in the state that the body sees.
-fn without_reads_of_own_writes(ops: &[Op]) -> Vec<Op> {
-    let (mut written, mut branches) = (Vec::new(), Vec::new());
-    let mut kept = Vec::new();
-    for op in ops {
-        match op {
-            Op::On(key, Act::Write(value)) => written.push((key, value)),
-            Op::On(key, Act::Read(seen))
-                if written.iter().rfind(|it| it.0 == key).is_some_and(|it| it.1 == seen) =>
-            {
-                continue;
-            }
-            Op::On(..) => {}
-            Op::Branch => branches.push(written.len()),
-            Op::Keep => drop(branches.pop()),
-            Op::Undo => written.truncate(branches.pop().expect("only a branch that began can end")),
-        }
-        kept.push(op.clone());
-    }
-    kept
 }
 
 /// The operations of the commits behind an attempt's speculative values, recursively, followed by

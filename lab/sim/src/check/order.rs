@@ -52,6 +52,23 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     let mut transactions = transactions(history, serial)?;
     locate_cuts(&mut transactions);
     transactions.sort_by_key(|tx| (tx.timestamp, tx.effect));
+    if std::env::var("DUMP").is_ok() {
+        for tx in &transactions {
+            println!(
+                "TX {:?} @{} {:?} {}..{} acc {:?} lacks {:?} cut {} rot {:?} {:?}",
+                tx.id,
+                tx.timestamp.0,
+                tx.effect,
+                tx.began.0,
+                tx.known.0,
+                tx.accepted,
+                tx.lacks_from,
+                tx.is_on_cut,
+                tx.rotated,
+                tx.ops
+            );
+        }
+    }
     // Queues do not always change in the order of acceptance, so a cut may have been located wrongly.
     find_order(&transactions).or_else(|_| {
         transactions.iter_mut().for_each(|tx| tx.lacks_from = None);
@@ -105,7 +122,8 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
         };
         let (began, ops) = (call.began, &attempt.ops[..]);
         let before = Timestamp(timestamp.0 - u64::from(effect == Effect::Applied));
-        let used = |key| (key, access(key, &serial.at(key, before), ops, effect));
+        let told = model::without_reads_of_own_writes(ops);
+        let used = |key| (key, access(key, &serial.at(key, before), &told, effect));
         let uses = model::keys(ops, |_| true).into_iter().map(used).collect();
         let mut rotated = Vec::from_iter(model::keys(ops, |act| matches!(act, Act::Pop(_))));
         rotated
@@ -172,14 +190,14 @@ fn locate_cuts(transactions: &mut [Transaction]) {
 
 /// How a transaction's use of `key`, which held `before`, constrains it to timestamp order.
 fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
-    let is_exact = |(on, act): (Key, &Act)| match act {
-        // Any other value is the transaction's own write.
-        Act::Read(value) => on == key && *before == Thing::Value(value.clone()),
-        Act::Short(_) | Act::Overflow(_) | Act::Count(_) | Act::Room(false) => on == key,
-        _ => false,
+    let is_exact = |act: &Act| {
+        matches!(
+            act,
+            Act::Read(_) | Act::Short(_) | Act::Overflow(_) | Act::Count(_) | Act::Room(false)
+        )
     };
     let mut access = Access::empty();
-    access.set(Access::READ, model::acts(ops).any(is_exact));
+    access.set(Access::READ, model::acts(ops).any(|(on, act)| on == key && is_exact(act)));
     let after = before.after(key, ops).filter(|after| effect == Effect::Applied && after != before);
     match (before, after) {
         (_, None) => {}
@@ -189,10 +207,17 @@ fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
             access.set(Access::PUSH, !old.ends_with(&new));
             access.set(Access::POP, !new.starts_with(&old));
         }
+        // An item that is put back may have been alone then, if an earlier put was still undecided.
+        (Thing::Bag(old), Some(Thing::Bag(new))) if has_same_items(old, &new) => {}
         (Thing::Count(_) | Thing::Bag(_), _) => access |= Access::CHANGE,
         _ => access |= Access::WRITE,
     }
     access
+}
+
+fn has_same_items(old: &[Value], new: &[Value]) -> bool {
+    let copies = |items: &[Value], item| items.iter().filter(|&it| it == item).count();
+    old.len() == new.len() && old.iter().all(|item| copies(old, item) == copies(new, item))
 }
 
 /// Whether `ops` leave a queue as it was `before`, but would move its items behind one more.
