@@ -1,6 +1,8 @@
 //! Runs seeds on every core.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -96,11 +98,32 @@ struct Arguments {
 }
 
 const FAILURES_SHOWN: usize = 20;
-/// A seed takes milliseconds. One that takes this long is in a loop, and may be filling memory.
+/// A seed takes milliseconds. One that computes for this long is in a loop, and may be filling memory.
 const RUNAWAY: Duration = Duration::from_secs(60);
 
-/// The seeds being run, and since when.
-static RUNNING: Mutex<BTreeMap<u64, Instant>> = Mutex::new(BTreeMap::new());
+/// The seeds being run.
+static RUNNING: Mutex<BTreeMap<u64, Stopwatch>> = Mutex::new(BTreeMap::new());
+
+/// Counts one thread's time on a core, or real time if the system does not tell.
+struct Stopwatch {
+    began: Instant,
+    statistics: PathBuf,
+    used_before: Duration,
+}
+
+impl Stopwatch {
+    fn start() -> Self {
+        let statistics = fs::canonicalize("/proc/thread-self/schedstat").unwrap_or_default();
+        let this = Self { began: Instant::now(), statistics, used_before: Duration::ZERO };
+        Self { used_before: this.elapsed(), ..this }
+    }
+
+    fn elapsed(&self) -> Duration {
+        let figures = fs::read_to_string(&self.statistics).unwrap_or_default();
+        let nanos = figures.split(' ').next().and_then(|it| it.parse().ok());
+        nanos.map_or(self.began.elapsed(), Duration::from_nanos).saturating_sub(self.used_before)
+    }
+}
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
@@ -145,7 +168,8 @@ fn rule(name: &str) -> Result<Rule, String> {
 }
 
 fn run_watched(seed: u64, options: Options) -> Report {
-    RUNNING.lock().unwrap().insert(seed, Instant::now());
+    let watch = Stopwatch::start();
+    RUNNING.lock().unwrap().insert(seed, watch);
     let report = run(seed, options);
     RUNNING.lock().unwrap().remove(&seed);
     report
@@ -156,7 +180,7 @@ fn stop_runaways(limit: Duration) {
     loop {
         std::thread::sleep(RUNAWAY / 20);
         let running = RUNNING.lock().unwrap();
-        if let Some((seed, _)) = running.iter().find(|(_, began)| began.elapsed() > limit) {
+        if let Some((seed, _)) = running.iter().find(|(_, watch)| watch.elapsed() > limit) {
             println!("seed {seed} failed: it is still running after {limit:?}");
             std::process::exit(1);
         }

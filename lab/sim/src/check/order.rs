@@ -52,23 +52,6 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     let mut transactions = transactions(history, serial)?;
     locate_cuts(&mut transactions);
     transactions.sort_by_key(|tx| (tx.timestamp, tx.effect));
-    if std::env::var("DUMP").is_ok() {
-        for tx in &transactions {
-            println!(
-                "TX {:?} @{} {:?} {}..{} acc {:?} lacks {:?} cut {} rot {:?} {:?}",
-                tx.id,
-                tx.timestamp.0,
-                tx.effect,
-                tx.began.0,
-                tx.known.0,
-                tx.accepted,
-                tx.lacks_from,
-                tx.is_on_cut,
-                tx.rotated,
-                tx.ops
-            );
-        }
-    }
     // Queues do not always change in the order of acceptance, so a cut may have been located wrongly.
     find_order(&transactions).or_else(|_| {
         transactions.iter_mut().for_each(|tx| tx.lacks_from = None);
@@ -87,11 +70,13 @@ fn find_order(transactions: &[Transaction]) -> Verdict {
     if search.run() {
         return Ok(());
     }
-    let stuck = search.first_stuck.iter().map(|&i| &transactions[i]).map(|tx| {
-        format!(
-            "\n  {:?} at {}, from {} to {}: {:?}",
-            tx.id, tx.timestamp, tx.began.0, tx.known.0, tx.ops
-        )
+    let show = |i: usize| {
+        let Transaction { id, timestamp, began, known, ops, .. } = &transactions[i];
+        format!("{id:?} at {timestamp}, from {} to {}: {ops:?}", began.0, known.0)
+    };
+    let stuck = search.first_stuck.iter().map(|&(i, behind)| match behind {
+        Some(earlier) => format!("\n  {}\n    which follows {}", show(i), show(earlier)),
+        None => format!("\n  {}", show(i)),
     });
     Promise::InOrder.broken(format!("none of these can come next:{}", stuck.collect::<String>()))
 }
@@ -253,7 +238,8 @@ struct Search<'a> {
     placed: Vec<bool>,
     state: FxHashMap<Key, Thing>,
     dead_ends: FxHashSet<Vec<bool>>,
-    first_stuck: Vec<usize>,
+    /// Those that had begun at the first dead end, each with one that it had to follow.
+    first_stuck: Vec<(usize, Option<usize>)>,
 }
 
 impl Search<'_> {
@@ -285,18 +271,22 @@ impl Search<'_> {
         if self.dead_ends.len() > MAX_DEAD_ENDS || self.dead_ends.contains(&self.placed) {
             return None;
         }
-        for (nth, &i) in left.iter().enumerate().filter(|&(_, &i)| i >= from) {
+        let ahead_of = |i: usize| {
+            let mut earlier = left.iter().copied().take_while(|&e| e < i);
+            earlier.find(|&e| transactions[e].conflicts_with(&transactions[i]))
+        };
+        for &i in left.iter().filter(|&&i| i >= from) {
             let next = &transactions[i];
             if next.began <= horizon
-                && !left[..nth].iter().any(|&e| transactions[e].conflicts_with(next))
+                && ahead_of(i).is_none()
                 && let Some(changed) = self.outcome(next)
             {
                 return Some((i, changed));
             }
         }
         if self.dead_ends.is_empty() {
-            self.first_stuck = left;
-            self.first_stuck.retain(|&i| transactions[i].began <= horizon);
+            let begun = left.iter().filter(|&&i| transactions[i].began <= horizon);
+            self.first_stuck = begun.map(|&i| (i, ahead_of(i))).collect();
         }
         self.dead_ends.insert(self.placed.clone());
         None
