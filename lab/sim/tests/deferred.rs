@@ -413,14 +413,16 @@ fn putting_an_item_back_wakes_no_one_unless_that_changes_the_order() {
 }
 
 /// The claim's connection breaks while its host is down, so its worker must ask whether it has committed.
+/// A claim that begins only then must first enrol there.
 #[test]
 fn a_claim_that_was_handed_back_gets_an_item_in_time_once_the_outage_ends() {
-    for outage_ms in (3000..4000).step_by(25) {
+    for (outage_ms, is_early) in (3000..4000).step_by(25).flat_map(|it| [(it, true), (it, false)]) {
         let story = |world: &mut World| {
             let [jobs] = queues(world, [1])?;
-            let call = begin(world, 2, [claim(&[jobs])]);
+            let early = is_early.then(|| begin(world, 2, [claim(&[jobs])]));
             [1, 2].into_iter().for_each(|it| world.inflict(Fault::Kill(NodeId(it))));
             world.inflict(Fault::Disconnect(2));
+            let call = early.unwrap_or_else(|| begin(world, 2, [claim(&[jobs])]));
             world.run_for(ms(outage_ms));
             for node in [1, 2].map(NodeId) {
                 world.inflict(Fault::Restart(node, tessel_sim::Comeback::Intact));

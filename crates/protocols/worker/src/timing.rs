@@ -29,8 +29,8 @@ pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
 /// How long a worker keeps a query that its gateway has handed back as stuck. A host has a blocked
 /// query sent again as often.
 pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
-/// The same for a claim's outcome. Its call is as good as parked, and cannot wake until that is known.
-pub const CLAIM_SET_ASIDE_PAUSE: Duration = part(WAKE_DEADLINE, 1, 4);
+/// The same for an enrolment, or the outcome of deferred operations. The call may be as good as parked.
+pub const BRIEF_SET_ASIDE_PAUSE: Duration = part(WAKE_DEADLINE, 1, 4);
 /// The pause between the messages in which a worker reports many dropped references.
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 /// A park that follows a longer enrolment than this is woken without delay, as a repeated one is.

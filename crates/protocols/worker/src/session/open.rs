@@ -28,7 +28,7 @@ pub struct Open {
     resolving: bool,
     /// Whether it is a claim that may be waiting for an item. Until it is in doubt it counts as a park.
     pub stands: bool,
-    was_claim: bool,
+    had_operations: bool,
     /// Whether a call still wants the response. Only a commit outlives its call.
     pub wanted: bool,
     pub waker: Option<Waker>,
@@ -42,11 +42,11 @@ pub enum Stage {
 
 impl Open {
     pub fn new(request: Request, enrolled_at: Vec<HostId>, need: Option<Need>) -> Self {
-        let stands = request.may_stand();
+        let had_operations = request.parts().any(Part::has_operations);
         Self {
             need,
-            stands,
-            was_claim: stands,
+            stands: request.may_stand(),
+            had_operations,
             request,
             enrolled_at,
             stage: Stage::Unsent,
@@ -107,7 +107,11 @@ impl Open {
 
     /// How long it is set aside once the gateway has handed it back.
     pub fn pause_if_stuck(&self) -> Duration {
-        if self.was_claim { timing::CLAIM_SET_ASIDE_PAUSE } else { timing::SET_ASIDE_PAUSE }
+        let delays_wakeup = match &self.request {
+            Request::Query { queries, .. } => matches!(queries[0].1, Query::Enrol(_)),
+            _ => self.had_operations,
+        };
+        if delays_wakeup { timing::BRIEF_SET_ASIDE_PAUSE } else { timing::SET_ASIDE_PAUSE }
     }
 
     /// Whether it is to wait for a connection however long that takes.
