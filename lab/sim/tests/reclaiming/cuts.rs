@@ -1,8 +1,9 @@
 //! What a cut keeps from being reclaimed, and for how long.
 
-use tessel_sim::Packet;
+use tessel_base::Pace;
 use tessel_sim::history::End;
-use tessel_wire::{Query, host};
+use tessel_sim::{Order, Packet};
+use tessel_wire::{Query, Standing, host};
 
 use crate::*;
 
@@ -156,4 +157,27 @@ fn one_whose_nodes_cannot_reach_that_leader_fails_instead_of_giving_a_dead_handl
     let story = || snapshot_under_another_leader(0, Read(A), |it| it.inflict(Fault::Isolate(ONE)));
     assert_eq!(story(), (Residence::Gone, false));
     assert_eq!(rules::ReferencesNeedCover.broken_in(story), (Residence::Gone, true));
+}
+
+/// An image outlives its dead reader by a lease, and a cover its last renewal by another.
+#[test]
+fn a_cover_is_not_renewed_to_outlast_the_image_of_a_dead_reader() {
+    holds(4, |world| {
+        world.snapshot(2, [Read(A), Sleep(2 * MINUTE)]);
+        world.run_for(ms(100));
+        world.inflict(Fault::Order(Order::Stand(ONE, Standing::Drained)));
+        let renewals = Rc::new(Cell::new(0));
+        let count = renewals.clone();
+        world.hold(move |packet| {
+            count.update(|it| it + u32::from(packet.from == ONE && is_renewal(packet)));
+            false
+        });
+        world.run_for(MINUTE);
+        world.inflict(Fault::KillWorker(2));
+        world.run_for(Pace::default().snapshot_lease() / 2);
+        assert!(renewals.take() > 0);
+        world.run_for(MINUTE);
+        assert_eq!(renewals.get(), 0);
+        Ok(())
+    });
 }
