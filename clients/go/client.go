@@ -134,15 +134,24 @@ func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, 
 	next := &attempt{}
 	call, stop, err := c.start(ctx, next.fields(), verb, argument)
 	defer stop()
+	defer func() {
+		if err == nil && next.number != 0 { // The body has ended its goroutine.
+			next.client, next.call = c, call
+			_ = (&Tx{attempt: next, scope: next.scope}).do(nil, "end", "abandoned")
+		}
+	}()
 	for err == nil {
 		next.client, next.call, next.ctx, next.mayRerun = c, call, ctx, verb == "begin"
 		tx := &Tx{attempt: next, scope: next.scope, actions: &actions{}}
-		outcome, failure := tx.run(body)
-		if ctx.Err() != nil {
-			c.cancel(call) // The watcher that start set up may not have run yet.
-		}
-		next = &attempt{}
-		if err = tx.do(next.fields(), "end", outcome); err == nil && next.number == 0 {
+		failure := tx.run(body, func(outcome string) bool {
+			if ctx.Err() != nil {
+				c.cancel(call) // The watcher that start set up may not have run yet.
+			}
+			next = &attempt{}
+			err = tx.do(next.fields(), "end", outcome)
+			return err == nil && next.number != 0
+		})
+		if err == nil && next.number == 0 {
 			if failure == nil {
 				tx.slots.fill(next.results)
 				tx.actions.run()

@@ -182,15 +182,19 @@ func (d Delay) Wait(tx *Tx) error {
 	return tx.Check(over)
 }
 
-// run runs the body of a transaction. If that panics, the transaction is dropped.
-func (tx *Tx) run(body func(*Tx) error) (outcome string, err error) {
+// run runs the body of a transaction, and has end report its outcome and say whether it is to rerun.
+//
+// A panic is an outcome like an error, since it may have come of a read that was out of date.
+func (tx *Tx) run(body func(*Tx) error, end func(outcome string) (reruns bool)) (err error) {
+	outcome := "failed" // This stands if the body panics.
 	defer func() {
-		if tx.ended.Store(true); outcome == "" {
-			_ = tx.do(nil, "end", "abandoned")
+		if tx.ended.Store(true); end(outcome) {
+			_ = recover()
 		}
 	}()
 	err = body(tx)
-	return outcomeOf(err), err
+	outcome = outcomeOf(err)
+	return err
 }
 
 // branch runs body as a branch, which is undone by the rule that undo gives for its error.

@@ -98,6 +98,8 @@ pub struct Options {
     pub trees: bool,
     /// Whether a consumer follows the feed. It cannot be combined with `restores`.
     pub feed: bool,
+    /// Whether workers guess their first reads, however often they are wrong.
+    pub guesses: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -112,6 +114,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     (plan.has_timers, plan.has_snapshots) = (options.timers, options.snapshots);
     plan.has_trees = options.trees;
     plan.has_feed = options.feed;
+    plan.hardware.guesses_recklessly = options.guesses;
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];

@@ -65,6 +65,9 @@ struct Arguments {
     /// Make outages long, and have gateways hand back all but a few of the requests that wait for them
     #[arg(long, conflicts_with = "hours")]
     hand_backs: bool,
+    /// Have workers guess their first reads, however often they are wrong
+    #[arg(long)]
+    guesses: bool,
     /// Have bodies use copied variables and counter fields
     #[arg(long, conflicts_with = "restore")]
     kinds: bool,
@@ -151,6 +154,7 @@ fn main() -> ExitCode {
         grows: arguments.grow,
         trees: arguments.trees,
         feed: arguments.feed,
+        guesses: arguments.guesses,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

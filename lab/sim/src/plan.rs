@@ -68,6 +68,7 @@ impl Plan {
             retention: Retention(dice.pick(&[0, 0, 1, 10])),
             direct_enrolments: None,
             firm_after: None,
+            guesses_recklessly: false,
             renames_machines: false,
             layout: "",
         };

@@ -446,6 +446,24 @@ fn stuck_is_no_outcome() {
 }
 
 #[test]
+fn guesses_are_borne_out() {
+    let options = Options { guesses: true, ..Options::default() };
+    seeds_with_options_need(rules::GuessesAreBorneOut, options);
+}
+
+#[test]
+fn guesses_overlap() {
+    let options = Options { guesses: true, ..Options::default() };
+    seeds_with_options_need(rules::GuessesOverlap, options);
+}
+
+#[test]
+fn guesses_are_conditions() {
+    let options = Options { guesses: true, ..Options::default() };
+    seeds_with_options_need(rules::GuessesAreConditions, options);
+}
+
+#[test]
 fn assumptions_are_checked() {
     seeds_with_options_need(
         rules::AssumptionsAreChecked,

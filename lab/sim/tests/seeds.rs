@@ -192,6 +192,11 @@ fn so_do_they_when_gateways_hand_back_what_waits_for_an_outage() {
 }
 
 #[test]
+fn seeds_with_guessed_reads_keep_every_promise() {
+    check_seeds(Options { guesses: true, ..Options::default() }, &["attempt: woken"]);
+}
+
+#[test]
 fn seeds_with_copied_variables_and_counter_fields_keep_every_promise() {
     check_seeds(Options { kinds: true, ..Options::default() }, &["attempt: woken"]);
 }
@@ -211,6 +216,7 @@ fn seeds_with_deferred_operations_keep_every_promise() {
         Options { snapshots: true, ..deferred },
         Options { sponsors: true, ..deferred },
         Options { hand_backs: true, ..deferred },
+        Options { guesses: true, ..deferred },
     ] {
         check_many_seeds(SEEDS / 5, options, &[]);
     }

@@ -88,7 +88,7 @@ impl Attempt {
 
     /// Whether the body has gone on from something that only a commit can check.
     pub fn has_presumed(&self) -> bool {
-        !(self.presumed.is_empty() && self.presumed_records.is_empty())
+        !(self.presumed.is_empty() && self.presumed_records.is_empty()) || self.view.has_guess()
     }
 
     pub fn is_holding(&self) -> bool {

@@ -103,6 +103,11 @@ impl Changes {
         self.cells.get(&key).inspect(|_| self.note_look(key))
     }
 
+    /// The values that have been written, by key.
+    pub fn sets(&self) -> impl Iterator<Item = (Key, &Value)> {
+        self.cells.iter().filter_map(|(&key, change)| Some((key, change.value()?)))
+    }
+
     /// The values written to `first` and to the later elements of its variable, by index.
     pub fn sets_from(&self, first: Key) -> impl Iterator<Item = (u64, &Value)> {
         let cells = self.cells.iter_from(first).take_while(move |(key, _)| key.var == first.var);

@@ -95,6 +95,10 @@ impl Tx {
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
         let checks = self.with(|state| {
+            if state.guess(&wants, self.worker()) {
+                return Ok(None);
+            }
+            wants.extend(state.attempt.view.guessed().iter().map(|&key| (key, Want::Exact)));
             let checks = state.stamp_checks(&wants, self.home());
             wants.extend(checks.iter().map(|check| check.want()));
             for (key, want) in wants {
@@ -103,8 +107,12 @@ impl Tx {
                     None => asks.push(state.locks.ask(key, want)),
                 }
             }
-            if asks.is_empty() { Ok(checks) } else { state.attempt.view.is_open().map(|()| checks) }
+            if !asks.is_empty() {
+                state.attempt.view.is_open()?;
+            }
+            Ok(Some(checks))
         })?;
+        let Some(checks) = checks else { return Ok(()) };
         self.add_speculative_takes(&mut asks)?;
         let mut fetched = self.fetch(asks).await?;
         if fetched.conflict {
@@ -243,6 +251,7 @@ impl Tx {
             let view = &mut state.attempt.view;
             let extension = view.extension_for(&new);
             if extension.is_none() {
+                view.replace_guesses(&new)?;
                 new.drain(..).try_for_each(|new| view.admit(new))?;
                 state.check_reads_fit()?;
             }

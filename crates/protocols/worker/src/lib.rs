@@ -24,6 +24,7 @@ mod expiry;
 mod feed;
 mod fetch;
 mod fields;
+mod guess;
 mod holding;
 mod layouts;
 mod locks;

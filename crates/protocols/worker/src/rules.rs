@@ -7,9 +7,15 @@ tessel_base::rules! {
     IntervalsOverlap,
     /// An attempt that meets two terms of one host reruns.
     OneTermPerHost,
+    /// A body that was shown a guess is shown nothing more until a host has given the same value.
+    GuessesAreBorneOut,
+    /// A body is shown two guesses only if both were true at one timestamp.
+    GuessesOverlap,
 
     // Committing.
 
+    /// A commit that rests on a guess has the guessed version as a condition.
+    GuessesAreConditions,
     /// A body's own error is confirmed like a read-only transaction.
     ErrorIsConfirmed,
     /// A call that writes nothing returns only if every answer but its last is still true.

@@ -6,6 +6,7 @@
 //! - Everything from one host is from one term.
 //! - A speculative value has no validity interval. So a view that has one contains only the answers
 //!   that came with it from its batch.
+//! - [Guesses](crate::guess) are alone in the view, until answers replace them.
 //! - Nothing leaves the view, because what an abandoned branch saw still decided what the body did.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,9 +21,12 @@ use tessel_wire::{
 };
 
 use super::Stop;
-use super::small_map::SmallMap;
+use super::small_map::{SmallMap, emptied};
 use super::taken::TakenIndexes;
 use crate::rules;
+
+/// The most reads of one attempt that may be guessed.
+const MAX_OPENING: usize = 8;
 
 /// One answer from a host, not yet shown to the body.
 pub struct Sighting {
@@ -117,11 +121,17 @@ pub struct View {
     has_speculative_value: bool,
     /// Whether some answer was not confirmed when it was sent.
     has_unconfirmed: bool,
+    /// The plain variables that the body read, one by one, before anything else.
+    pub opening: Vec<Key>,
+    /// How many of those are only guessed, and the first and last timestamps at which all the guesses were true.
+    guesses: usize,
+    guessed_span: Option<(Timestamp, Timestamp)>,
 }
 
 impl View {
     pub fn emptied(&mut self) -> Self {
-        let mut emptied = Self { hosts: self.hosts.emptied(), ..Self::default() };
+        let (hosts, opening) = (self.hosts.emptied(), emptied(&mut self.opening));
+        let mut emptied = Self { hosts, opening, ..Self::default() };
         // Only a table of the least size is kept, since the order of the keys depends on the size.
         if self.keys.capacity() <= 3 {
             self.keys.clear();
@@ -146,6 +156,58 @@ impl View {
 
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty()
+    }
+
+    /// Notes that the body reads the plain variable `key` next. Returns whether that is part of its opening.
+    pub fn open_with(&mut self, key: Key) -> bool {
+        let is_opening = self.keys.len() == self.opening.len() && self.opening.len() < MAX_OPENING;
+        self.opening.extend(is_opening.then_some(key));
+        is_opening
+    }
+
+    /// Adds a guess that was true from its version to `until`, if the view has only guesses which were true
+    /// at one of those times. Returns whether it has.
+    pub fn guess(
+        &mut self,
+        key: Key,
+        (version, until): (Timestamp, Timestamp),
+        value: Value,
+    ) -> bool {
+        let (since, end) = self.guessed_span.unwrap_or((version, until));
+        let shared = (since.max(version), end.min(until));
+        let fits = self.keys.len() == self.guesses
+            && (shared.0 <= shared.1 || !rules::GuessesOverlap.kept());
+        if fits {
+            let exact = Some(Some(Content::Value(value)));
+            self.keys.insert(key, Known { exact, ..Known::blank(version, true) });
+            (self.guesses, self.guessed_span) = (self.guesses + 1, Some(shared));
+        }
+        fits
+    }
+
+    /// The variables whose values are guesses.
+    pub fn guessed(&self) -> &[Key] {
+        &self.opening[..self.guesses]
+    }
+
+    pub fn has_guess(&self) -> bool {
+        self.guesses > 0
+    }
+
+    /// Makes way for `new`, which must have the values that were guessed.
+    pub fn replace_guesses(&mut self, new: &[Sighting]) -> Result<(), Stop> {
+        let is_borne_out = |key: &Key| {
+            let Some(Some(Content::Value(guess))) = &self.keys[key].exact else { return false };
+            let has_guess = |found: &Found| matches!(found, Found::Value(it) if it == guess);
+            new.iter().any(|new| new.key == *key && has_guess(&new.seen.found))
+        };
+        if !self.guessed().iter().all(is_borne_out) && rules::GuessesAreBorneOut.kept() {
+            return Err(Stop::Conflict);
+        }
+        if std::mem::take(&mut self.guesses) > 0 {
+            self.keys.clear();
+        }
+        Ok(())
     }
 
     /// Fails if the view can admit no further round of answers.
@@ -236,20 +298,7 @@ impl View {
         same_term(host.term, new.term)?;
         let (condition, version) = (new.condition(), new.seen.version);
         let durable = new.seen.durable;
-        let blank = || Known {
-            version,
-            since: Timestamp::NEVER,
-            durable,
-            had_no_item: false,
-            is_unwatched: false,
-            exact: None,
-            bounds: Bounds::ANY,
-            items: Vec::new(),
-            taken: TakenIndexes::default(),
-            listings: BTreeMap::new(),
-            reports: Vec::new(),
-        };
-        let known = self.keys.entry(new.key).or_insert_with(blank);
+        let known = self.keys.entry(new.key).or_insert_with(|| Known::blank(version, durable));
         if new.seen.found == Found::Missing && new.key != new.key.var.head() {
             known.since = new.seen.since;
         }
@@ -382,6 +431,22 @@ impl View {
 }
 
 impl Known {
+    fn blank(version: Timestamp, durable: bool) -> Self {
+        Self {
+            version,
+            since: Timestamp::NEVER,
+            durable,
+            had_no_item: false,
+            is_unwatched: false,
+            exact: None,
+            bounds: Bounds::ANY,
+            items: Vec::new(),
+            taken: TakenIndexes::default(),
+            listings: BTreeMap::new(),
+            reports: Vec::new(),
+        }
+    }
+
     /// Returns whether the answer is new. Concurrent reads may bring the same answer twice.
     fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
         self.had_no_item |= seen.found == Found::Count(0) && want.is_take();

@@ -8,6 +8,7 @@ mod deserializing;
 mod errors;
 mod faults;
 mod feed;
+mod guesses;
 mod jobs;
 mod keys;
 mod kinds;

@@ -133,6 +133,9 @@ impl World {
         let worker = Worker::new(self.dice.seed(), hooks.clone());
         self.hardware.direct_enrolments.inspect(|&hosts| worker.limit_direct_enrolments(hosts));
         self.hardware.firm_after.inspect(|&refusals| worker.register_firmly_after(refusals));
+        if self.hardware.guesses_recklessly {
+            worker.guess_recklessly();
+        }
         let share = Arc::new(());
         self.clients.push(Client {
             context: Context::new(number, worker, self.history.clone()),

@@ -47,6 +47,8 @@ pub struct Hardware {
     pub direct_enrolments: Option<usize>,
     /// After how many refusals a call takes firm registrations, if sooner than as shipped.
     pub firm_after: Option<u32>,
+    /// Whether workers guess their first reads, however often they are wrong.
+    pub guesses_recklessly: bool,
     /// Whether the map has other names for the machines than their own, as with `--machine`.
     pub renames_machines: bool,
     /// A letter for each of the first nodes, joiners included. Nodes with the same letter share a
@@ -74,6 +76,7 @@ impl Hardware {
             retention: Retention::default(),
             direct_enrolments: None,
             firm_after: None,
+            guesses_recklessly: false,
             renames_machines: false,
             layout: "",
         }

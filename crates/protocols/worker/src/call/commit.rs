@@ -53,6 +53,11 @@ impl Call {
         if parts.values().any(Part::creates_record_table) {
             Box::pin(self.worker.require_record_tables()).await?;
         }
+        for &key in attempt.view.guessed().iter().filter(|_| rules::GuessesAreConditions.kept()) {
+            let version = attempt.view.known(key).expect("a guess is in the view").version;
+            let condition = ReadCondition::Version(key, version);
+            parts.entry(key.host()).or_default().conditions.push(condition);
+        }
         let enrolled_at = self.protect_commit(attempt, &mut parts).await?;
         add_conditions(attempt, &mut parts);
         self.stands = operations > 0 && parts.values().any(|it| it.takes().next().is_some());

@@ -138,7 +138,7 @@ impl Call {
                 Refusal::Unmet(Unmet::Retry) if self.is_still_patient(attempt, until) => aim,
                 Refusal::Unmet(Unmet::Elsewhere) if guard.is_some() => Aim::Guard,
                 Refusal::Unmet(Unmet::Disturbed) => Aim::Last { is_guard_prepared: true },
-                Refusal::Unmet(Unmet::Woken) if may_stand => {
+                Refusal::Unmet(Unmet::Woken) if may_stand && !attempt.view.has_guess() => {
                     (self.reason, self.locks) = (Reason::Woken, None);
                     (self.prefetch, self.retried) = (Prefetch::default(), false);
                     return Ok(Some(Finish::Rerun));

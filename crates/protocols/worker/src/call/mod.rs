@@ -17,9 +17,11 @@ mod slow;
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::mem;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::{Pin, pin};
 use std::task::Poll;
 
+use futures_util::FutureExt;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
 
@@ -213,6 +215,7 @@ impl Call {
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
         let mut expected = self.worker.session().patterns.of(self.kind);
         expected.is_read_only &= self.attempts == 0;
+        expected.reads_afresh |= self.attempts > 0;
         let expected = (locks.attempt == 1).then_some(expected);
         let may_defer = !mem::take(&mut self.runs_in_place) && locks.attempt < IN_PLACE_FROM;
         self.has_stood = false;
@@ -244,9 +247,32 @@ impl Call {
     /// Ends the attempt whose body has returned: commits it, confirms it, or parks until it is
     /// worth running again. After an error the call is over.
     pub async fn finish(&mut self, succeeded: bool) -> Result<Finish, Error> {
+        let guessed = self.tx.as_ref().map(Tx::guessed).unwrap_or_default();
+        let finish = self.conclude(succeeded, !guessed.is_empty()).await;
+        if guessed.is_empty() || matches!(finish, Ok(Finish::Done)) {
+            return finish;
+        }
+        self.worker.session().guesses.withdraw(&guessed);
+        match finish {
+            Ok(_) | Err(Error::Timeout | Error::Closed) => finish,
+            // A guess may have led the body astray.
+            Err(_) => {
+                self.locks = self.tx.take().map(|tx| tx.end().locks).or(self.locks.take());
+                Ok(self.rerun_in_place())
+            }
+        }
+    }
+
+    async fn conclude(&mut self, succeeded: bool, has_guess: bool) -> Result<Finish, Error> {
         let tx = self.tx.as_ref().expect("an attempt has begun");
         if succeeded {
             tx.require_finished_operations();
+        }
+        if has_guess
+            && !(succeeded && tx.will_commit())
+            && let Err(Stop::Error(error)) = boxed(|| tx.learn(Vec::new())).await
+        {
+            return Err(error);
         }
         if tx.has_read_copied() {
             self.stamps = tx.stamps_for_rerun();
@@ -312,6 +338,9 @@ impl Call {
         for later in attempt.results.iter().filter(|_| succeeded) {
             later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it));
         }
+        if let Some(timestamp) = self.timestamp {
+            self.worker.remember(attempt, timestamp, self.reason == Reason::Conflict);
+        }
     }
 
     /// Ends the call at its deadline. Unless this returns an `InDoubt`, nothing is ever applied.
@@ -329,15 +358,21 @@ impl Call {
             let result = {
                 let body = body.clone();
                 let mut body = pin!(as_body(|| body(&tx)));
-                until(cancel.as_mut(), pin!(poll_fn(|cx| as_body(|| body.as_mut().poll(cx)))))
-                    .await?
+                let body = poll_fn(|cx| as_body(|| body.as_mut().poll(cx)));
+                match until(cancel.as_mut(), pin!(AssertUnwindSafe(body).catch_unwind())).await? {
+                    Err(panic) if tx.guessed().is_empty() => resume_unwind(panic),
+                    result => result,
+                }
             };
             // A body that overran its deadline can still be stopped before its commit is sent.
             if poll_fn(|cx| Poll::Ready(cancel.as_mut().poll(cx).is_ready())).await {
                 return Err(Error::Timeout.into());
             }
-            match until(cancel.as_mut(), pin!(self.finish(result.is_ok()))).await?? {
-                Finish::Done => return result.map_err(Failure::Body),
+            let succeeded = matches!(result, Ok(Ok(_)));
+            match until(cancel.as_mut(), pin!(self.finish(succeeded))).await?? {
+                Finish::Done => {
+                    return result.unwrap_or_else(|it| resume_unwind(it)).map_err(Failure::Body);
+                }
                 Finish::InDoubt(doubt) => return Err(Failure::InDoubt(doubt)),
                 Finish::Rerun => {}
             }
@@ -378,10 +413,9 @@ impl Call {
     fn learn_from(&self, attempt: &Attempt, first_pop: Option<Key>, ran_to_end: bool) -> bool {
         let (view, session) = (&attempt.view, &mut *self.worker.session());
         let mut pattern = session.patterns.of(self.kind);
-        pattern.is_read_only = ran_to_end
-            && attempt.changes.is_empty()
-            && view.is_one_answer()
-            && !attempt.is_holding();
+        pattern.reads_afresh = ran_to_end && attempt.changes.is_empty();
+        pattern.is_read_only =
+            pattern.reads_afresh && view.is_one_answer() && !attempt.is_holding();
         // A consumer that has found nothing to take has not shown what it does with an item.
         let has_popped =
             first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item));

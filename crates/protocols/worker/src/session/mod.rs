@@ -41,6 +41,7 @@ use self::open::{Open, Stage};
 use self::releases::Releases;
 pub use self::room::Need;
 use self::room::Room;
+use super::guess::Guesses;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
 use crate::small_map::SmallMap;
@@ -64,6 +65,7 @@ pub struct Session {
     pub names: Names,
     pub take_history: TakeHistory,
     pub patterns: Patterns,
+    pub guesses: Guesses,
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
     /// The newest format that the connection's node knows.
@@ -126,6 +128,7 @@ impl Session {
             names,
             take_history: TakeHistory::default(),
             patterns: Patterns::default(),
+            guesses: Guesses::default(),
             welcome: None,
             node_format: Format::NEWEST,
             stocked_guard: None,
