@@ -5,7 +5,7 @@ import "testing"
 func TestAPanicFromAWrongGuessDoesNotReachTheCaller(t *testing.T) {
 	c, other := connect(t), connect(t)
 	counter := newCounter(t, c)
-	setting, err := Atomically(t.Context(), c, func(tx *Tx) (TVar[int], error) { return NewVar(tx, 0) })
+	setting, err := Atomically(t.Context(), c, func(tx *Tx) (Var[int], error) { return NewVar(tx, 0) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,34 +21,38 @@ const MAX_DEPTH: usize = 64;
 /// See the [module](self).
 pub struct Recycler;
 
-/// A stack for each size. Each is its top block and its depth. A block's first word points to the
-/// block below.
-struct Stacks([Cell<(*mut u8, usize)>; MAX_WORDS + 1]);
+/// A stack for each size. The blocks are listed here and not linked, since following a link often missed the
+/// cache.
+struct Stacks {
+    depths: [Cell<usize>; MAX_WORDS + 1],
+    blocks: [[Cell<*mut u8>; MAX_DEPTH]; MAX_WORDS + 1],
+}
 
 thread_local! {
-    static STACKS: Stacks = const { Stacks([const { Cell::new((null_mut(), 0)) }; MAX_WORDS + 1]) };
+    static STACKS: Stacks = const {
+        Stacks {
+            depths: [const { Cell::new(0) }; _],
+            blocks: [const { [const { Cell::new(null_mut()) }; _] }; _],
+        }
+    };
 }
 
 impl Stacks {
     #[inline]
     fn pop(&self, words: usize) -> Option<*mut u8> {
-        let (top, depth) = self.0[words].get();
-        let rest = depth.checked_sub(1)?;
-        // SAFETY: the stack owns the block, and `push` wrote its first word.
-        self.0[words].set((unsafe { top.cast::<*mut u8>().read() }, rest));
-        Some(top)
+        let rest = self.depths[words].get().checked_sub(1)?;
+        self.depths[words].set(rest);
+        Some(self.blocks[words][rest].get())
     }
 
     /// Takes a block of `words` that no one else will use, and says whether there was room.
     #[inline]
     unsafe fn push(&self, words: usize, block: *mut u8) -> bool {
-        let (top, depth) = self.0[words].get();
-        if depth < MAX_DEPTH {
-            // SAFETY: every block has at least one word, and is aligned for it.
-            unsafe { block.cast::<*mut u8>().write(top) };
-            self.0[words].set((block, depth + 1));
-        }
-        depth < MAX_DEPTH
+        let depth = self.depths[words].get();
+        let Some(place) = self.blocks[words].get(depth) else { return false };
+        place.set(block);
+        self.depths[words].set(depth + 1);
+        true
     }
 }
 
