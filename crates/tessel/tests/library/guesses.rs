@@ -43,11 +43,10 @@ async fn mislead(
 }
 
 async fn is_harmless(react: impl AsyncFn(&Tx, &TVar<u64>) -> Attempt<()>) {
-    on_one_host_and_two(async |here, there| {
-        let (latest, returned) = mislead((&here, &there), &react).await;
-        assert_eq!(returned, latest);
-    })
-    .await;
+    let cluster = Cluster::start();
+    let (here, there) = (cluster.worker(0).await, cluster.worker(1).await);
+    let (latest, returned) = mislead((&here, &there), react).await;
+    assert_eq!(returned, latest);
 }
 
 #[tokio::test]
