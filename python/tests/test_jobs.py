@@ -115,11 +115,11 @@ def test_counts_and_pages_allow_for_their_own_transactions_timers(t):
     assert t.atomically(change_and_list) == t.atomically(jobs_in, queue, "delayed") == list("bdef")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_job_from_put_later_keeps_its_id_once_it_is_due(t):
+def test_a_job_from_put_later_keeps_its_id_once_it_is_due(t):
     queue = t.work_queue(3)
     timer = t.atomically(queue.put_later, "job", 3600)
-    [listed], _ = t.atomically(queue.page, "delayed")
+    with t.snapshot() as s:
+        [listed], _ = queue.page(s, "delayed")
     t.atomically(timer.reschedule, 0)
     t.atomically(lambda tx: tx.check(queue.len(tx)))
     assert t.atomically(queue.cancel, listed.id)

@@ -149,10 +149,12 @@ impl Leader {
                 && !self.scheduler.is_reserved(key)
                 && !view.intents.conflict_with(key, Access::WRITE)
         };
-        if taken.window.is_some() || bag.items.keys().any(is_free) {
-            return None;
-        }
-        as_plain_item(var.at(bag.candidates(&[]).map(|it| it.index).find(is_free)?), view.state)
+        taken.window.is_none().then_some(())?;
+        let key = var.at(bag.candidates(&[]).map(|it| it.index).find(is_free)?);
+        // A job from `put_later` has a record only for the sake of its id, so it keeps its turn.
+        let job = bag.jobs().job(key.index)?;
+        let is_plain = job.id.starts_with('#') && job.priority == 0;
+        (is_plain || !bag.items.keys().any(is_free)).then(|| as_plain_item(key, view.state))?
     }
 
     fn commit_for_jobs(

@@ -21,7 +21,7 @@ use siphasher::sip::SipHasher13;
 
 pub use self::question::{About, Counts, Cursor, Listed, Offer, Question, Report, State};
 pub use self::record::{Ending, Job, Rank, Stage};
-use crate::{Value, VarId};
+use crate::{Content, Value, VarId};
 
 /// A plain item is followed by the number of times that it has been claimed.
 pub const TRIES_BYTES: usize = size_of::<u32>();
@@ -102,6 +102,11 @@ pub fn bag_of(dead_letters: VarId) -> VarId {
 /// The variable that a work queue's handle refers to, and that keeps its bag and its dead letters.
 pub fn root_of(bag: VarId) -> VarId {
     VarId { serial: bag.serial.wrapping_add(1), ..bag }
+}
+
+/// What that variable holds. No program's value is like it, since it has references and no bytes.
+pub fn root_content(bag: VarId) -> Content {
+    Content::Value(Value::new(&[], vec![dead_letters_of(bag), bag]))
 }
 
 /// What a claim asks for.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Rank;
+use super::{JobKey, Rank};
 use crate::{Timestamp, Value, VarId};
 
 /// Where a job is in its life.
@@ -119,6 +119,31 @@ pub enum Listed {
     Letter(u64),
     /// The item of a timer. It was put by `put_later`, or claimed by a client of format 0.2.
     Timer(VarId),
+}
+
+impl Listed {
+    /// The id of a job that was given none.
+    pub fn id(self) -> String {
+        match self {
+            Self::At(index) => format!("#{:x}", JobKey::Item.at(index)),
+            Self::Letter(index) => format!("#dead-{index:x}"),
+            Self::Timer(VarId { maker, serial, .. }) => format!("#timer-{maker:x}-{serial:x}"),
+        }
+    }
+
+    /// The inverse of [`Self::id`], for a job of the queue with this `bag`.
+    pub fn parse(id: &str, bag: VarId) -> Option<Self> {
+        let number = |text| u64::from_str_radix(text, 16).ok();
+        let job = match Vec::from_iter(id.strip_prefix('#')?.split('-'))[..] {
+            [index] => Self::At(number(index)?),
+            ["dead", index] => Self::Letter(JobKey::Item.at(number(index)?)),
+            ["timer", maker, serial] => {
+                Self::Timer(VarId { maker: number(maker)?, serial: number(serial)? as u32, ..bag })
+            }
+            _ => return None,
+        };
+        (job.id() == id).then_some(job)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

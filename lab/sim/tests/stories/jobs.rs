@@ -159,6 +159,18 @@ fn jobs_with_no_record_are_listed_and_changed_by_their_ids() {
     assert_eq!((&claims[..2], &claims[2].0, &claims[3].0), (&expected[..], &job(1), &job(4)));
 }
 
+#[test]
+fn a_client_of_0_2_gets_a_delayed_job_from_a_queue_that_is_never_empty() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    transact(&mut world, async move |tx| queue.put_later(tx, &job(1), ms(1).into()));
+    world.run_for(ms(100));
+    let claims = [(); 3].map(|()| {
+        transact(&mut world, async move |tx| queue.put(tx, &job(0)));
+        claim_as_0_2(&mut world, queue, false).0
+    });
+    assert_eq!(claims, [0, 1, 0]);
+}
+
 fn hold_decisions(world: &mut World) {
     world.hold(|it| matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_))));
 }

@@ -23,6 +23,7 @@ use tessel_wire::host::Proposal;
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::*;
 
+use super::jobs::job_of_timer;
 use super::{CommitPolicy, Obstacle, Participant, wake_dormant};
 use crate::Step;
 use crate::request::{Commit, Firing, Wait};
@@ -62,7 +63,7 @@ impl Participant {
         if !restarts && !clocks.readings().is_due(clocks.deadline(armed)) {
             return Err(Unfired::NotDue);
         }
-        if !wake_dormant([timer, target].into_iter(), step) {
+        if !wake_dormant([timer, target, jobs::root_of(target)].into_iter(), step) {
             return Err(Unfired::Busy);
         }
         if self.is_being_created(target, step.state()) && rules::FiringWaitsForTarget.kept() {
@@ -109,7 +110,9 @@ impl Participant {
             Some(Delivery { target, item, .. })
                 if state.variable(target).and_then(Variable::items).is_some() =>
             {
-                vec![empty, Write::Put(target, item)]
+                let has_records = self.timer_clocks.format() >= Format::V0_3;
+                let job = has_records.then(|| job_of_timer(timer, target, &item, state)).flatten();
+                vec![empty, job.unwrap_or(Write::Put(target, item))]
             }
             // The target's creation was aborted, or a faulty client has named something that is no
             // bag or queue. The item is dropped.

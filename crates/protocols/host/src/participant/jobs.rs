@@ -227,6 +227,17 @@ impl Participant {
     }
 }
 
+/// The write that delivers a timer's `item`, if that is a new job for the work queue with this `bag`. As a plain
+/// item, the job would lose the id under which it has been listed.
+pub(super) fn job_of_timer(timer: VarId, bag: VarId, item: &Value, state: &State) -> Option<Write> {
+    let is_work_queue = state.cell(root_of(bag).head())?.content == root_content(bag);
+    let id = is_work_queue.then(|| Listed::Timer(timer).id())?;
+    let job = Job { id: &id, ..Job::of_item(Timestamp::NEVER.0, item) };
+    let jobs = state.variable(bag)?.items().filter(|it| it.may_have_jobs())?.jobs();
+    let slot = JobKey::slots(&id).into_iter().find(|&slot| jobs.job(slot).is_none())?;
+    (job.tries == 0).then(|| Write::Job(bag.at(slot), job.to_value()))
+}
+
 /// The writes that turn a ready job into a plain item, which is all that a client of format 0.2 can claim.
 pub fn as_plain_item(key: Key, state: &State) -> Option<Vec<Write>> {
     let job = jobs_of(key.var, state)?.job(key.index)?;

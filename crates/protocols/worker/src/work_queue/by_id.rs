@@ -10,34 +10,11 @@
 //! A job that has no record is given one when it is changed, and keeps its id.
 
 use tessel_wire::jobs::*;
-use tessel_wire::{Delivery, Due, Key, Value, VarId};
+use tessel_wire::{Delivery, Due, Key, Value};
 
 use super::{JobInfo, WorkQueue};
 use crate::attempt::{Attempt, Halt, each};
 use crate::{Error, Items, Stop, Tx};
-
-/// The id of a job that was given none.
-pub fn id_of(job: Listed) -> String {
-    match job {
-        Listed::At(index) => format!("#{:x}", JobKey::Item.at(index)),
-        Listed::Letter(index) => format!("#dead-{index:x}"),
-        Listed::Timer(VarId { maker, serial, .. }) => format!("#timer-{maker:x}-{serial:x}"),
-    }
-}
-
-/// The inverse of [`id_of`], for a job of the queue with this `bag`.
-fn parse(id: &str, bag: VarId) -> Option<Listed> {
-    let number = |text| u64::from_str_radix(text, 16).ok();
-    let job = match Vec::from_iter(id.strip_prefix('#')?.split('-'))[..] {
-        [index] => Listed::At(number(index)?),
-        ["dead", index] => Listed::Letter(JobKey::Item.at(number(index)?)),
-        ["timer", maker, serial] => {
-            Listed::Timer(VarId { maker: number(maker)?, serial: number(serial)? as u32, ..bag })
-        }
-        _ => return None,
-    };
-    (id_of(job) == id).then_some(job)
-}
 
 /// A job that has been found.
 struct Located {
@@ -107,7 +84,7 @@ impl Attempt {
     fn locate(&mut self, queue: WorkQueue, id: &str) -> Result<Option<Located>, Halt> {
         let bag = queue.ready();
         self.settle_endings(bag)?;
-        let listed = parse(id, bag);
+        let listed = Listed::parse(id, bag);
         if let Some(Listed::At(number)) = listed {
             return self.locate_by_number(queue, number);
         }

@@ -10,7 +10,6 @@ use tessel_wire::jobs::*;
 use tessel_wire::{Delivery, Key, Schedule, Value, VarId};
 
 use super::WorkQueue;
-use super::by_id::id_of;
 use crate::attempt::{Attempt, Halt, each};
 use crate::changes::Change;
 use crate::{Error, Items, Stop, Tx};
@@ -49,7 +48,7 @@ impl JobInfo {
         let mut job = Job::of(record)?;
         let text = |text: &str| (!text.is_empty()).then(|| text.to_owned());
         Some(Self {
-            id: text(job.id).unwrap_or_else(|| id_of(listed)),
+            id: text(job.id).unwrap_or_else(|| listed.id()),
             state: job.stage.state(),
             job: job.payload(),
             priority: job.priority,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tessel_wire::deferred::Returned;
 use tessel_wire::jobs::*;
-use tessel_wire::{Content, Delivery, Due, HostId, Shape, Value, VarId, limits};
+use tessel_wire::{Delivery, Due, HostId, Shape, Value, VarId, limits};
 
 pub use self::lease::Lease;
 pub use self::listing::{JobCounts, JobInfo};
@@ -98,7 +98,7 @@ impl Claim {
     /// The claim that a deferred take has made, if it took from a work queue.
     pub fn of(result: Returned) -> Option<Self> {
         let Granted { lease: (var, index), tries, job: (at, id) } = *result.lease?;
-        let id = if id.is_empty() && index != 0 { by_id::id_of(Listed::At(at)) } else { id };
+        let id = if id.is_empty() && index != 0 { Listed::At(at).id() } else { id };
         Some(Self { job: result.value, id, tries, lease: Lease { var, index } })
     }
 }
@@ -112,7 +112,7 @@ impl WorkQueue {
         let [dead, ready, root] = tx.worker().session().names.variables(host);
         tx.create_as(dead, Shape::Queue { capacity: None })?;
         tx.create_as(ready, Shape::Bag)?;
-        tx.create_as(root, Shape::One(Content::Value(Value::new(&[], vec![dead, ready]))))?;
+        tx.create_as(root, Shape::One(root_content(ready)))?;
         Ok(Self { root, max_tries })
     }
 
@@ -174,7 +174,7 @@ impl WorkQueue {
         let key = self.ready().at(JobKey::Generated.at(tx.draw_job_numbers(1)));
         tx.with(|state| {
             state.attempt.add_job(key, job);
-            Ok(Some(by_id::id_of(Listed::At(key.index))))
+            Ok(Some(Listed::At(key.index).id()))
         })
     }
 
