@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use tessel_state::{State, Variable};
 use tessel_wire::feed::{Change, Form, Lapse, Position, Terms, Transaction};
-use tessel_wire::jobs::{Job, Stage, TALLY};
+use tessel_wire::jobs::{Job, Stage, TALLY, dead_letters_of};
 use tessel_wire::log::Mutation;
 use tessel_wire::{
     Content, Delivery, HostId, Key, Schedule, Shape, Value, VarId, WallTime, expiry,
@@ -184,10 +184,9 @@ impl Record {
                 if let Some(&attempt) = reads.get(&position.tie) {
                     check_reads(&replayed.hosts, &history.attempt(attempt).ops, transaction)?;
                 }
-                transaction
-                    .changes
-                    .iter()
-                    .try_for_each(|it| apply(&mut replayed.hosts, it, *position))?;
+                let mut changes = transaction.changes.clone();
+                replayed.hosts.values().for_each(|state| state.locate_letters(&mut changes));
+                changes.iter().try_for_each(|it| apply(&mut replayed.hosts, it, *position))?;
             }
             replayed.stamp = to.stamp;
             let all = replayed.hosts.values().chain(backup.hosts.values());
@@ -239,7 +238,7 @@ fn content(hosts: &Hosts, key: Key) -> Option<Content> {
 }
 
 /// All that a variable holds: the cells that are not as a new table's, and the items, which a bag has in
-/// no order. Versions are left out, and so is when a timer is due, which a backup has in another form.
+/// no order, and which job each dead letter is. Versions are left out, and so is when a timer is due, which a backup has in another form.
 fn contents(hosts: &Hosts, var: VarId) -> Option<(BTreeMap<u64, Content>, Vec<Value>)> {
     let variable = variable(hosts, var)?;
     if let Some(cell) = variable.timer() {
@@ -257,14 +256,23 @@ fn contents(hosts: &Hosts, var: VarId) -> Option<(BTreeMap<u64, Content>, Vec<Va
     let mut cells = BTreeMap::from_iter(cells.filter(|(index, it)| !it.is_blank_at(*index)));
     let mut items =
         Vec::from_iter(variable.items().iter().flat_map(|it| it.items.values().cloned()));
-    if variable.items().is_some() && !hosts[&var.host].keeps_order(var) {
+    if variable.items().is_some_and(|it| !it.is_queue()) {
+        let places = places_of_dead_jobs(hosts, var).unwrap_or_default();
         cells.remove(&TALLY);
         cells.retain(|&index, content| {
             comparable(index, content).map(|it| *content = it).map_err(|it| items.push(it)).is_ok()
         });
         items.sort_by(|a, b| (a.bytes(), a.refs()).cmp(&(b.bytes(), b.refs())));
+        items.extend(places.iter().map(|index| Value::from(&index.to_be_bytes()[..])));
     }
     Some((cells, items))
+}
+
+/// For each of a work queue's dead letters in order, the index of the record that names it, or else zero.
+fn places_of_dead_jobs(hosts: &Hosts, bag: VarId) -> Option<Vec<u64>> {
+    let (bag, letters) = (variable(hosts, bag)?, variable(hosts, dead_letters_of(bag))?);
+    let dead = bag.jobs().map(|it| it.order().dead()).filter(|it| !it.is_empty())?;
+    Some(letters.items()?.items.keys().map(|it| dead.get(it).copied().unwrap_or(0)).collect())
 }
 
 /// A backup has the time at which an entry expires in another form.

@@ -54,8 +54,8 @@ use self::alarms::Alarms;
 use self::claims::Claims;
 use self::feed::Feed;
 pub use self::participant::covers::cover_of;
+pub use self::participant::{CutClocks, Owner, TimerClocks, wake_dormant};
 use self::participant::{DurableVote, Obstacle, Participant, Pause};
-pub use self::participant::{Owner, TimerClocks, wake_dormant};
 use self::request::{Asker, Commit, Firing, Wait, Work};
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::random::RandomScheduler;
@@ -305,7 +305,7 @@ impl Leader {
     /// by the clocks that come with the image.
     pub fn settle(
         host: HostId,
-        image: (State, TimerClocks),
+        image: (State, CutClocks),
         is_in: impl Fn(TxId) -> bool,
         returns: &BTreeMap<TxId, Arc<Returns>>,
     ) -> State {

@@ -134,6 +134,8 @@ tessel_base::rules! {
     CutProvesLead,
     /// No read passes the intents of a transaction whose prepare is in an image.
     ImagesCastVotes,
+    /// An image commits those transactions at their votes, so that their jobs come before those of later commits.
+    ImagesCommitAtVotes,
     /// A collection keeps what a snapshot's image refers to where the live state no longer does.
     ImagesKeepReferences,
     /// While an earlier leader's image may be read, a collection keeps whatever that could refer to.

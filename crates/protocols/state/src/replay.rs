@@ -4,16 +4,33 @@
 //! another index than its host later gave it, and under a higher one than the items that follow it.
 //! In a work queue, one of the two may even have it as a plain item, and the other as a record.
 
+use std::collections::BTreeMap;
+
 use tessel_shapes::Jobs;
 use tessel_wire::feed::{Change, Form};
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::jobs::{Job, TALLY, bag_of};
+use tessel_wire::jobs::{Job, Stage, TALLY, bag_of, dead_letters_of};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Key, Timestamp, Value, VarId};
 
 use super::{Items, State};
 
 impl State {
+    /// Prepares one transaction's changes for [`Self::replay`]. Each dead letter that leaves with its record gets
+    /// the index that it has here, since other letters may be equal to it.
+    pub fn locate_letters(&self, changes: &mut [Change]) {
+        let moved = BTreeMap::from_iter(changes.iter().filter_map(|change| {
+            let Change::Cell { key, form: Form::Bag { .. }, old, .. } = change else { return None };
+            let there = dead_letters_of(key.var).at(letter_of(old)?);
+            Some((there, letter_of(&self.cell(*key)?.content)?))
+        }));
+        for change in changes {
+            if let Change::Item { key, is_put: false, .. } = change {
+                key.index = moved.get(key).copied().unwrap_or(key.index);
+            }
+        }
+    }
+
     /// Applies one change. The state's timestamp bound then covers it.
     pub fn replay(&mut self, change: Change) -> Result<(), FrameError> {
         let var = change.var();
@@ -25,7 +42,8 @@ impl State {
                 self.timestamp_bound = self.timestamp_bound.max(version);
                 let tally = Cell { version, content: Content::Count(0) };
                 self.apply(Mutation::Cell(var.at(TALLY), tally));
-                Mutation::Cell(key, Jobs::cell_for(key.index, new.content, version))
+                let content = self.with_own_letter(key, &old, &new.content).unwrap_or(new.content);
+                Mutation::Cell(key, Jobs::cell_for(key.index, content, version))
             }
             // The feed may have the changes to a count in another order than their versions.
             Change::Cell { key, new, .. } => {
@@ -36,10 +54,10 @@ impl State {
                     return Ok(());
                 };
                 match is_put {
-                    true => Mutation::Item(
-                        var.at(place_for(items, index, self.keeps_order(var))),
-                        Some(value),
-                    ),
+                    true => {
+                        let index = index.max(self.last_letter_named(var) + 1);
+                        Mutation::Item(var.at(place_for(items, index)), Some(value))
+                    }
                     false => self.removal(var.at(index), &value),
                 }
             }
@@ -57,10 +75,24 @@ impl State {
         Ok(())
     }
 
-    /// Whether `var` is a queue whose items are in the feed's order. Deaths commute, so dead letters are not.
-    pub fn keeps_order(&self, var: VarId) -> bool {
-        self.variable(var).and_then(|it| it.items()).is_some_and(Items::is_queue)
-            && self.variable(bag_of(var)).and_then(|it| it.jobs()).is_none()
+    /// The jobs of the work queue whose dead letters `var` is, if it is any's.
+    fn jobs_behind(&self, var: VarId) -> Option<&Jobs> {
+        self.variable(bag_of(var))?.jobs()
+    }
+
+    /// The highest index in `var` that a dead job's record names. Its letter may have been taken.
+    fn last_letter_named(&self, var: VarId) -> u64 {
+        self.jobs_behind(var).and_then(|it| it.order().dead().get_max()).map_or(0, |it| it.0)
+    }
+
+    /// If `new` is a dead job's record, the same with the index that its letter has here.
+    fn with_own_letter(&self, key: Key, old: &Content, new: &Content) -> Option<Content> {
+        let letter = match Some(letter_of(new)?) == letter_of(old) {
+            true => letter_of(&self.cell(key)?.content)?,
+            // The job has just died, and its letter was put first.
+            false => self.variable(dead_letters_of(key.var))?.items()?.items.get_max()?.0,
+        };
+        Some(Content::Value(Job { stage: Stage::Dead { letter }, ..job_in(new)? }.to_value()))
     }
 
     /// Prepares to replace the record `old` at `key`, which this state may have elsewhere.
@@ -74,7 +106,7 @@ impl State {
             self.apply(self.removal(key, &item));
         }
         if let Some(items) = found.as_ref().and(self.variable(key.var)).and_then(|it| it.items()) {
-            let index = place_for(items, items.head.version.0, false);
+            let index = place_for(items, items.head.version.0);
             self.timestamp_bound = self.timestamp_bound.max(Timestamp(index));
             self.apply(Mutation::Item(key.var.at(index), found));
         }
@@ -83,9 +115,10 @@ impl State {
     /// Removes an item that its host had at `key`, or else a record that is as good.
     fn removal(&self, key @ Key { var, index }: Key, item: &Value) -> Mutation {
         let variable = self.variable(var);
-        if let Some(index) =
-            variable.and_then(|it| place_of(it.items()?, index, item, self.keeps_order(var)))
-        {
+        let items = variable.and_then(|it| it.items());
+        // A dead letter may be cancelled or revived from anywhere in its queue.
+        let is_pop = items.is_some_and(Items::is_queue) && self.jobs_behind(var).is_none();
+        if let Some(index) = items.and_then(|it| place_of(it, index, item, is_pop)) {
             return Mutation::Item(var.at(index), None);
         }
         let emptied = |mutation| match mutation {
@@ -110,25 +143,34 @@ impl State {
     }
 }
 
+fn job_in(content: &Content) -> Option<Job<'_>> {
+    if let Content::Value(record) = content { Job::of(record) } else { None }
+}
+
 fn item_in(key: Key, content: &Content) -> Option<Value> {
-    let Content::Value(record) = content else { return None };
-    Job::of(record)?.as_item(key.index)
+    job_in(content)?.as_item(key.index)
+}
+
+fn letter_of(content: &Content) -> Option<u64> {
+    if let Stage::Dead { letter } = job_in(content)?.stage { Some(letter) } else { None }
 }
 
 /// Where to put an item that its host put at `index`.
-fn place_for(items: &Items, index: u64, in_order: bool) -> u64 {
+fn place_for(items: &Items, index: u64) -> u64 {
     match items.items.get_max() {
-        Some((last, _)) if in_order || items.items.contains_key(&index) => index.max(last + 1),
+        Some((last, _)) if items.is_queue() || items.items.contains_key(&index) => {
+            index.max(last + 1)
+        }
         _ => index,
     }
 }
 
 /// Where to find an item that its host took from `index`. Equal items are as good as each other.
-fn place_of(items: &Items, index: u64, value: &Value, in_order: bool) -> Option<u64> {
+fn place_of(items: &Items, index: u64, value: &Value, is_pop: bool) -> Option<u64> {
     let mut equal = items.items.iter().filter(|it| it.1 == value).map(|it| *it.0);
-    match in_order {
-        true => equal.next(),
-        false if items.items.get(&index) == Some(value) => Some(index),
-        false => equal.next_back(),
+    match items.items.get(&index) {
+        Some(there) if there == value && !is_pop => Some(index),
+        _ if items.is_queue() => equal.next(),
+        _ => equal.next_back(),
     }
 }

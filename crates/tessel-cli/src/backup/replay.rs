@@ -169,9 +169,10 @@ impl Replay {
         Ok(false)
     }
 
-    fn apply(&mut self, Transaction { position, time, changes }: Transaction) -> Result<()> {
+    fn apply(&mut self, Transaction { position, time, mut changes }: Transaction) -> Result<()> {
         let just_before = WallTime(time.0.saturating_sub(1));
         self.reached = Moment { position, time: self.reached.time.max(just_before) };
+        self.state.locate_letters(&mut changes);
         Ok(changes.into_iter().try_for_each(|change| self.state.replay(change))?)
     }
 

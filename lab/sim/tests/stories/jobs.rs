@@ -204,6 +204,48 @@ fn a_job_whose_decision_comes_late_keeps_the_place_of_its_commit() {
     }
 }
 
+#[test]
+fn a_backup_has_an_undecided_job_before_those_of_later_commits() {
+    let order = || {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        counts(&mut world, queue);
+        hold_decisions(&mut world);
+        transact(&mut world, async move |tx| {
+            tx.write(A.var.at(101), job(1)).and(submit_to_group(queue, tx, 1, 0).await)
+        });
+        transact(&mut world, async move |tx| submit_to_group(queue, tx, 2, 0).await);
+        let backup = world.back_up_stamped().unwrap();
+        let jobs = backup.hosts[&B.host()].variable(queue.ready()).unwrap().jobs().unwrap();
+        let ready = jobs.order().ready_from(Cursor::Start);
+        Vec::from_iter(ready.map(|(_, index)| jobs.job(index).unwrap().bytes[0]))
+    };
+    assert_eq!([order(), rules::ImagesCommitAtVotes.broken_in(order)], [[1, 2], [2, 1]]);
+}
+
+#[test]
+fn a_dead_letter_whose_decision_comes_late_keeps_the_place_of_its_commit() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    let queue = WorkQueue { max_tries: 1, ..queue };
+    let [first, second] = [1, 2].map(|number| {
+        transact(&mut world, async move |tx| queue.put(tx, &job(number)));
+        transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).lease
+    });
+    hold_decisions(&mut world);
+    transact(&mut world, async move |tx| {
+        first.fail(tx, "", HOUR).await.and(tx.write(A.var.at(101), job(1)))
+    });
+    world.spawn(0, async move |context| {
+        let fail = async |tx: &Tx, _: &_| second.fail(tx, "", HOUR).await;
+        context.call_with_timer_events(fail, ms(20_000)).await;
+    });
+    world.run_for(ms(100));
+    world.release();
+    world.run_for(ms(100));
+    let letters = Items::Queue(queue.dead_letters());
+    let popped = [(); 2].map(|()| transact(&mut world, async move |tx| tx.pop(letters).await));
+    assert_eq!(popped, [job(1), job(2)]);
+}
+
 async fn submit_to_group(queue: WorkQueue, tx: &Tx, number: u8, priority: i32) -> Result<(), Stop> {
     let options = JobOptions { priority, group: Some("aisle".into()), ..Default::default() };
     queue.submit(tx, &job(number), &options).await.map(drop)

@@ -1,7 +1,8 @@
 //! How a part's writes to [work queues](tessel_wire::jobs) use their keys.
 //!
-//! - A write has its job and its lease alone. Its changes to the head, the tally and the dead letters
-//!   commute with those of other writes, so two writes conflict only if they are to the same job.
+//! - A write has its job and its lease alone. Its changes to the head and the tally commute with those of
+//!   other writes.
+//! - A death is a push to the dead letters, so those are in the order of their commits, as any queue's items are.
 //! - A claim takes a place in its group by escrow. So no more of a group are out than its limit allows,
 //!   whichever way undecided claims go.
 //! - A write that may make a job claimable counts as adding to the head, though its group may turn out to
@@ -140,7 +141,7 @@ impl Preview<'_> {
             accesses.extend(joined.map(|group| KeyAccess::new(var.at(group), Access::APPEND)));
             let letters = dead_letters_of(var);
             if transition.dies() && self.variable(letters).is_some_and(|it| it.items().is_some()) {
-                accesses.push(KeyAccess::adding(letters.head(), Access::APPEND, 1));
+                accesses.push(KeyAccess::adding(letters.head(), Access::PUSH, 1));
             }
             let [freed, taken] = transition.places();
             freed.inspect(|&group| groups.entry((var, group)).or_default().freed += 1);

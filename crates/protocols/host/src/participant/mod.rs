@@ -127,6 +127,15 @@ pub struct Participant {
     led_logged_at: Time,
 }
 
+/// A leader's clocks as a cut takes its image.
+#[derive(Clone)]
+pub struct CutClocks {
+    /// The clocks for timers.
+    pub timers: TimerClocks,
+    /// The leader's vote for each undecided transaction, or its clock if it has yet to vote.
+    votes: BTreeMap<TxId, Timestamp>,
+}
+
 impl Participant {
     /// Takes over from whatever the log holds. Read index rounds are numbered from after `round`.
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
@@ -187,10 +196,17 @@ impl Participant {
         }
     }
 
+    /// The clocks by which to settle an image that is taken now.
+    pub fn cut_clocks(&self) -> CutClocks {
+        let vote = |it: &Prepared| (it.proposal.id, it.vote.unwrap_or(self.clock.last()));
+        let votes = self.intents.transactions().map(vote).collect();
+        CutClocks { timers: self.timer_clocks.clone(), votes }
+    }
+
     /// Returns `image` with the prepared transactions that `is_in` selects committed, by these clocks.
     pub fn commit_prepared(
         host: HostId,
-        (image, clocks): (State, TimerClocks),
+        (image, clocks): (State, CutClocks),
         is_in: impl Fn(TxId) -> bool,
         returns: &BTreeMap<TxId, Arc<Returns>>,
     ) -> State {
@@ -199,9 +215,11 @@ impl Participant {
         let mut speculative = SpeculativeState::new(image);
         let mut step = Step { speculative: &mut speculative, now: Time(0) };
         let mut participant = Self::with_intents(host, Term(0), 0, &mut step);
-        participant.timer_clocks = clocks;
+        participant.timer_clocks = clocks.timers;
         for id in ids {
-            let timestamp = participant.cast_vote(id, step.now);
+            let new_vote = participant.cast_vote(id, step.now);
+            let vote = clocks.votes.get(&id).filter(|_| crate::rules::ImagesCommitAtVotes.kept());
+            let timestamp = vote.copied().unwrap_or(new_vote);
             participant.finish(id, timestamp, returns.get(&id).cloned(), &mut step);
         }
         speculative.into_state()

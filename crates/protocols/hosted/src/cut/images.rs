@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
-use tessel_host::{Leader, Owner, Step, TimerClocks};
+use tessel_host::{CutClocks, Leader, Owner, Step, TimerClocks};
 use tessel_io::disk::DiskJob;
 use tessel_state::{Image, State};
 use tessel_wire::backup::{Order, Report};
@@ -18,8 +18,8 @@ use super::snapshots::Snapshots;
 const PART_BYTES: usize = 128 << 10;
 
 pub(super) enum Stage {
-    /// The image, and the clocks for timers when it was taken.
-    Held(Box<State>, Box<TimerClocks>),
+    /// The image, and the leader's clocks when it was taken.
+    Held(Box<State>, Box<CutClocks>),
     /// A backup's settled image.
     Streaming(Box<dyn Iterator<Item = Mutation> + Send>),
     /// A snapshot's settled image.
@@ -94,7 +94,7 @@ impl Images {
             self.count_displaced(step.speculative);
         }
         let state = Box::new(step.speculative.state().clone());
-        self.stages.insert(owner, Stage::Held(state, leader.clocks().clone().into()));
+        self.stages.insert(owner, Stage::Held(state, leader.participant().cut_clocks().into()));
         Some(Report::Done)
     }
 
@@ -106,7 +106,7 @@ impl Images {
                 self.use_image(owner, host, Order::SettleWith(out, Vec::new()))
             }
             (Order::SettleWith(out, returns), Stage::Held(state, taken)) => {
-                let (out, taken) = (BTreeSet::from_iter(out), TimerClocks::clone(taken));
+                let (out, taken) = (BTreeSet::from_iter(out), CutClocks::clone(taken));
                 let image = (std::mem::take(&mut **state), taken.clone());
                 let state = Leader::settle(
                     host,
@@ -115,7 +115,9 @@ impl Images {
                     &BTreeMap::from_iter(returns),
                 );
                 let settled = match owner {
-                    Owner::Backup(_) => Stage::Streaming(Box::new(stream(state, taken).fuse())),
+                    Owner::Backup(_) => {
+                        Stage::Streaming(Box::new(stream(state, taken.timers).fuse()))
+                    }
                     Owner::Snapshot(_) => Stage::Readable(Image::new(&state).into()),
                 };
                 self.stages.insert(owner, settled);
