@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::deferred::{TakeFirst, Unmet, Update};
 use crate::fields::Expected;
 use crate::inspect::{Inspect, Inspection};
-use crate::jobs::{About, JobKey, Offer, Question, Report, dead_letters_of};
+use crate::jobs::{About, JobKey, Question, Report, dead_letters_of};
 use crate::reclaim::Enrolment;
 use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
@@ -150,7 +150,7 @@ impl Want {
 
     /// Whether it asks for a work queue's next job.
     pub fn is_claim(&self) -> bool {
-        matches!(self, Self::Jobs(question) if question.about == About::Next)
+        matches!(self, Self::Jobs(question) if matches!(question.about, About::Next(_)))
     }
 
     /// Whether the answer is a page of many cells or items.
@@ -239,6 +239,12 @@ impl Seen {
         size_of::<Self>() + on_heap
     }
 
+    /// The conditions besides [`Self::condition`], which only an answer that offers several jobs has.
+    pub fn further_conditions(&self, key: Key) -> impl Iterator<Item = ReadCondition> {
+        let offers = if let Found::Jobs(report) = &self.found { report.offers() } else { &[] };
+        offers.iter().skip(1).map(move |offer| offer.condition(key.var))
+    }
+
     /// What a commit must validate if it relies on this answer to `want` at `key`.
     pub fn condition(&self, key: Key, want: &Want) -> Option<ReadCondition> {
         match (&self.found, want) {
@@ -253,10 +259,8 @@ impl Seen {
             (&Found::Item { index, .. }, _) => {
                 Some(ReadCondition::Version(key.var.at(index), Timestamp(index)))
             }
-            (Found::Jobs(report), _) => Some(match **report {
-                Report::Next(Offer { index, version, .. }) => {
-                    ReadCondition::Version(key.var.at(index), version)
-                }
+            (Found::Jobs(report), _) => Some(match report.offers() {
+                [first, ..] => first.condition(key.var),
                 _ => ReadCondition::Version(key, self.version),
             }),
             // A variable's kind never changes.

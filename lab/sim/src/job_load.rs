@@ -98,7 +98,11 @@ impl JobLoad {
         while context.now() < end {
             let deferred = dice.chance(0.3).then(|| span(&mut dice).max(us(200)));
             let count = dice.pick(&[1, 1, 1, 2, 2, 4]) - usize::from(deferred.is_some());
-            let ops = Vec::from_iter((0..count).map(|_| self.choose(&mut dice)));
+            let mut ops = Vec::from_iter((0..count).map(|_| self.choose(&mut dice)));
+            // A host reserves jobs ahead only for a long run of claims.
+            if let [claim @ JobOp::Claim { is_try: true, .. }, other] = &ops[..] {
+                ops = [claim, other].repeat(6).into_iter().cloned().collect();
+            }
             let counter = dice.pick(&self.counters);
             let body = async |tx: &Tx, events: &Events| {
                 let gains = self.run_all(tx, &ops, events).await?;

@@ -4,10 +4,14 @@
 //! pages cover all four.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use tessel_shapes::{Behaviour, Candidate, Items, TimerClock, Variable};
 use tessel_wire::jobs::*;
-use tessel_wire::{Cell, Content, Delivery, Found, Timestamp, Value, VarId, limits};
+use tessel_wire::{
+    Cell, Content, Delivery, Found, Schedule, Span, Timestamp, Value, VarId, limits,
+};
 
 use crate::{ArmedTimers, Deadline};
 
@@ -17,7 +21,10 @@ pub struct QueueView<'a> {
     stored: &'a Items,
     /// The bag, with the attempt's writes.
     pub bag: Cow<'a, Items>,
-    question: &'a Question,
+    about: About,
+    /// The indexes that the attempt has written, and the version that they have in `bag`.
+    own: FxHashSet<u64>,
+    version: Timestamp,
 }
 
 /// The rest of the queue's host.
@@ -36,27 +43,39 @@ impl<'a> QueueView<'a> {
         if !stored.may_have_jobs() && !matches!(question.about, About::Item(_)) {
             return None;
         }
-        let mut bag = Cow::Borrowed(stored);
         let version = stored.head.version.max(stored.jobs().version()).next();
-        let tally = (!question.own.is_empty()).then_some((TALLY, Content::Count(0)));
-        let placed = |(index, record): &(u64, Value)| {
-            let job = Job::of(record).map(|job| job.placed_at(version).to_value());
-            (*index, Content::Value(job.unwrap_or_default()))
-        };
-        for (index, content) in tally.into_iter().chain(question.own.iter().map(placed)) {
-            match (JobKey::of(index), &content) {
-                (JobKey::Item, Content::Value(_)) => _ = bag.to_mut().set_item(index, None),
-                _ => _ = bag.to_mut().swap_cell(index, &mut Cell { version, content }),
-            }
-        }
-        Some(Self { var, stored, bag, question })
+        let (bag, own) = (Cow::Borrowed(stored), FxHashSet::default());
+        let mut view = Self { var, stored, bag, about: question.about, own, version };
+        question.own.iter().for_each(|(index, record)| view.write(*index, Job::of(record)));
+        Some(view)
     }
 
-    /// The answer that offers the job at `index`.
-    pub fn offer(&self, index: u64) -> Found {
-        if self.is_own(index) {
-            return Found::Jobs(Report::Own(index).into());
+    fn write(&mut self, index: u64, job: Option<Job>) {
+        let (bag, version) = (self.bag.to_mut(), self.version);
+        if self.own.is_empty() {
+            bag.swap_cell(TALLY, &mut Cell { version, content: Content::Count(0) });
         }
+        self.own.insert(index);
+        if JobKey::of(index) == JobKey::Item {
+            bag.set_item(index, None);
+        } else {
+            let record = job.map(|job| job.placed_at(version).to_value()).unwrap_or_default();
+            bag.swap_cell(index, &mut Cell { version, content: Content::Value(record) });
+        }
+    }
+
+    /// Goes on as if the attempt had claimed this job as one of a `run`.
+    pub fn pass(&mut self, offer: &Offer, run: Run) {
+        let (index, job) = offer.job().expect("only a job is offered");
+        let stage = Stage::waiting(Schedule::Unstarted(Span::Delay, Duration::MAX), true);
+        if index != offer.index {
+            self.write(offer.index, None);
+        }
+        self.write(index, (!run.frees_places).then(|| Job { stage, ..job.without_payload() }));
+    }
+
+    /// The offer of the stored job at `index`.
+    pub fn offer(&self, index: u64) -> Offer {
         let value = match self.stored.cell(index).map(|cell| &cell.content) {
             Some(Content::Value(record)) => record.clone(),
             _ => self.stored.items.get(&index).cloned().unwrap_or_default(),
@@ -66,14 +85,12 @@ impl<'a> QueueView<'a> {
             let own = self.bag.jobs().out(group) - self.stored.jobs().out(group);
             Some((group, i64::from(job.limit) - 1 - own))
         });
-        Found::Jobs(
-            Report::Next(Offer { index, version: self.stored.version(index), value, room }).into(),
-        )
+        Offer { index, version: self.stored.version(index), value, room }
     }
 
     /// Whether the attempt has itself written the job at `index`.
     pub fn is_own(&self, index: u64) -> bool {
-        self.question.own.iter().any(|it| it.0 == index)
+        self.own.contains(&index)
     }
 
     /// A version since which the job at `index` could have been claimed.
@@ -84,10 +101,11 @@ impl<'a> QueueView<'a> {
 
     /// The answer, if no other transaction is claiming any job.
     pub fn answer(&self, around: Surroundings) -> Found {
-        let report = match self.question.about {
-            About::Next => match self.bag.candidates(&[]).next() {
-                Some(job) => return self.offer(job.index),
-                None if self.question.own.is_empty() => return Found::Count(0),
+        let report = match self.about {
+            About::Next(_) => match self.bag.candidates(&[]).next() {
+                Some(job) if self.is_own(job.index) => Report::Own(job.index),
+                Some(job) => Report::Next(vec![self.offer(job.index)]),
+                None if self.own.is_empty() => return Found::Count(0),
                 None => Report::Nothing,
             },
             About::Item(index) => {

@@ -234,7 +234,10 @@ impl View {
         let at = self.start;
         let old = (self.hosts.values().filter(|host| host.until < at))
             .flat_map(|host| host.conditions.iter().map(|it| (it.0, it.1)));
-        let new = new.iter().filter_map(|new| Some((new.condition()?, new.until)));
+        let new = new.iter().flat_map(|new| {
+            let further = new.seen.further_conditions(new.key);
+            new.condition().into_iter().chain(further).map(|it| (it, new.until))
+        });
         let mut short = BTreeMap::<HostId, Vec<ReadCondition>>::new();
         for (condition, until) in old.chain(new).filter(|&(_, until)| until < at) {
             if may_recur(condition) && rules::EarlierAnswersNeverLapsed.kept() {
@@ -301,6 +304,10 @@ impl View {
         let known = self.keys.entry(new.key).or_insert_with(|| Known::blank(version, durable));
         if new.seen.found == Found::Missing && new.key != new.key.var.head() {
             known.since = new.seen.since;
+        }
+        for condition in new.seen.further_conditions(new.key) {
+            host.conditions.push((condition, new.until, new.round));
+            host.until = host.until.min(new.until);
         }
         let is_news = known.learn(new.want, new.seen)?;
         if let Some(condition) = condition.filter(|_| is_news) {

@@ -19,7 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-pub use self::question::{About, Counts, Cursor, Listed, Offer, Question, Report, State};
+pub use self::question::{About, Counts, Cursor, Listed, Offer, Question, Report, Run, State};
 pub use self::record::{Ending, Job, Rank, Stage};
 use crate::{Content, Value, VarId};
 

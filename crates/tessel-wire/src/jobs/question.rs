@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{JobKey, Rank};
-use crate::{Timestamp, Value, VarId};
+use super::{Job, JobKey, Rank};
+use crate::{ReadCondition, Timestamp, Value, VarId};
 
 /// Where a job is in its life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,9 +57,9 @@ pub struct Question {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum About {
-    /// At the head: the job to claim, which is reserved. If there is none and the attempt has no writes of
+    /// At the head: the jobs to claim, which are reserved. If there is none and the attempt has no writes of
     /// its own, the answer is a count of zero, as for any bag.
-    Next,
+    Next(Run),
     /// At the head of the bag or of the dead letters: the plain item with this index.
     Item(u64),
     /// At the tally. Whoever asks must read both heads too, since plain items change only those.
@@ -68,6 +68,14 @@ pub enum About {
     Page(State, Cursor, u16),
     /// At the head: the counts as an [inspection](crate::inspect), which is no part of any transaction.
     Glance,
+}
+
+/// The claims that an attempt expects to make after the one that it is asking for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub more: u32,
+    /// Whether each job will have given back its place in its group before the next is claimed.
+    pub frees_places: bool,
 }
 
 /// Where a page starts.
@@ -87,7 +95,8 @@ pub enum Cursor {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
-    Next(Offer),
+    /// One job or more, in the order in which to claim them.
+    Next(Vec<Offer>),
     /// The next job is the one that the attempt has itself written at this index. A job that another commit
     /// puts meanwhile would come before it, so this answer relies on the head.
     Own(u64),
@@ -108,6 +117,23 @@ pub struct Offer {
     pub value: Value,
     /// The index of its group, and the most that may be stored there when the claim commits.
     pub room: Option<(u64, i64)>,
+}
+
+impl Offer {
+    /// What a commit must validate if it relies on this offer from `bag`.
+    pub fn condition(&self, bag: VarId) -> ReadCondition {
+        ReadCondition::Version(bag.at(self.index), self.version)
+    }
+
+    /// The job, and the index of the record that a claim of it writes.
+    pub fn job(&self) -> Option<(u64, Job<'_>)> {
+        match JobKey::of(self.index) {
+            JobKey::Item => {
+                Some((JobKey::Generated.at(self.index), Job::of_item(self.index, &self.value)))
+            }
+            _ => Some((self.index, Job::of(&self.value)?)),
+        }
+    }
 }
 
 /// What a listed job is stored as.
@@ -184,12 +210,18 @@ impl Report {
         }
     }
 
+    /// The jobs that it offers to claims.
+    pub fn offers(&self) -> &[Offer] {
+        if let Self::Next(offers) = self { offers } else { &[] }
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &Value> {
         let (one, many) = match self {
-            Self::Next(Offer { value, .. }) | Self::Item(value) => (Some(value), &[][..]),
+            Self::Item(value) => (Some(value), &[][..]),
             Self::Page(jobs, _) => (None, &jobs[..]),
-            Self::Own(_) | Self::Nothing | Self::Counts(_) => (None, &[][..]),
+            Self::Next(_) | Self::Own(_) | Self::Nothing | Self::Counts(_) => (None, &[][..]),
         };
-        one.into_iter().chain(many.iter().map(|(_, record)| record))
+        let offered = self.offers().iter().map(|offer| &offer.value);
+        offered.chain(one).chain(many.iter().map(|(_, record)| record))
     }
 }

@@ -43,14 +43,21 @@ struct Model {
 }
 
 impl Model {
-    /// Returns the next job and its group.
-    fn claim(&mut self, step: u32) -> Option<(u32, u32)> {
+    /// The first job of each group that has room, between its priority and its group.
+    fn firsts(&self) -> impl Iterator<Item = (Reverse<i32>, u32, u32)> {
         let has_room = |group| {
             group == 0 || (self.out.iter().filter(|it| it.0 == group).count() as u32) < group
         };
-        let turns = self.ready.iter().filter(|it| has_room(*it.0)).filter_map(|(&group, jobs)| {
-            let &(priority, job) = jobs.first()?;
-            Some((priority, job.max(self.served.get(&group).copied().unwrap_or(0)), group))
+        let open = self.ready.iter().filter(move |it| has_room(*it.0));
+        open.filter_map(|(&group, jobs)| {
+            jobs.first().map(|&(priority, job)| (priority, job, group))
+        })
+    }
+
+    /// Returns the next job and its group.
+    fn claim(&mut self, step: u32) -> Option<(u32, u32)> {
+        let turns = self.firsts().map(|(priority, job, group)| {
+            (priority, job.max(self.served.get(&group).copied().unwrap_or(0)), group)
         });
         let (.., group) = turns.min()?;
         self.served.insert(group, step);
@@ -103,6 +110,64 @@ async fn claims_go_by_priority_and_then_by_turns_within_each_groups_limit() {
         assert_eq!((listed.len(), BTreeSet::from_iter(listed)), (ready.len(), ready));
     })
     .await;
+}
+
+/// Later claims of a long transaction use jobs that were reserved with earlier ones.
+#[tokio::test]
+async fn many_claims_in_one_transaction_keep_to_priorities_and_groups_whatever_comes_between() {
+    let (tessel, _folder) = alone().await;
+    for seed in 0..60 {
+        let queue: Queue = tessel.work_queue(9).await.unwrap();
+        let submit = async |tx: &Tx, model: &mut Model, rng: &mut Rng, job| {
+            let (group, priority) = ([0, 1, 2, 30, 60][rng.usize(..5)], rng.i32(-1..=1));
+            let name = (group > 0).then(|| group.to_string());
+            let options =
+                JobOptions { priority, group: name, limit: group.max(1), ..Default::default() };
+            model.ready.entry(group).or_default().insert((Reverse(priority), job));
+            queue.submit(tx, job, &options).await
+        };
+        let fill = async |tx: &Tx| {
+            let (mut model, mut rng) = (Model::default(), Rng::with_seed(seed));
+            for job in 0..200 {
+                submit(tx, &mut model, &mut rng, job).await?;
+            }
+            Ok(model.ready)
+        };
+        let ready = tessel.atomically(fill).await.unwrap();
+        let drain = async |tx: &Tx| {
+            let mut model = Model { ready: ready.clone(), ..Model::default() };
+            let (mut rng, mut finishes) = (Rng::with_seed(!seed), seed % 2 == 0);
+            for step in 200.. {
+                match rng.u8(..50) {
+                    0 | 1 => _ = submit(tx, &mut model, &mut rng, step).await?,
+                    2 => finishes = !finishes,
+                    3 if !model.out.is_empty() => model.out.remove(0).1.finish(tx).await?,
+                    4 => {
+                        let undone =
+                            async |tx: &Tx| queue.claim(tx, HOUR).await.and(tx.check(false));
+                        tx.optional(undone).await?;
+                    }
+                    _ => {}
+                }
+                let firsts = Vec::from_iter(model.firsts());
+                let Some(claim) = tx.optional(async |tx| queue.claim(tx, HOUR).await).await? else {
+                    assert_eq!(firsts, [], "seed {seed}");
+                    break;
+                };
+                let (job, best) = (claim.job.unwrap(), firsts.iter().map(|it| it.0).min());
+                let found = firsts.iter().find(|it| (Some(it.0), it.1) == (best, job));
+                let &(.., group) =
+                    found.unwrap_or_else(|| panic!("seed {seed}: {job}, {firsts:?}"));
+                model.ready.get_mut(&group).unwrap().pop_first();
+                match finishes {
+                    true => claim.lease.finish(tx).await?,
+                    false => model.out.push((group, claim.lease)),
+                }
+            }
+            Ok(())
+        };
+        in_time(tessel.atomically(drain)).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -171,6 +171,42 @@ fn a_client_of_0_2_gets_a_delayed_job_from_a_queue_that_is_never_empty() {
     assert_eq!(claims, [0, 1, 0]);
 }
 
+/// A question for each claim would carry all the claims before it.
+#[test]
+fn a_thousand_claims_in_one_transaction_ask_a_few_questions() {
+    for (groups, limit, finishes) in [(0, 1, false), (7, 1000, false), (0, 1, true), (1, 1, true)] {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        let submit = async move |tx: &Tx, number: u32| {
+            let group = number.checked_rem(groups).map(|it| it.to_string());
+            let options = JobOptions { group, limit, ..Default::default() };
+            queue.submit(tx, &job(number as u8), &options).await
+        };
+        transact(&mut world, async move |tx| {
+            for number in 0..1000 {
+                submit(tx, number).await?;
+            }
+            Ok(())
+        });
+        let questions = Rc::new(Cell::new(0));
+        let counted = questions.clone();
+        world.hold(move |it| {
+            counted.update(|sum| sum + u32::from(matches!(it.request(), Some(Request::Query(..)))));
+            false
+        });
+        transact(&mut world, async move |tx| {
+            for number in 0..1000 {
+                let claim = queue.claim(tx, HOUR).await?;
+                assert_eq!(claim.job, job(number as u8));
+                if finishes {
+                    claim.lease.finish(tx).await.and(submit(tx, number).await)?;
+                }
+            }
+            Ok(())
+        });
+        assert!((10..30).contains(&questions.get()), "{questions:?}");
+    }
+}
+
 fn hold_decisions(world: &mut World) {
     world.hold(|it| matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_))));
 }

@@ -54,6 +54,9 @@ pub trait ReadPolicy {
     /// Chooses one of the jobs that can be claimed from a work queue's `bag`. There is at least one.
     fn choose_job(&mut self, ask: &Ask, bag: &Items, view: View) -> Result<u64, Wait>;
 
+    /// Chooses one of those jobs, if one is free now.
+    fn choose_free_job(&mut self, ask: &Ask, bag: &Items, view: View) -> Option<u64>;
+
     /// Called when the query has to wait at the first of `unread`.
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
 
@@ -312,21 +315,7 @@ impl Participant {
             (Want::Jobs(question), _) if question.about == jobs::About::Glance => {
                 Ok(Some((self.answer_question(ask.key.var, question, view), Timestamp::NEVER)))
             }
-            (Want::Jobs(question), _) => {
-                let variable = view.state.variable(ask.key.var).filter(|_| ask.want.is_claim());
-                let queue = variable.and_then(|it| QueueView::new(ask.key.var, it, question));
-                let Some(queue) = queue.filter(|it| !it.bag.is_empty()) else { return Ok(None) };
-                let index = policy.choose_job(ask, &queue.bag, view)?;
-                if queue.is_own(index) {
-                    return Ok(None);
-                }
-                block_if_taken(ask.key.var.at(index), view)?;
-                block_if(
-                    awaits_earlier_job(ask.key.var.at(index), &queue.bag, view.intents),
-                    ask.key,
-                )?;
-                Ok(Some((queue.offer(index), queue.claimable_since(index))))
-            }
+            (Want::Jobs(question), _) => offer_jobs(ask, question, policy, view),
             (&Want::Within(bounds), _) => {
                 let Some(since) = self.within_since(ask.key, bounds, view) else { return Ok(None) };
                 policy.acquire(ask, Access::CHANGE, view)?;
@@ -394,6 +383,45 @@ fn heads_behind(ask: &Ask, view: View) -> Timestamp {
     let (jobs::TALLY, Want::Jobs(_)) = (ask.key.index, &ask.want) else { return Timestamp::NEVER };
     let version = |var: VarId| view.state.version(var.head());
     version(ask.key.var).max(version(jobs::dead_letters_of(ask.key.var)))
+}
+
+/// Returns the jobs for a claim and the start of their validity interval, unless the answer relies on the head.
+fn offer_jobs(
+    ask: &Ask,
+    question: &jobs::Question,
+    policy: &mut impl ReadPolicy,
+    view: View,
+) -> Result<Option<(Found, Timestamp)>, Wait> {
+    let (var, jobs::About::Next(run)) = (ask.key.var, question.about) else { return Ok(None) };
+    let queue = view.state.variable(var).and_then(|it| QueueView::new(var, it, question));
+    let Some(mut queue) = queue.filter(|it| !it.bag.is_empty()) else { return Ok(None) };
+    let mut index = policy.choose_job(ask, &queue.bag, view)?;
+    if queue.is_own(index) {
+        return Ok(None);
+    }
+    let check = |index, bag: &Items| {
+        block_if_taken(var.at(index), view)?;
+        block_if(awaits_earlier_job(var.at(index), bag, view.intents), ask.key)
+    };
+    check(index, &queue.bag)?;
+    // The work for an answer stays in proportion to its question.
+    let more = question.own.len().min(run.more as usize);
+    let (mut offers, mut since, mut bytes) = (Vec::new(), Timestamp::NEVER, 0);
+    loop {
+        since = since.max(queue.claimable_since(index));
+        offers.push(queue.offer(index));
+        let offer = &offers[offers.len() - 1];
+        bytes += offer.value.weight();
+        if offers.len() > more || bytes >= limits::VALUE_BYTES {
+            break;
+        }
+        queue.pass(offer, run);
+        match policy.choose_free_job(ask, &queue.bag, view) {
+            Some(next) if !queue.is_own(next) && check(next, &queue.bag).is_ok() => index = next,
+            _ => break,
+        }
+    }
+    Ok(Some((Found::Jobs(jobs::Report::Next(offers).into()), since)))
 }
 
 /// Returns an item and the start of its validity interval, or `None` if the attempt has taken them all.

@@ -234,6 +234,10 @@ impl ReadPolicy for RandomRead<'_, '_> {
         }
     }
 
+    fn choose_free_job(&mut self, ask: &Ask, bag: &Items, view: View) -> Option<u64> {
+        self.0.choose_free_job(ask, bag, view)
+    }
+
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {
         self.0.on_wait(unread, wait, view);
     }

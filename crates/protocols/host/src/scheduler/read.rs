@@ -154,6 +154,11 @@ impl ReadPolicy for ReadAttempt<'_> {
         self.scheduler.reserve_job(self.priority, ask, bag, view)
     }
 
+    fn choose_free_job(&mut self, ask: &Ask, bag: &Items, view: View) -> Option<u64> {
+        let index = self.scheduler.free_job(self.priority, ask.key.var, bag, view)?;
+        self.scheduler.reserve(self.priority, ask, index, view).ok()
+    }
+
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {
         self.scheduler.claim_ahead(self.priority, unread, wait, view);
     }

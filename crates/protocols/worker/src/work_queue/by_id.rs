@@ -130,6 +130,7 @@ impl Attempt {
         old: &Located,
         new: Option<Job>,
     ) -> Result<(), Error> {
+        self.job_use.runs.remove(&queue.ready());
         match old.holder {
             Some(item) if item.var == queue.ready() => self.store_job(item, None),
             Some(timer) => self.write(timer, Value::default())?,

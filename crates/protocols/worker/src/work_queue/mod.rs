@@ -10,6 +10,7 @@ mod by_id;
 mod lease;
 mod listing;
 mod records;
+mod runs;
 mod timed;
 
 use std::time::Duration;

@@ -11,7 +11,9 @@ use tessel_wire::jobs::*;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Bounds, Format, Found, Key, ReadCondition, Timestamp, Value, VarId, Want};
 
+use super::runs::{Claims, Next};
 use crate::attempt::{Attempt, Halt, each};
+use crate::changes::Change;
 use crate::small_map::SmallMap;
 use crate::{Error, Items, Stop, Tx, rules};
 
@@ -27,6 +29,8 @@ pub struct JobUse {
     pub(super) seen: SmallMap<VarId, ()>,
     /// The job of each lease that it has granted.
     granted: SmallMap<Key, u64>,
+    /// The run of claims that is under way in each bag. Any write there to a job but the last one or a new one ends it.
+    pub(super) runs: SmallMap<VarId, Claims>,
     /// The leases that it presumes to be held, and that must be checked before the body is told anything.
     pub presumed: Vec<Key>,
     /// The commit's conditions that each group which it has claimed from has room. A job that the attempt has
@@ -61,13 +65,18 @@ impl Attempt {
     }
 
     pub(super) fn store_job(&mut self, key: Key, job: Option<Job>) {
+        if self.job_use.runs.get(&key.var).is_some_and(|run| run.last != key) {
+            self.job_use.runs.remove(&key.var);
+        }
         self.changes.change_job(key, job.map(Job::to_value).unwrap_or_default());
     }
 
     /// Stores a job behind all those that are there.
     pub(super) fn add_job(&mut self, key: Key, job: Job) {
         self.job_use.placed += 1;
-        self.store_job(key, Some(Job { place: (Timestamp::NEVER, self.job_use.placed), ..job }));
+        self.job_use.runs.get_mut(&key.var).into_iter().for_each(|it| it.give_way_to(job.priority));
+        let placed = Job { place: (Timestamp::NEVER, self.job_use.placed), ..job };
+        self.changes.change_job(key, placed.to_value());
     }
 
     /// The key and the record of the job that `lease` is on, unless an ending of it is yet to be settled.
@@ -123,11 +132,22 @@ impl Attempt {
         let mut reports = self.view.known(key).into_iter().flat_map(|it| it.reports.iter().rev());
         match reports.find(|(asked, _)| **asked == question) {
             Some((_, report)) => Ok(Report::clone(report)),
-            None if is_empty && about == About::Next && question.own.is_empty() => {
+            None if is_empty && matches!(about, About::Next(_)) && question.own.is_empty() => {
                 Ok(Report::Nothing)
             }
             None => Err(Halt::Ask(vec![(key, Want::Jobs(question.into()))])),
         }
+    }
+
+    fn next_claim(&mut self, bag: VarId) -> Next {
+        if let Some(run) = self.job_use.runs.get_mut(&bag)
+            && let Some(Change::Set(last)) = self.changes.cell(run.last)
+        {
+            return run.next(Job::of(last));
+        }
+        // If there was a run, a branch has undone its last claim.
+        self.job_use.runs.remove(&bag);
+        Next::Ask(Run::default())
     }
 
     pub(super) fn claim_job(
@@ -136,25 +156,29 @@ impl Attempt {
         terms: LeaseTerms,
     ) -> Result<Option<Returned>, Halt> {
         self.settle_endings(bag)?;
-        let (index, stored) = match self.ask_about(bag.head(), About::Next)? {
-            Report::Next(Offer { index, value, room, .. }) => {
-                let within = |(group, max)| {
-                    ReadCondition::Within(bag.at(group), Bounds { max, ..Bounds::ANY })
-                };
-                self.job_use.rooms.extend(room.map(within));
-                (index, value)
-            }
-            Report::Own(index) => (index, self.read(bag.at(index))?),
-            _ => return Ok(None),
-        };
-        let (key, job) = match JobKey::of(index) {
-            JobKey::Item => {
-                self.store_job(bag.at(index), None);
-                (bag.at(JobKey::Generated.at(index)), Some(Job::of_item(index, &stored)))
-            }
-            _ => (bag.at(index), Job::of(&stored)),
-        };
-        let (record, claim) = job.ok_or(Error::WrongKind(key))?.claim(key, terms);
+        let mut offers = match self.next_claim(bag) {
+            Next::Spare(offer) => vec![offer],
+            Next::Ask(run) => match self.ask_about(bag.head(), About::Next(run))? {
+                Report::Next(offers) => offers,
+                Report::Own(index) => {
+                    let value = self.read(bag.at(index))?;
+                    vec![Offer { index, version: Timestamp::NEVER, value, room: None }]
+                }
+                _ => Vec::new(),
+            },
+        }
+        .into_iter();
+        let Some(offer) = offers.next() else { return Ok(None) };
+        let (index, job) = offer.job().ok_or(Error::WrongKind(bag.at(offer.index)))?;
+        let within =
+            |(group, max)| ReadCondition::Within(bag.at(group), Bounds { max, ..Bounds::ANY });
+        self.job_use.rooms.extend(offer.room.map(within));
+        if index != offer.index {
+            self.changes.change_job(bag.at(offer.index), Value::default());
+        }
+        let key = bag.at(index);
+        self.job_use.runs.entry(bag).or_insert_with(|| Claims::new(key)).add(key, &job, offers);
+        let (record, claim) = job.claim(key, terms);
         self.changes.change_job(key, record);
         self.job_use.granted.insert(bag.at(terms.lease), key.index);
         Ok(Some(claim))
