@@ -20,7 +20,7 @@ restores needed no new code, and the indexes are persistent maps, which a snapsh
 
 A claim names no job. The host chooses one as it prepares the commit, in logarithmic time. A finish names only its
 lease, and the worker presumes that the lease is held, so each takes one round trip. Two writes conflict only if they
-are to the same job. A group's limit is kept by escrow, as a counter's bounds are.
+are to the same job, or both add dead letters. A group's limit is kept by escrow, as a counter's bounds are.
 
 A generated id and a lease are used once, so they leave no tombstone. A given id may come back, so its cell is a table's.
 
@@ -67,6 +67,45 @@ checkers were wrong. The same histories pass now, and neither checker accepts an
 
 The same load also found [a cycle of retries that hung a leader](bugs/retries-in-a-cycle.md).
 
+## The id of a job from `put_later`
+
+Such a job is listed under its timer's id. It used to fall due as a plain item, whose id is its index.
+
+| option | verdict |
+| --- | --- |
+| Delete a work queue's `put_later`, in favour of `submit` with `due`. | The guide of 0.2 uses it and its timer, and `submit` is refused until an upgrade is finalised. Stored timers would still change their jobs' ids. |
+| Deliver a record only to a bag that has a tally. | `tessel jobs` lists in a snapshot, which gives a new queue no tally. |
+| **Deliver a record under the timer's id.** A host knows a work queue by its root. | Chosen. Each such job leaves a tombstone until the next purge. |
+
+A client of 0.2 would never have reached those records in a queue that always has plain items. So the host turns one into an
+item when its turn comes, and it then waits for a second turn. A job whose lease is a timer of 0.2 still gets a new id when that runs out.
+
+## Order after a restore
+
+A restored continuous backup could have its dead letters in another order, and the simulator had been made to accept that.
+The first guess was a fault of the replay alone. There were three faults:
+
+- **Deaths commuted,** so letters were in the order in which their decisions arrived, even with no backup. A job could die after
+  another's death had returned, and come before it. A death is now a push like any other, so it waits for an undecided one.
+- **A replay could move a letter, but not the record that names it.** The simulator now compares which job each letter is.
+- **A cut committed its undecided transactions above the host's timestamp bound,** which is up to a second ahead. Their jobs were
+  placed behind those of the next second, even within a group. A cut now commits them at the leader's votes. Two jobs whose
+  commits overlapped may still be restored in either order, since the true timestamp is the highest of all the votes.
+
+## Many claims in one transaction
+
+Each claim was a question that carried all the claims before it, and a thousand took seconds.
+
+| option | verdict |
+| --- | --- |
+| The host keeps each attempt's writes. | It must still apply them all to its newest state for each question. |
+| The host names the next jobs, and each claim asks for one by name. | Each claim is still a round trip. |
+| **The host reserves several,** choosing each as if those before it had been claimed. | Chosen. A thousand claims ask fewer than 30 questions. |
+
+An attempt asks for half as many jobs as it has claimed in a row. So its first four claims are as they were, and at most a third
+of what it reserves goes unused. The run survives if the attempt finishes each job or none, or submits others that are no more urgent.
+Its commit relies on the unused jobs too, and reruns if someone has cancelled one.
+
 ## Figures
 
 These are single runs on 8 cores of a machine that was busy with other work, so they differ by about a fifth from run to run.
@@ -101,7 +140,7 @@ more than the noise. Finding the first job of a group takes 10%, and nothing els
 
 ## What it costs
 
-- A question to the host carries the transaction's own writes to that queue, so *n* claims in one transaction send
-  on the order of *n*² keys. `claim_later` asks nothing.
+- A question to the host carries the transaction's own writes to that queue. So *n* claims still cost *n*² if each ends
+  the [run](#many-claims-in-one-transaction), as when a transaction claims the jobs that it has itself just submitted.
 - A claim in place passes over the jobs that other calls have reserved, one by one.
 - Counts and pages depend on the tally, so outside a snapshot they conflict with every change to the queue.

@@ -813,6 +813,15 @@ impl participant::ReadPolicy for Careless {
     ) -> Result<Option<u64>, Wait> {
         unreachable!("only a queue is read")
     }
+    fn choose_free_job(
+        &mut self,
+        _: &Ask,
+        _: &tessel_state::Items,
+        _: participant::View,
+    ) -> Option<u64> {
+        unreachable!("only a queue is read")
+    }
+
     fn on_wait(&mut self, _: &[Ask], _: Wait, _: participant::View) {}
     fn on_item(&mut self, _: &[Ask], _: &[Seen], _: participant::View) {}
 }

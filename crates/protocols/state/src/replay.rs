@@ -174,3 +174,35 @@ fn place_of(items: &Items, index: u64, value: &Value, is_pop: bool) -> Option<u6
         _ => equal.next_back(),
     }
 }
+
+#[test]
+fn a_dead_job_keeps_its_own_letter_behind_one_that_the_cut_has_put_far_ahead() {
+    use tessel_wire::{HostId, Shape, jobs::JobKey};
+
+    let (mut state, bag) = (State::default(), VarId { host: HostId(1), maker: 1, serial: 2 });
+    let letters = dead_letters_of(bag);
+    state.apply(Mutation::Create(bag, Shape::Bag, Timestamp(2)));
+    state.apply(Mutation::Create(letters, Shape::Queue { capacity: None }, Timestamp(2)));
+    let [of_bag, form] = [bag, letters].map(|it| state.variable(it).unwrap().outline().into());
+    let steps = [(900, b"a", true), (10, b"b", true), (11, b"a", true), (11, b"a", false)];
+    for (letter, job, is_put) in steps {
+        let (value, key) = (Value::from(&job[..]), bag.at(JobKey::Generated.at(letter)));
+        let record = |is_dead: bool| is_dead.then(|| Job::of_letter(letter, &value).to_value());
+        let [old, content] =
+            [!is_put, is_put].map(|it| Content::Value(record(it).unwrap_or_default()));
+        let mut changes = [
+            Change::Item { key: letters.at(letter), form, value, is_put },
+            Change::Cell {
+                key,
+                form: of_bag,
+                old,
+                new: Cell { version: Timestamp(letter), content },
+            },
+        ];
+        state.locate_letters(&mut changes);
+        changes.into_iter().for_each(|change| state.replay(change).unwrap());
+    }
+    let dead = state.jobs_behind(letters).unwrap().order().dead();
+    let indexes = state.variable(letters).unwrap().items().unwrap().items.keys();
+    assert_eq!(Vec::from_iter(indexes.map(|it| JobKey::Item.at(dead[it]))), [900, 10]);
+}
