@@ -1,8 +1,10 @@
 // Tells the decoder which class each kind of handle has.
 
+import type { Handle } from "./handle.js";
 import { Lease, TWorkQueue } from "./jobs.js";
-import { type Handle, TArray, TBag, TBoundedBag, TChan, TCopied, TCounter } from "./kinds.js";
-import { TMVar, TMap, TQueue, TRecordMap, TSem, TSpreadArray, TTimer, TVar } from "./kinds.js";
+import { TArray, TBag, TBoundedBag, TChan, TCopied, TCounter } from "./kinds.js";
+import { TMVar, TQueue, TSem, TSpreadArray, TTimer, TVar } from "./kinds.js";
+import { TMap, TRecordMap } from "./maps.js";
 import { decoding } from "./native.js";
 import { TOrderedMap } from "./ordered.js";
 

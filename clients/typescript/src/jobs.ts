@@ -1,7 +1,8 @@
 // Work queues, their jobs and their leases.
 
 import type { TesselError } from "./errors.js";
-import { type Due, Handle, type TQueue, type TTimer, dueArgument, firstDate } from "./kinds.js";
+import { Handle } from "./handle.js";
+import { type Due, type TQueue, type TTimer, dueArgument, firstDate } from "./kinds.js";
 import type { Result } from "./later.js";
 import { askProcess, readReply } from "./native.js";
 import { scopeOf } from "./scope.js";

@@ -1,7 +1,7 @@
 // The results of operations that a host runs at the commit.
 
 import { TesselError } from "./errors.js";
-import type { Handle } from "./kinds.js";
+import type { Handle } from "./handle.js";
 import { askProcess, readReply } from "./native.js";
 import type { Scope } from "./scope.js";
 

@@ -1,6 +1,6 @@
 // Ordered maps. The native library sorts the keys and keeps the indexes.
 
-import { type CounterOf, TRecordMap } from "./kinds.js";
+import { type CounterOf, TRecordMap } from "./maps.js";
 import { scopeOf } from "./scope.js";
 import type { Tx } from "./tx.js";
 

@@ -1,9 +1,11 @@
 import { Retry, TesselError } from "./errors.js";
 import { type Claim, type TWorkQueue, claimOf } from "./jobs.js";
-import { TCounter, ofKind, safeCount } from "./kinds.js";
-import type { CounterOf, TCopied, TRecordMap, Target } from "./kinds.js";
-import type { Handle, Kind, TArray, TBag, TChan, TMVar, TMap, TQueue, TSem } from "./kinds.js";
+import { type Handle, type Kind, ofKind } from "./handle.js";
+import { TCounter, safeCount } from "./kinds.js";
+import type { TCopied, Target } from "./kinds.js";
+import type { TArray, TBag, TChan, TMVar, TQueue, TSem } from "./kinds.js";
 import type { TBoundedBag, TSpreadArray, TTimer, TVar } from "./kinds.js";
+import type { CounterOf, TMap, TRecordMap } from "./maps.js";
 import { type Later, askLater } from "./later.js";
 import { askProcess } from "./native.js";
 import type { Schema, TOrderedMap } from "./ordered.js";
