@@ -49,7 +49,7 @@ pub struct Settings {
     /// Other nodes of the cluster, separated by commas. If this node's folder is emptied, it learns
     /// from them which member it is. If it was once the only node, it learns from them whether its
     /// folder is old
-    #[arg(long, alias = "seeds", env = "TESSEL_PEERS", value_name = "HOST:PORT")]
+    #[arg(long, env = "TESSEL_PEERS", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',')]
     #[serde(deserialize_with = "addresses_in_file")]
     pub peers: Option<Vec<String>>,

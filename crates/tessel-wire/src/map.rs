@@ -142,12 +142,6 @@ impl ClusterMap {
         self.hosts.keys().copied().filter(move |&host| self.holders(host).any(|it| it == node))
     }
 
-    /// The earlier name of [`Self::replicas_on`].
-    #[doc(hidden)]
-    pub fn copies_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {
-        self.replicas_on(node)
-    }
-
     /// Every node that may have a replica of `host`, once each.
     pub fn holders(&self, host: HostId) -> impl Iterator<Item = NodeId> {
         let settled = self.settled(host).unwrap_or_default();
