@@ -5,7 +5,7 @@ The first and largest step has [its own page](exact-reads.md).
 
 ## Where the time goes
 
-On 20 virtual machines of 4 cores at Harrowgate's load for each (300 worker processes, 2,500 calls a second), the
+On 20 virtual machines of 4 cores at the target's load for each (300 worker processes, 2,500 calls a second), the
 workers took 19 to 28% of the CPU, the node 11 to 15%, and the network's tunnel 7 to 10%. With the same workers as
 tasks in one process they took 9%, and the p99 fell from 113 ms to 36. Waking a cold process costs about 80 µs there,
 several times what it then does. So the thing to count is **wakeups of workers**, more than packets or instructions.

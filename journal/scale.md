@@ -1,7 +1,7 @@
 # Scale: tens of machines, and a thousand nodes
 
 What broke or cost more when `dispatch` left one machine. Unless it says otherwise, a run gives each machine
-Harrowgate's share (300 worker processes and 2,500 calls a second), lasts 7 to 30 s, and was made once. The machines
+its share of the target's load (300 worker processes and 2,500 calls a second), lasts 7 to 30 s, and was made once. The machines
 are virtual, with 4 cores, and their network is a tunnel that runs on those cores. Their speed varies from hour to hour.
 
 ## The floor

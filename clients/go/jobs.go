@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A Due says when a [Timer] fires. The wall clock of the host's leader decides when that time has
-// come, so a clock that is wrong moves it. The item is still delivered exactly once.
+// A Due says when a [Timer] fires. A delay is measured in elapsed time. A time goes by the wall
+// clock of the host's leader.
 type Due struct {
 	base    string
 	seconds float64

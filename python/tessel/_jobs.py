@@ -37,9 +37,9 @@ class Target(Handle, Generic[T]):
 class TTimer(Handle):
     """Puts an item in a bag or queue at a later time, exactly once, whatever has been restarted.
 
-    Arming, moving and cancelling a timer are writes like any others. The wall clock of the host's
-    leader decides when its time has come. A timer whose target is full waits for room. An armed
-    timer is kept even if no one refers to it.
+    Arming, moving and cancelling a timer are writes like any others. A delay is measured in
+    elapsed time, and a `datetime` goes by the wall clock of the host's leader. A timer whose target
+    is full waits for room. An armed timer is kept even if no one refers to it.
     """
 
     __slots__ = ()

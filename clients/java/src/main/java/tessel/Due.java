@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * When a {@link TTimer} fires. The wall clock of the host's leader decides when that time has come,
- * so a clock that is wrong moves it. The item is still delivered exactly once.
+ * When a {@link TTimer} fires. A delay is measured in elapsed time. An instant goes by the wall
+ * clock of the host's leader.
  */
 public final class Due {
   /** The due time in the form that the native library takes. */
