@@ -8,7 +8,10 @@ reads the process's CPU clock at those two moments, and counts the stock after e
 
 A fourth argument gives the program other work, in which all its calls use one key. `number` adds to
 a variable, and `queue` moves the front item of a queue to its back. With `-later` after either, the
-host does that at the commit.
+host does that at the commit. `jobs` puts, claims and finishes a job, which counts as one call.
+
+The rest read an ordered map of `--entries` records. `range` reads it all in a transaction, and
+`scan` in a snapshot. `feed` follows it while this script rewrites it, and counts each rewrite.
 """
 
 import argparse
@@ -17,7 +20,10 @@ import os
 import statistics
 import subprocess
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from itertools import product
 from typing import Any
 
@@ -32,6 +38,7 @@ FILLS = {
     "records": {"sku": "nut-m8", "aisle": 12, "stock": STOCK, "weight": 0.5, "open": True},
 }
 WORKS = ["transfers", "number", "number-later", "queue", "queue-later"]
+WORKS += ["jobs", "range", "scan", "feed"]
 ITEMS = 100
 CONTENDERS = {it: command(it, "transfers") for it in LANGUAGES}
 CONTENDERS["python-blocking"] = [*CONTENDERS["python"], "--blocking"]
@@ -51,9 +58,30 @@ def check_stock(t: tessel.Tessel, bins: list[Any]) -> None:
 
 def make_busy_keys(t: tessel.Tessel, item_bytes: int) -> None:
     t.replace("transfers/number", t.var(0))
+    t.replace("transfers/jobs", t.work_queue(3))
     t.replace("transfers/queue", queue := t.queue())
     for item in range(ITEMS):
         t.atomically(queue.push, str(item).ljust(item_bytes))
+
+
+def write_lots(t: tessel.Tessel, entries: int) -> None:
+    record = FILLS["records"] | {"stock": time.monotonic_ns() % STOCK}
+    t.atomically(t.lookup("transfers/lots").insert_many, dict.fromkeys(range(entries), record))
+
+
+@contextmanager
+def rewriting_lots(t: tessel.Tessel, entries: int) -> Iterator[None]:
+    def rewrite() -> None:
+        while not stopping.is_set():
+            write_lots(t, entries)
+
+    stopping, writer = threading.Event(), threading.Thread(target=rewrite)
+    writer.start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        writer.join()
 
 
 def check_queue(t: tessel.Tessel) -> None:
@@ -98,6 +126,7 @@ def main() -> None:
     parser.add_argument("--values", nargs="+", choices=FILLS, default=list(FILLS))
     parser.add_argument("--work", nargs="+", choices=WORKS, default=WORKS[:1])
     parser.add_argument("--item-bytes", type=int, default=16)
+    parser.add_argument("--entries", type=int, default=10)
     parser.add_argument("--calls", nargs="+", type=int, default=[1, 64])
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--rounds", type=int, default=3)
@@ -108,13 +137,16 @@ def main() -> None:
         tessel.connect(cluster.address) as t,
     ):
         make_busy_keys(t, options.item_bytes)
+        t.replace("transfers/lots", t.ordered_map())
+        write_lots(t, options.entries)
         for values in options.values:
             bins = stock_bins(t, values)
             for calls in options.calls:
                 runs: dict[str, list[tuple[float, float]]] = {}
                 for name, work in product(options.clients * options.rounds, options.work):
                     arguments = [*CONTENDERS[name], str(calls), str(options.seconds), values]
-                    figures = measure([*arguments, work], cluster.address)
+                    with rewriting_lots(t, options.entries) if work == "feed" else nullcontext():
+                        figures = measure([*arguments, work], cluster.address)
                     runs.setdefault(f"{name:16}{work:14}", []).append(figures)
                     check_queue(t)
                     check_stock(t, bins)

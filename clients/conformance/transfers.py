@@ -23,6 +23,7 @@ class Bin:
 
 CALLS, SPAN, VALUES, WORK = int(sys.argv[-4]), float(sys.argv[-3]), sys.argv[-2], sys.argv[-1]
 BINS = list[tessel.TVar[Bin]] if VALUES == "records" else list[tessel.TVar[int]]
+LOTS = tessel.TOrderedMap[int, Bin]
 done, stopping = [0] * CALLS, False
 
 
@@ -74,6 +75,10 @@ def two_of(bins: list[Any]) -> tuple[Any, Any]:
     return bins[first], bins[first - 1 - int(random.random() * (len(bins) - 1))]
 
 
+def count_decoded(transactions: list[Any]) -> int:
+    return len([[change.value for change in it.changes] for it in transactions])
+
+
 def keep_time() -> None:
     global stopping
     for _ in range(2):
@@ -84,8 +89,19 @@ def keep_time() -> None:
 
 def main() -> None:
     def transfer_until_stopped(caller: int) -> None:
+        feed = t.feed(None, lots) if WORK == "feed" else None
+        while feed and not stopping:
+            done[caller] += count_decoded(feed.next())
         while not stopping:
-            if WORK not in BUSY:
+            if WORK == "jobs":
+                t.atomically(jobs.put, item)
+                t.atomically(t.atomically(jobs.claim, 60).lease.finish)
+            elif WORK == "range":
+                t.atomically(lots.range)
+            elif WORK == "scan":
+                with t.snapshot() as s:
+                    list(s.scan(lots))
+            elif WORK not in BUSY:
                 t.atomically(move, *two_of(bins))
             elif isinstance(result := t.atomically(BUSY[WORK], busy), tessel.Later):
                 result.get()
@@ -93,7 +109,9 @@ def main() -> None:
 
     with tessel.connect() as t, ThreadPoolExecutor(CALLS) as pool:
         bins = t.atomically(t.lookup(f"transfers/{VALUES}").of(BINS).read)
-        busy = t.lookup(BUSY_KEY)
+        busy, jobs = t.lookup(BUSY_KEY), t.lookup("transfers/jobs")
+        lots = t.lookup("transfers/lots", LOTS)
+        item = t.atomically(t.lookup("transfers/queue").peek)
         callers = pool.map(transfer_until_stopped, range(CALLS))
         keep_time()
         list(callers)
@@ -101,8 +119,19 @@ def main() -> None:
 
 async def main_async() -> None:
     async def transfer_until_stopped(caller: int) -> None:
+        feed = await t.feed(None, lots) if WORK == "feed" else None
+        while feed and not stopping:
+            done[caller] += count_decoded(await feed.next())
         while not stopping:
-            if WORK not in BUSY:
+            if WORK == "jobs":
+                await t.atomically(jobs.put, item)
+                await t.atomically((await t.atomically(jobs.claim, 60)).lease.finish)
+            elif WORK == "range":
+                await t.atomically(lots.range)
+            elif WORK == "scan":
+                async with t.snapshot() as s:
+                    _ = [it async for it in s.scan(lots)]
+            elif WORK not in BUSY:
                 await t.atomically(move_async, *two_of(bins))
             elif isinstance(result := await t.atomically(BUSY_ASYNC[WORK], busy), tessel.Later):
                 result.get()
@@ -110,7 +139,9 @@ async def main_async() -> None:
 
     async with await tessel.aio.connect() as t:
         bins = await t.atomically((await t.lookup(f"transfers/{VALUES}")).of(BINS).read)
-        busy = await t.lookup(BUSY_KEY)
+        busy, jobs = await t.lookup(BUSY_KEY), await t.lookup("transfers/jobs")
+        lots = await t.lookup("transfers/lots", LOTS)
+        item = await t.atomically((await t.lookup("transfers/queue")).peek)
         callers = map(transfer_until_stopped, range(CALLS))
         await asyncio.gather(asyncio.to_thread(keep_time), *callers)
 

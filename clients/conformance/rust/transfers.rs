@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, TQueue, TVar, Tessel, Tx};
+use tessel::{Attempt, Range, TOrderedMap, TQueue, TVar, TWorkQueue, Tessel, Tx};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -57,8 +57,27 @@ async fn transfer_until_stopped<T: Held>(
         let item = tx.take_later(&[&queue]).await?;
         queue.push_result(tx, &item).await.map(|()| item)
     };
+    let jobs: TWorkQueue<String> = tessel.lookup("transfers/jobs").await?;
+    let lots: TOrderedMap<i64, Bin> = tessel.lookup("transfers/lots").await?;
+    let job = tessel.atomically(async |tx| queue.peek(tx).await).await?;
+    let claim = async |tx: &Tx| tx.claim_later(&[&jobs], Duration::from_secs(60)).await;
+    let scan = async |s: &Tx| {
+        let mut scan = s.scan(&lots);
+        while scan.next_page().await?.is_some() {}
+        Ok(())
+    };
+    if work == "feed" {
+        return follow_until_stopped(&tessel, &lots).await;
+    }
     while !STOPPING.load(Relaxed) {
         match work.as_str() {
+            "jobs" => {
+                tessel.atomically(async |tx| jobs.put(tx, &job)).await?;
+                let lease = tessel.atomically(claim).await?.get()?.lease;
+                tessel.atomically(async |tx| lease.finish(tx).await).await?
+            }
+            "range" => _ = tessel.atomically(async |tx| lots.range(tx, Range::all()).await).await?,
+            "scan" => tessel.snapshot(scan).await?,
             "number" => tessel.atomically(async |tx| number.modify(tx, |it| it + 1).await).await?,
             "number-later" => {
                 _ = tessel.atomically(async |tx| number.add_later(tx, 1, ..).await).await?.get()?
@@ -72,6 +91,18 @@ async fn transfer_until_stopped<T: Held>(
             }
         }
         DONE.fetch_add(1, Relaxed);
+    }
+    Ok(())
+}
+
+async fn follow_until_stopped(tessel: &Tessel, lots: &TOrderedMap<i64, Bin>) -> tessel::Result<()> {
+    let options = tessel::feed::Options { of: vec![lots.erase()], ..Default::default() };
+    let feed = tessel.feed_with(options).await?;
+    while !STOPPING.load(Relaxed) {
+        for transaction in feed.next().await? {
+            transaction.changes.iter().try_for_each(|it| it.value_as::<Bin>().map(drop))?;
+            DONE.fetch_add(1, Relaxed);
+        }
     }
     Ok(())
 }

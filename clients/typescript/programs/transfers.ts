@@ -1,7 +1,7 @@
 // The TypeScript part of the benchmark that clients/conformance/benchmark.py describes.
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { TQueue, TVar, Tessel, type Tx } from "../src/index.js";
+import { TOrderedMap, TQueue, TVar, TWorkQueue, Tessel, type Tx } from "../src/index.js";
 
 type Held = number | { stock: number };
 
@@ -23,6 +23,11 @@ const below = (limit: number) => Math.floor(Math.random() * limit);
 
 const number = await tessel.atomically((tx) => tx.lookup("transfers/number", TVar<number>));
 const queue = await tessel.atomically((tx) => tx.lookup("transfers/queue", TQueue<string>));
+const jobs = await tessel.atomically((tx) => tx.lookup("transfers/jobs", TWorkQueue<string>));
+const lots = await tessel.atomically((tx) =>
+  tx.lookup("transfers/lots", TOrderedMap<number, Held>),
+);
+const job = await tessel.atomically((tx) => queue.peek(tx));
 
 async function turnLater(tx: Tx) {
   const item = await tx.takeLater([queue]);
@@ -40,11 +45,28 @@ const work = {
   "number-later": async () => (await tessel.atomically((tx) => number.addLater(tx, 1))).get(),
   queue: () => tessel.atomically(async (tx) => queue.push(tx, await queue.pop(tx))),
   "queue-later": async () => (await tessel.atomically(turnLater)).get(),
+  async jobs() {
+    await tessel.atomically((tx) => jobs.put(tx, job));
+    const { lease } = await tessel.atomically((tx) => jobs.claim(tx, 60_000));
+    await tessel.atomically((tx) => lease.finish(tx));
+  },
+  range: () => tessel.atomically((tx) => lots.range(tx)),
+  scan: () =>
+    tessel.snapshot(async (s) => {
+      for await (const _ of s.scan(lots));
+    }),
 }[process.argv[5]!]!;
 
 let done = 0;
 let stopping = false;
 const callers = Array.from({ length: calls }, async () => {
+  const feed = process.argv[5] === "feed" && (await tessel.feed(null, [lots]));
+  while (feed && !stopping) {
+    for (const { changes } of await feed.next()) {
+      changes.forEach((it) => it.value);
+      done++;
+    }
+  }
   while (!stopping) {
     await work();
     done++;

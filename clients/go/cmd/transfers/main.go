@@ -43,14 +43,21 @@ func move[T any](tx *tessel.Tx, from, to tessel.Var[T], added func(T, int64) T) 
 
 // busyWork has the calls that all use one key.
 func busyWork(ctx context.Context, client *tessel.Client) map[string]func() {
-	var number tessel.Var[int64]
-	var queue tessel.Queue[string]
-	must(0, client.Atomically(ctx, func(tx *tessel.Tx) (err error) {
-		if number, err = tessel.Lookup[tessel.Var[int64]](tx, "transfers/number"); err == nil {
-			queue, err = tessel.Lookup[tessel.Queue[string]](tx, "transfers/queue")
+	number := lookup[tessel.Var[int64]](ctx, client, "transfers/number")
+	queue := lookup[tessel.Queue[string]](ctx, client, "transfers/queue")
+	jobs := lookup[tessel.WorkQueue[string]](ctx, client, "transfers/jobs")
+	lots := lookup[tessel.OrderedMap[int64, bin]](ctx, client, "transfers/lots")
+	job := must(tessel.Atomically(ctx, client, queue.Peek))
+	claim := func(tx *tessel.Tx) (tessel.Later[tessel.Claim[string]], error) {
+		return tessel.ClaimLater(tx, time.Minute, jobs)
+	}
+	readAll := func(tx *tessel.Tx) ([]tessel.Entry[int64, bin], error) { return lots.Range(tx, tessel.Range{}) }
+	scan := func(s *tessel.Tx) error {
+		for entry, err := range lots.Scan(s) {
+			must(entry, err)
 		}
-		return err
-	}))
+		return nil
+	}
 	add := func(tx *tessel.Tx) error { return number.Modify(tx, func(it int64) int64 { return it + 1 }) }
 	addLater := func(tx *tessel.Tx) (tessel.Later[int64], error) {
 		return tessel.AddLater(tx, number, 1, tessel.Guard{})
@@ -74,6 +81,31 @@ func busyWork(ctx context.Context, client *tessel.Client) map[string]func() {
 		"number-later": func() { must(must(tessel.Atomically(ctx, client, addLater)).Get()) },
 		"queue":        func() { must(0, client.Atomically(ctx, turn)) },
 		"queue-later":  func() { must(must(tessel.Atomically(ctx, client, turnLater)).Get()) },
+		"range":        func() { must(tessel.Atomically(ctx, client, readAll)) },
+		"scan":         func() { must(0, client.Snapshot(ctx, scan)) },
+		"jobs": func() {
+			must(0, client.Atomically(ctx, func(tx *tessel.Tx) error { return jobs.Put(tx, job) }))
+			must(0, client.Atomically(ctx, must(must(tessel.Atomically(ctx, client, claim)).Get()).Lease.Finish))
+		},
+	}
+}
+
+func lookup[V tessel.Variable](ctx context.Context, client *tessel.Client, name string) V {
+	return must(tessel.Atomically(ctx, client, func(tx *tessel.Tx) (V, error) { return tessel.Lookup[V](tx, name) }))
+}
+
+// follow returns work that decodes the feed's next transaction.
+func follow(ctx context.Context, client *tessel.Client) func() {
+	feed := must(client.Feed(ctx, "", lookup[tessel.OrderedMap[int64, bin]](ctx, client, "transfers/lots")))
+	var unread []tessel.Transaction
+	return func() {
+		if len(unread) == 0 {
+			unread = must(feed.Next(ctx))
+		}
+		for _, change := range unread[0].Changes {
+			must(tessel.ValueOf[bin](change))
+		}
+		unread = unread[1:]
 	}
 }
 
@@ -110,6 +142,10 @@ func run[T any](added func(T, int64) T) {
 	for range calls {
 		go func() {
 			defer callers.Done()
+			work := work
+			if os.Args[4] == "feed" {
+				work = follow(ctx, client)
+			}
 			for !stopping.Load() {
 				work()
 				done.Add(1)

@@ -6,10 +6,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
+import tessel.Feed;
 import tessel.Guard;
 import tessel.Later;
+import tessel.Range;
+import tessel.TOrderedMap;
 import tessel.TQueue;
 import tessel.TVar;
+import tessel.TWorkQueue;
 import tessel.Tessel;
 import tessel.Tx;
 import tessel.TypeOf;
@@ -43,8 +48,29 @@ public final class Transfers {
         tessel.atomically(tx -> tx.lookup("transfers/number", new TypeOf<TVar<Long>>() {}));
     TQueue<String> queue =
         tessel.atomically(tx -> tx.lookup("transfers/queue", new TypeOf<TQueue<String>>() {}));
+    TWorkQueue<String> jobs =
+        tessel.atomically(tx -> tx.lookup("transfers/jobs", new TypeOf<TWorkQueue<String>>() {}));
+    TOrderedMap<Long, Bin> lots =
+        tessel.atomically(
+            tx -> tx.lookup("transfers/lots", new TypeOf<TOrderedMap<Long, Bin>>() {}));
+    String job = work.equals("jobs") ? tessel.atomically(queue::peek) : null;
+    Feed feed = work.equals("feed") ? tessel.feed(null, lots) : null;
+    while (feed != null && !stopping) {
+      for (Feed.Transaction transaction : feed.next()) {
+        transaction.changes().forEach(it -> it.value(Bin.class));
+        DONE.increment();
+      }
+    }
     while (!stopping) {
       switch (work) {
+        case "jobs" -> {
+          tessel.run(tx -> jobs.put(tx, job));
+          var claim = tessel.atomically(tx -> tx.claimLater(List.of(jobs), Duration.ofMinutes(1)));
+          tessel.run(claim.get().lease()::finish);
+        }
+        case "range" -> tessel.run(tx -> lots.range(tx, Range.all()));
+        case "scan" ->
+            tessel.snapshot(s -> StreamSupport.stream(s.scan(lots).spliterator(), false).toList());
         case "number" -> tessel.run(tx -> number.modify(tx, it -> it + 1));
         case "number-later" -> tessel.atomically(tx -> number.addLater(tx, 1, Guard.NONE)).get();
         case "queue" -> tessel.run(tx -> queue.push(tx, queue.pop(tx)));
