@@ -60,8 +60,9 @@ struct Run {
 pub fn follow(path: &Path, client: &Client, limits: Limits) -> Result<()> {
     ensure!(!path.is_file(), "{} is a file, and `--follow` needs a folder", path.display());
     let folder = ChangeFolder(path.into());
-    let _lock = (folder.lock()?)
-        .with_context(|| format!("another `tessel backup` is writing to {}", path.display()))?;
+    let _lock = (folder.lock()?).with_context(|| {
+        format!("another `tessel backup`, or a node, is using {}", path.display())
+    })?;
     client.with_cluster(async |tessel| {
         let stop = Stop::on_signals()?;
         let mut follower = Follower::new(tessel, client, limits, folder)?;
