@@ -106,6 +106,9 @@ pub struct Settings {
     pub keep_outcomes: Option<u32>,
     /// Run the event loop on this CPU core alone. Keep everything else off that core, including the
     /// node's other threads: it need not be among the cores that `taskset` gives the node
+    // Beside thousands of busy workers this raises the top rate by up to a tenth. It is off because
+    // a pinned loop cannot escape another program, and the tail is longer at lower rates. Turn it on
+    // for a machine that runs only Tessel, near its limit. See journal/cores.md.
     #[arg(long, env = "TESSEL_CORE", value_name = "NUMBER")]
     pub core: Option<usize>,
 }

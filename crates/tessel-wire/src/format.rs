@@ -11,7 +11,7 @@
 //!   a format that has it.
 //! - A file is laid out as its own header says, and a node writes files in [`Formats::required`].
 //!
-//! The design follows CockroachDB's "cluster version". `docs/upgrading.md` says how to change a
+//! The design follows CockroachDB's "cluster version". `CONTRIBUTING.md` says how to change a
 //! format.
 
 use std::fmt;

@@ -63,6 +63,7 @@ pub struct Common {
     pub worker_cores: Option<Cores>,
     /// Pin each node and each worker to a core, if there are many workers. It raises the top rate,
     /// but lengthens the tail at lower rates
+    // So it is off, and is for finding the top rate. See journal/cores.md.
     #[arg(long, help_heading = "This machine")]
     pub pinned: bool,
     /// The memory that this machine's open calls may take. Later calls are held back, and counted

@@ -26,7 +26,9 @@ use super::KEPT_BYTES;
 use super::shm::ShmChannel;
 
 const FIRST_BYTES: usize = 4 << 10;
-/// If this is set, a worker stays on TCP even on its node's machine.
+/// If this is set, a worker stays on TCP even on its node's machine, so its traffic can be encrypted
+/// or captured. It is off because shared memory costs a fifth less CPU. Set it to test what a remote
+/// worker would see. See journal/lanes.md.
 const TCP_VARIABLE: &str = "TESSEL_TCP";
 /// How often the kernel checks on a node that has yet to greet. If the node's machine has lost power and
 /// come back, only a packet from here draws the reset.

@@ -138,7 +138,7 @@ fn no_released_format_has_changed_without_a_new_one() {
         assert!(
             violations.is_empty(),
             "This build does not keep to the format of release {:?}:\n  {}\nIf CHANGELOG.md gives \
-             that release no date yet, run scripts/freeze-release. Otherwise see docs/upgrading.md.",
+             that release no date yet, run scripts/freeze-release. Otherwise see CONTRIBUTING.md.",
             release.number,
             violations.join("\n  ")
         );
