@@ -1,5 +1,6 @@
 //! `tessel jobs`, which counts, lists, shows, cancels and retries the jobs of a work queue.
 
+use std::collections::HashSet;
 use std::time::SystemTime;
 
 use anyhow::{Result, bail};
@@ -86,16 +87,16 @@ impl Jobs {
                 }
             }
             Self::Cancel { place, jobs } => {
-                place
+                let count = place
                     .each(&jobs, "has no job", async |queue, tx, id| queue.cancel(tx, id).await)?;
-                place.report("cancelled", jobs.len() as u64)
+                place.report("cancelled", count)
             }
             Self::Retry { place, all: true, .. } => place.report("retried", place.retry_all()?),
             Self::Retry { place, jobs, .. } => {
-                place.each(&jobs, "has no dead job", async |queue, tx, id| {
+                let count = place.each(&jobs, "has no dead job", async |queue, tx, id| {
                     queue.revive(tx, id).await
                 })?;
-                place.report("retried", jobs.len() as u64)
+                place.report("retried", count)
             }
         }
     }
@@ -145,22 +146,23 @@ impl Place {
         Ok(())
     }
 
-    /// Changes all of `jobs`, or else none.
+    /// Changes all of `jobs`, or else none. Returns how many different jobs they are.
     fn each(
         &self,
         jobs: &[String],
         complaint: &str,
         change: impl AsyncFn(&Queue, &Tx, &str) -> Attempt<bool>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         self.transact(async |queue, tx| {
-            for id in jobs {
+            let mut seen = HashSet::new();
+            for id in jobs.iter().filter(|&id| seen.insert(id)) {
                 if !change(queue, tx, id).await? {
                     return Err(Abort::new(format!(
                         "the queue {complaint} {id:?}, so nothing was changed"
                     )));
                 }
             }
-            Ok(())
+            Ok(seen.len() as u64)
         })
     }
 

@@ -15,7 +15,7 @@ pub struct Spread {
     #[command(flatten)]
     target: Target,
     /// The hosts to spread it over [default: all, after making spare ones for the cluster to grow into]
-    #[arg(long, value_delimiter = ',')]
+    #[arg(long, value_delimiter = ',', value_parser = |text: &str| text.trim().parse::<u32>())]
     hosts: Vec<u32>,
     #[command(flatten)]
     client: Client,

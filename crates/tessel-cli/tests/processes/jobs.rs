@@ -68,7 +68,7 @@ async fn jobs_are_counted_listed_shown_cancelled_and_retried() {
     rig.tessel(&["jobs", "count", "lease"]).fails_with("work-queue");
     assert_eq!(counts(), [2, 1, 1, 1]);
     assert_eq!(
-        rig.tessel(&["jobs", "cancel", "jobs", "out", "later\n"]).ok().trim(),
+        rig.tessel(&["jobs", "cancel", "jobs", "out", "later\n", "out"]).ok().trim(),
         "2 jobs cancelled."
     );
     assert_eq!(

@@ -305,7 +305,7 @@ async fn an_array_is_spread_anew_unless_a_handle_on_an_element_is_stored() {
     };
     tessel.atomically(create).await.unwrap();
     rig.tessel(&["spread", "tea"]).fails_with("is not a spread map");
-    rig.tessel(&["spread", "stock", "--hosts", "1,77"]).fails_with("no host 77");
+    rig.tessel(&["spread", "stock", "--hosts", "1, 77"]).fails_with("no host 77");
     rig.tessel(&["spread", "stock"]).fails_with("one of its elements is stored");
     tessel.unregister("tea").await.unwrap();
     assert_eq!(rig.tessel(&["spread", "stock", "--json"]).json()["copied"], 1);
