@@ -92,6 +92,8 @@ pub struct Options {
     pub pairs: bool,
     /// Whether workers also take snapshots, and run slow bodies that only read.
     pub snapshots: bool,
+    /// Whether the cluster is founded in format 0.2, and its upgrade may be finalised amid the faults.
+    pub upgrades: bool,
     /// Whether there are spare hosts, and hosts are made and moved as nodes come and go.
     pub grows: bool,
     /// Whether programs on the trees of ordered maps run too. It cannot be combined with `restores`.
@@ -127,6 +129,9 @@ pub fn run(seed: u64, options: Options) -> Report {
         plan.hardware.direct_enrolments = Some(dice.pick(&[0, 0, 1, 2]));
         plan.hardware.firm_after = dice.pick(&[None, None, Some(0), Some(1)]);
         plan.themes.extend([Theme::Handles; 3]);
+    }
+    if options.upgrades {
+        plan.hardware.format = tessel_wire::Format::V0_2;
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
     let plan = if options.deferred { plan.deferring() } else { plan };

@@ -86,6 +86,9 @@ struct Arguments {
     /// Add snapshots, and slow bodies that only read
     #[arg(long)]
     snapshots: bool,
+    /// Start in format 0.2, and finalise the upgrade amid the faults
+    #[arg(long, conflicts_with_all = ["restore", "timers", "kinds", "five", "snapshots", "grow", "trees", "feed"])]
+    upgrade: bool,
     /// Start with spare hosts, and make and move hosts as nodes come and go
     #[arg(long, conflicts_with_all = ["hours", "restore"])]
     grow: bool,
@@ -151,6 +154,7 @@ fn main() -> ExitCode {
         five: arguments.five,
         pairs: arguments.pairs,
         snapshots: arguments.snapshots,
+        upgrades: arguments.upgrade,
         grows: arguments.grow,
         trees: arguments.trees,
         feed: arguments.feed,

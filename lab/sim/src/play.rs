@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use tessel_host::RandomScheduler;
+use tessel_wire::Format;
 
 use crate::check::residue::Fences;
 use crate::dice::Dice;
@@ -15,7 +16,7 @@ use crate::plan::{Plan, Theme};
 use crate::timer_load::TimerLoad;
 use crate::tree_load::TreeLoad;
 use crate::verdict::Verdict;
-use crate::world::World;
+use crate::world::{Fault, Order, World};
 
 /// Runs the load and the faults, and judges them. `interlude` is called before each fault.
 pub fn play(
@@ -71,6 +72,9 @@ pub fn play(
     let mut nemesis = Nemesis::new(plan, dice.fork());
     while world.now() < end {
         interlude(world, &mut nemesis);
+        if plan.hardware.format < Format::NEWEST && dice.chance(0.5) {
+            world.inflict(Fault::Order(Order::Finalise));
+        }
         if let Some(feed) = &feed {
             feed.keep_running(world, dice.pick(&world.workers()), dice.seed());
             dice.chance(0.5).then(|| feed.back_up(world));
@@ -88,6 +92,9 @@ pub fn play(
             let worker = world.start_worker(dice.pick(&world.nodes()));
             employ(world, worker, dice);
         }
+    }
+    if world.map().formats.in_use > plan.hardware.format {
+        world.probes.hit("upgrade finalised");
     }
     world.run_for(dice.span(plan.outage / 16, plan.outage));
     if let Some(scheduler) = scheduler {

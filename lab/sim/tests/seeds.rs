@@ -59,6 +59,12 @@ fn so_do_they_while_hosts_are_made_and_moved() {
 }
 
 #[test]
+fn so_do_they_while_an_upgrade_is_finalised() {
+    let options = Options { upgrades: true, deferred: true, reshapes: true, ..Options::default() };
+    check_many_seeds(SEEDS / 5, options, &["upgrade finalised", "deferred: run by a host"]);
+}
+
+#[test]
 fn safety_does_not_depend_on_the_scheduler() {
     let paths = [
         "scheduler: ignored locks",

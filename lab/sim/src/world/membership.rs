@@ -13,7 +13,9 @@ use tessel_wire::log::Record;
 use tessel_wire::placement::Wish;
 use tessel_wire::status::Hindrance;
 use tessel_wire::worker::{FromWorker, Request};
-use tessel_wire::{ClusterMap, HostId, Member, NodeId, Replication, RequestId, Role, Standing};
+use tessel_wire::{
+    ClusterMap, Format, HostId, Member, NodeId, Replication, RequestId, Role, Standing,
+};
 
 use super::disk::Disk;
 use super::machine::Machine;
@@ -44,6 +46,8 @@ pub enum Order {
     Grow,
     /// Each host is to have this many replicas.
     Replicas(Replication),
+    /// The next of the two steps that finalise an upgrade.
+    Finalise,
 }
 
 pub(super) fn member(n: usize) -> Member {
@@ -112,10 +116,25 @@ impl World {
                 map.standings.insert(node, Standing::Gone);
             }
             Order::Replicas(count) => map.set_replication(count),
+            Order::Finalise if map.formats.required < Format::NEWEST => {
+                map.formats.required = Format::NEWEST
+            }
+            Order::Finalise if map.formats.in_use < Format::NEWEST && self.have_all_saved(map) => {
+                map.formats.in_use = Format::NEWEST
+            }
             _ => return false,
         }
         map.epoch += 1;
         true
+    }
+
+    fn have_all_saved(&self, map: &ClusterMap) -> bool {
+        map.members.keys().all(|&node| {
+            self.machines
+                .get(node.0 as usize - 1)
+                .is_some_and(|it| it.disk.durable_state.map.formats == map.formats)
+                && self.node(node).is_some()
+        })
     }
 
     fn may_condemn(&mut self, node: NodeId) -> bool {
