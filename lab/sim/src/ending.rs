@@ -165,6 +165,8 @@ impl World {
 
     fn idle_until_reclaimed(&mut self) -> Verdict {
         self.scrap_removed_machines();
+        // A worker that is cut off still holds its snapshots and handles.
+        self.run_until("stalled connections to flow", |world| !world.has_stalled_worker())?;
         let history = self.history();
         let serial = Serial::replay(&history)?;
         let mut reachable = reclaimed::reachable(&history, &serial, Time::NEVER, Timestamp::LIMIT);

@@ -132,6 +132,12 @@ impl World {
             || processes.any(|process| !process.clock.keeps_time())
     }
 
+    /// Whether some worker's messages are held up on their way.
+    pub(crate) fn has_stalled_worker(&self) -> bool {
+        let mut conns = self.workers().into_iter().filter_map(|worker| self.clients[worker].conn);
+        conns.any(|conn| self.connections[conn.0 as usize].stalled_until > self.now())
+    }
+
     fn is_cut_off(&self, worker: usize) -> bool {
         let client = &self.clients[worker];
         let Some(conn) = client.conn.filter(|_| client.welcomed) else { return true };

@@ -229,12 +229,18 @@ impl World {
         Seeds::unheard(members.map(|seed| member(seed.0 as usize).address))
     }
 
-    /// Restarts with seeds each node that asks for some, and fetches the maps that nodes wait for.
+    /// Restarts with new seeds each node that asks for some or waits for a removed one, and fetches the
+    /// maps that nodes wait for. A real node fetches those as it starts, so it seldom meets a removed seed.
     pub(super) fn attend_to_seeds(&mut self) {
         for id in self.nodes() {
             let Some(report) = self.node(id).map(|node| node.status()) else { continue };
             let replicas = || report.copies.iter().map(|hosted| &hosted.replica);
-            if replicas().any(|hosted| hosted.hindrance == Some(Hindrance::NoSeeds)) {
+            let removed = self.all_nodes().into_iter().filter(|&it| self.map.has_dismissed(it));
+            let awaits_removed = (removed.map(|it| member(it.0 as usize).address))
+                .any(|seed| replicas().any(|hosted| hosted.unheard_seeds.contains(&seed)));
+            if awaits_removed
+                || replicas().any(|hosted| hosted.hindrance == Some(Hindrance::NoSeeds))
+            {
                 self.restart_with_seeds(id);
             }
             if replicas().any(|hosted| !hosted.unheard_seeds.is_empty()) {
