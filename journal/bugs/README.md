@@ -286,6 +286,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The least delta took the highest count below zero](least-delta.md).
 - [An original with a slow clock outbid its replacement](original-outbids-its-replacement.md).
 - [Four failures of seeded runs, after covers, put-backs and rivals' ages](four-seeded-failures.md).
+- [What fresh seeds found: an enrolment that was set aside too long, and false alarms](fresh-seeds.md).
 - [A leap of the cluster's time kept fences for a minute](fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](releases-lost-in-a-flood.md), which failed a test now and then.
 - [A test of oversize entries could forge a second entry at one index](test-forged-an-entry.md).

@@ -19,16 +19,4 @@ order that it finds is still replayed and held to real time.
 **The feed's check wanted a plain item where a backup had a record** (`--feed --deferred --timers --kinds`, 593). The replay has always
 allowed for that, and gave the right state. The check now finds the item in either form.
 
-## Still open
-
-At `dbfba894`, seven modes each ran 12,500 seeds from 30,000,000. None failed with no option, `--deferred`, `--kinds`, `--deferred --kinds`
-or `--snapshots`. These failures of the other two have not been traced. Only the first five of `--deferred --snapshots` were noted.
-
-| mode | seeds | what the check says |
-| --- | --- | --- |
-| `--deferred --snapshots` | 30001771, 30002489, 30005670, 30007448 | no serial order |
-| | 30006737 | an attempt read on past an operation that would have retried |
-| `--deferred --hand-backs` | 30011750 | no serial order |
-| | 30004076, 30008805, 30009250 | a late wakeup |
-
-In four of the five with no order, the search stops beside a pop whose item is put back, so suspect the search first.
+[Fresh seeds](fresh-seeds.md) then found more.
