@@ -18,7 +18,7 @@ requests are repeated four times as often in an outage. The first guess, that th
 | `--deferred --snapshots`, 30001771, 30005670 and 30007448; `--deferred --hand-backs`, 30011750 | An item was put back into a bag while an earlier put was undecided. The host saw no change, and kept the version. The search saw `[a, b]` become `[b, a]`, and so wanted a later reader of the count to come first. The suspects had been the rotation of queues and the list of dead ends, but all four were bags. |
 | `--deferred --snapshots`, 30002489 | A failed call read its own write, which equalled an old value. The search took that for a read of the old value. |
 | `--deferred --snapshots`, 30006737 | A body popped, deferred a step, and then found room without asking. The check forgot the pop because a put came later, and took the room for a new read. |
-| `--grow --deferred --snapshots --hand-backs`, 41000062 and 41001233 | The time for reclaiming, scaled to 3 s, ran while a connection was still stalled with the end of a snapshot in it. |
+| `--grow --deferred --snapshots --hand-backs`, 41000062 and 41001233 | The time for reclaiming, scaled to 3 s, ran while a node kept a snapshot for a stalled connection that its worker had left. Stalls are not scaled, and a real node drops such a connection after 30 s. In runs with snapshots, the time now starts when the stalls end. |
 | the same, 41001313 | A new host waited for a seed that had been removed. A real node hears its seeds as it starts, but a simulated one only when it must. The simulated operator now restarts it without that seed. |
 
 ## In torture

@@ -165,8 +165,10 @@ impl World {
 
     fn idle_until_reclaimed(&mut self) -> Verdict {
         self.scrap_removed_machines();
-        // A worker that is cut off still holds its snapshots and handles.
-        self.run_until("stalled connections to flow", |world| !world.has_stalled_worker())?;
+        // A node keeps a stalled connection's snapshots. A real one drops such a connection after 30 s.
+        if self.history().attempts().any(|(_, attempt)| attempt.is_on_cut) {
+            self.run_for(self.stalls_end() - self.now());
+        }
         let history = self.history();
         let serial = Serial::replay(&history)?;
         let mut reachable = reclaimed::reachable(&history, &serial, Time::NEVER, Timestamp::LIMIT);

@@ -132,10 +132,9 @@ impl World {
             || processes.any(|process| !process.clock.keeps_time())
     }
 
-    /// Whether some worker's messages are held up on their way.
-    pub(crate) fn has_stalled_worker(&self) -> bool {
-        let mut conns = self.workers().into_iter().filter_map(|worker| self.clients[worker].conn);
-        conns.any(|conn| self.connections[conn.0 as usize].stalled_until > self.now())
+    /// When the last stall of a connection ends, even of one that its worker has left.
+    pub(crate) fn stalls_end(&self) -> tessel_base::Time {
+        self.connections.iter().map(|it| it.stalled_until).fold(self.now(), Ord::max)
     }
 
     fn is_cut_off(&self, worker: usize) -> bool {
