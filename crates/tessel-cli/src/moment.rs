@@ -1,7 +1,7 @@
 //! Times as people type and read them.
 
 use tessel_wire::WallTime;
-use time::format_description::parse_borrowed;
+use time::format_description::parse_owned;
 use time::{OffsetDateTime, UtcDateTime};
 
 /// RFC 3339, and its looser spellings by `date`, Git and PostgreSQL.
@@ -12,7 +12,7 @@ const LAYOUT: &str = "[year]-[month]-[day][first [T] [ ]][hour]:[minute]\
 /// Reads a time, which must have an offset.
 pub fn parse(text: &str) -> Result<WallTime, &'static str> {
     let text = text.trim().to_uppercase().replace("UTC", "+00:00").replace('Z', "+00:00");
-    let layout = parse_borrowed::<2>(LAYOUT).expect("the layout is valid");
+    let layout = parse_owned::<2>(LAYOUT).expect("the layout is valid");
     let time = OffsetDateTime::parse(&text, &layout).ok();
     let micros = time.and_then(|time| (time.unix_timestamp_nanos() / 1000).try_into().ok());
     micros.map(WallTime).ok_or("expected a time with its offset, such as 2031-02-03T11:04:05Z")
