@@ -242,6 +242,7 @@ pub struct Examined {
     /// page has the host's sponsors.
     pub enrolled: Option<(Enrolled, Option<SessionId>)>,
     /// Those asked for, in order, and then the neighbours. It stops short if the reply grows large.
+    /// From format 0.3, it ends with the counted variables of other hosts that this host has lists for.
     pub descriptions: Vec<Description>,
     /// One for each of [`Questions::count`].
     pub counts: Vec<Counts>,

@@ -232,6 +232,23 @@ fn results_are_listed() {
     });
 }
 
+/// A handle on a variable of host 2 goes from a queue of host 1 to a cell of host 3. Host 2 takes no part.
+#[test]
+fn passed_on_is_followed() {
+    needs(rules::PassedOnIsFollowed, &[Promise::Reclaimed], |world| {
+        let [jobs] = queues(world, [1])?;
+        transact(world, 0, [Make(HostId(2))])?;
+        transact(world, 0, [Post(0, jobs), Discard(0)])?;
+        let call = world.complete(1, [claim_into(&[jobs], Store::Cell(C))])?;
+        for commit in world.history().commits.values().filter(|it| it.attempt.0 == call) {
+            assert_eq!(commit.hosts, [A.host(), C.host()], "the worker popped the item itself");
+        }
+        transact(world, 1, [Discard(0)])?;
+        world.run_for(5 * MINUTE);
+        Ok(())
+    });
+}
+
 /// The worker learns the result through a new gateway, while the decider still asks the old one what
 /// the worker holds.
 #[test]

@@ -55,6 +55,8 @@ pub struct Vertex {
     /// Whether its edges were left unfollowed because it [is harmless](Self::is_harmless).
     pub is_skipped: bool,
     pub is_in_scope: bool,
+    /// Whether some host other than its own has a list for it.
+    pub was_passed_on: bool,
     pub mark: Mark,
 }
 
@@ -130,6 +132,7 @@ impl Graph {
                 may_be_in_cycle: false,
                 is_skipped: false,
                 is_in_scope: false,
+                was_passed_on: false,
                 mark: Mark::Garbage,
             });
             next as Index
@@ -151,6 +154,15 @@ impl Graph {
         (vertex.residence, vertex.born, vertex.hosts) = (Some(it.residence), it.born, hosts);
         vertex.count(it.counts);
         self.add_edges(index, &it.refs);
+    }
+
+    /// Adds to the hosts of a described vertex. Returns whether `host` is new among them.
+    pub fn add_host(&mut self, index: Index, host: HostId) -> bool {
+        let Err(at) = self.hosts(index).binary_search(&host) else { return false };
+        let mut hosts = self.hosts(index).to_vec();
+        hosts.insert(at, host);
+        self[index].hosts = self.host_lists.insert_full(hosts).0 as u32;
+        true
     }
 
     pub fn add_edges(&mut self, from: Index, refs: &[VarId]) {

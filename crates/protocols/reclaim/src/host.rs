@@ -303,6 +303,10 @@ impl Snapshot {
                 break;
             }
         }
+        let was_passed_on = |var: &&VarId| heap.references().referrers(**var).next().is_some();
+        for &var in questions.count.iter().filter(was_passed_on) {
+            reply.descriptions.push(self.describe(var, 0));
+        }
         reply
     }
 

@@ -16,11 +16,15 @@
 //!
 //! # Invariants
 //!
-//! The *hosts of* a variable are its own host and those in its list. A variable that came from a
+//! The *hosts of* a variable are its own host, and those that any of its hosts lists for it. A variable that came from a
 //! backup or an earlier version has no list, and its hosts are all hosts.
 //!
 //! - **Listed.** Only the hosts of a variable store references to it. The commit that first stores one
 //!   at a host also has the variable's own host as a participant, and lists it there. Lists only grow.
+//! - **Passed on.** The exception is a commit that stores a deferred take's item, whose participants are
+//!   chosen before the item is. The host that gives up the item lists the others, in the same step. It
+//!   reports that list with its counts, from one snapshot. If the take came after the snapshot, the host's
+//!   barrier has recorded the variable.
 //! - **Enrolled.** A program gets a reference in one of two ways. Either a host of the variable
 //!   accepts a commit or a confirmation that relies on the reference, or that host accepts an
 //!   *adoption*: a worker's report of a handle that came from outside any transaction, such as from

@@ -33,6 +33,8 @@ tessel_base::rules! {
     OverridesVoidHorizons,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
+    /// A collection also asks the hosts to which a deferred take has passed on a reference.
+    PassedOnIsFollowed,
     /// A full bag or queue counts as referring to the due timers that wait for room in it.
     TargetsKeepBlockedTimers,
 

@@ -186,7 +186,8 @@ impl Evaluated<'_> {
     }
 
     /// Lists the commit's other `hosts` as referrers of the variables in the results, since they may
-    /// store those. Only a variable's own host can do that.
+    /// store those. This host keeps the list even for another host's variable. It stored the item, so every
+    /// collection that examines the variable asks here too.
     pub fn list_referrers(&mut self, own: HostId, hosts: &[HostId]) -> Result<(), Unmet> {
         let refs = Vec::from_iter(self.results.iter().flat_map(|it| it.value.refs()).copied());
         if refs.is_empty() {
@@ -195,11 +196,7 @@ impl Evaluated<'_> {
         let registration = self.part.registration.as_mut().ok_or(Unmet::Unfit)?;
         for &other in hosts.iter().filter(|&&it| it != own && rules::ResultsAreListed.kept()) {
             let foreign = refs.iter().copied().filter(|var| var.host != other && !var.is_inborn());
-            let foreign = Vec::from_iter(foreign);
-            if foreign.iter().any(|var| var.host != own) {
-                return Err(Unmet::Unfit);
-            }
-            registration.referrers.push((other, foreign));
+            registration.referrers.push((other, foreign.collect()));
         }
         Ok(())
     }

@@ -94,8 +94,17 @@ impl Collection {
         host: HostId,
         asked: Questions,
         counting: Vec<Index>,
-        reply: Examined,
+        mut reply: Examined,
     ) {
+        for passed_on in reply.descriptions.extract_if(.., |it| it.var.host != host) {
+            let index = self.graph.find_or_add(passed_on.var);
+            for &to in passed_on.referrers.iter().filter(|_| rules::PassedOnIsFollowed.kept()) {
+                if self.graph.add_host(index, to) {
+                    self.peers.entry(to).or_default().count.push_back(index);
+                }
+            }
+            self.graph[index].was_passed_on = true;
+        }
         let peer = self.peers.entry(host).or_default();
         peer.snapshot = Some(reply.snapshot);
         if let Some((mut page, next)) = reply.enrolled {

@@ -184,7 +184,10 @@ impl Collection {
                 let targets = vertex.edges.iter().map(|&to| &self.graph[to]);
                 let garbage = targets.filter(|it| it.is_candidate() && it.mark == Mark::Garbage);
                 peer.forget.extend(garbage.map(|it| it.var));
-                peer.free.push_back(vertex.var)
+                peer.free.push_back(vertex.var);
+                for &host in self.graph.hosts(index).iter().filter(|_| vertex.was_passed_on) {
+                    self.peers.entry(host).or_default().forget.push_back(vertex.var);
+                }
             }
             (Residence::Live, Mark::PossiblyLive) => peer.spill.push_back(vertex.var),
             (Residence::Dormant, Mark::Held | Mark::Stored) => peer.load.push_back(vertex.var),

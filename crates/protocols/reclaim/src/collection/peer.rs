@@ -42,7 +42,7 @@ pub struct Peer {
     pub spill: VecDeque<VarId>,
     pub load: VecDeque<VarId>,
     /// The garbage that this host's garbage refers to. The sweep makes the host suspect these
-    /// variables, so it is then told to forget them.
+    /// variables, so it is then told to forget them. It also forgets the garbage that it may have a list for.
     pub forget: VecDeque<VarId>,
 }
 
