@@ -17,6 +17,7 @@ pub enum Verdict {
     Fits,
     /// The answer depends on how undecided transactions end.
     Unsure,
+    /// The count is out of bounds however they end.
     Outside,
     Overflow,
 }
@@ -88,11 +89,13 @@ impl Totals {
 pub fn judge(access: &KeyAccess, count: i64, intents: Option<Margins>) -> Verdict {
     let intents = intents.filter(|_| rules::Escrow.kept());
     let others_still_fit = intents.is_none_or(|it| it.allow(count, access.delta));
-    if access.bounds.covers(reachable(count, intents)) && others_still_fit {
+    let (range, overflows) = (reachable(count, intents), count.checked_add(access.delta).is_none());
+    let may_fit = range.min.max(access.bounds.min) <= range.max.min(access.bounds.max);
+    if access.bounds.covers(range) && others_still_fit {
         Verdict::Fits
-    } else if intents.is_some() {
+    } else if intents.is_some() && (may_fit || overflows) {
         Verdict::Unsure
-    } else if count.checked_add(access.delta).is_none() {
+    } else if overflows {
         Verdict::Overflow
     } else {
         Verdict::Outside
@@ -151,4 +154,17 @@ fn an_access_fits_exactly_if_all_bounds_hold_in_every_order() {
             }
         }
     }
+}
+
+/// A busy count always has intents, so a commit that waited for them to end would wait in vain.
+#[test]
+fn an_access_waits_only_if_some_outcome_of_the_intents_would_let_it_fit() {
+    let key = tessel_wire::VarId::root(tessel_wire::HostId(1)).head();
+    let access =
+        |bounds, delta| KeyAccess { key, access: tessel_wire::Access::BOUND, bounds, delta };
+    let verdict =
+        |wanted, intent| judge(&access(Bounds::exactly(wanted), 0), 10, Some(Margins::of(&intent)));
+    assert_eq!(verdict(9, access(Bounds::exactly(10), 0)), Verdict::Outside);
+    assert_eq!(verdict(12, access(Bounds::ANY, 1)), Verdict::Outside);
+    assert_eq!(verdict(11, access(Bounds::ANY, 1)), Verdict::Unsure);
 }
