@@ -33,6 +33,10 @@ pub const INHERITED_COUNT_WAIT: Duration = part(WAKE_DEADLINE, 1, 2);
 pub const PROMISE_TIMEOUT: Duration = COMMIT_WAIT_TIMEOUT;
 /// How long a claim's place in line is kept for its rerun.
 pub const PLACE_KEPT: Duration = UNREACHABLE_AFTER;
+/// Stale claims are woken at most this far apart.
+pub const STALE_CLAIM_GAP: Duration = part(WAKE_DEADLINE, 1, 1000);
+/// The last of them is woken within this long of the change.
+pub const MAX_STALE_WAIT: Duration = part(WAKE_DEADLINE, 1, 4);
 /// The longest that a look waits at the guard's host.
 pub const LOOK_TIMEOUT: Duration = part(LOST_AFTER, 1, 2);
 

@@ -1,6 +1,7 @@
 //! Reading a copied variable adds no host to a transaction, and writing one is not starved.
 
 use tessel_sim::KindStep::*;
+use tessel_sim::deferred::Deferred;
 
 use super::*;
 
@@ -82,4 +83,44 @@ fn a_write_among_a_crowd_of_readers_drives_no_call_to_take_locks() {
     assert_eq!(the_call(&world, writer).attempts.len(), 1);
     assert!(world.history().calls[first..].iter().all(|call| call.attempts.len() <= 2));
     world.judge(Fences::MustGo).unwrap();
+}
+
+/// The writer waits for a reader on two hosts, whose decision is held up.
+#[test]
+fn a_reader_on_one_host_passes_a_writer_that_is_waiting() {
+    tell(|world| {
+        let key = create(world, &[2, 3])?;
+        let on_one_host = [Kind(ReadCopied(key)), Set(B.var.at(1))];
+        world.complete(1, on_one_host.clone())?;
+        world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+        world.complete(2, [Kind(ReadCopied(key)), Set(B), Set(C)])?;
+        assert!(!ends_within(world, ms(15), 0, &[Kind(SetCopied(key))]));
+        assert!(ends_within(world, ms(10), 1, &on_one_host));
+        world.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_change_wakes_a_crowd_of_claims_in_turn_but_no_item_waits_for_that() {
+    for items in [0, 50] {
+        tell(|world| {
+            let key = create(world, &[2, 3])?;
+            let jobs = Items::Bag(world.create(0, [Create(B.host(), Shape::Bag)])?[0]);
+            let claim = [Kind(ReadCopied(key)), Later(Deferred::Take(vec![jobs], Vec::new()))];
+            let calls = Vec::from_iter((0..60).map(|_| world.call(1, claim.clone())));
+            let count = |world: &World, is: fn(&Call) -> bool| {
+                calls.iter().filter(|&&call| is(&the_call(world, call))).count()
+            };
+            world.run_for(ms(50));
+            world.complete(0, [Kind(SetCopied(key))])?;
+            world.complete(0, vec![Put(jobs); items])?;
+            world.run_for(ms(15));
+            assert_eq!(count(world, |call| call.end.is_some()), items);
+            assert!(items > 0 || (16..40).contains(&count(world, |call| call.attempts.len() > 1)));
+            world.run_for(ms(50));
+            assert_eq!(count(world, |call| call.attempts.len() > 1), calls.len());
+            Ok(())
+        });
+    }
 }

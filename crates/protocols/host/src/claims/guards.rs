@@ -235,6 +235,7 @@ impl Leader {
         while served.len() < span
             && oldest(source, step).is_some_and(|index| is_old(source, index))
             && let Some((ticket, claim)) = self.claims.lines.next(source.head(), last)
+            && claim.stale_from.is_none()
         {
             last = Some(ticket);
             let take = claim.take();

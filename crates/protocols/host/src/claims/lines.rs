@@ -31,6 +31,8 @@ pub struct Standing {
     pub disturbances: u32,
     /// How many more have been, because a key that it has read was about to change.
     pub waits: u32,
+    /// If it is [stale](super::stale), the ticket that it had until then.
+    pub stale_from: Option<Ticket>,
 }
 
 impl Standing {

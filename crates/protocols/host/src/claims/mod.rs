@@ -4,7 +4,8 @@
 //! A claim that finds no item **stands** in [`lines`], with no lock, and commits in the turn in which
 //! an item comes. One that has other participants only awaits the item, which is then
 //! [promised](promises) to it while they prepare. One that prefers another host's items is served as
-//! [`guards`] describes. Ordinary [`pops`] get a place in the line too.
+//! [`guards`] describes. Ordinary [`pops`] get a place in the line too. A claim whose reads have changed
+//! is [`stale`].
 //!
 //! - A claim that stands has had no effect. It is validated as a new commit is when its turn comes, so
 //!   a fence withdraws it.
@@ -18,6 +19,7 @@ mod looks;
 mod places;
 mod pops;
 mod promises;
+mod stale;
 mod uses;
 
 use std::sync::Arc;
@@ -26,7 +28,7 @@ use std::time::Duration;
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, TakeFirst, Unmet};
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::{Ask, Key, NodeId, ReadCondition, Refusal, TxId, VarId, Want};
+use tessel_wire::{Ask, Key, NodeId, Refusal, TxId, VarId, Want};
 
 use self::guards::Guards;
 use self::lines::{Lines, Standing, Ticket, fingerprint};
@@ -98,7 +100,9 @@ impl Claims {
     /// As [`Self::remove`], for a claim that takes nothing. Others may have been waiting behind it.
     fn leave(&mut self, ticket: Ticket) -> Standing {
         let claim = self.remove(ticket);
-        self.stir_sources(claim.take());
+        if claim.stale_from.is_none() {
+            self.stir_sources(claim.take());
+        }
         claim
     }
 
@@ -271,6 +275,7 @@ impl Leader {
             fingerprint: fingerprint(part, step.state()),
             disturbances: 0,
             waits: 0,
+            stale_from: None,
         };
         let ticket = claims.lines.add(claims.places.take(&claim, step.now), claim);
         let take = part.claim().expect("only a claim stands");
@@ -288,20 +293,11 @@ impl Leader {
     pub(crate) fn serve_next_line(&mut self, step: &mut Step) -> bool {
         let Some(key) = self.claims.stirred.pop() else { return false };
         let (mut free, mut last) = (self.claims.promises.free(key.var, step.state()), None);
-        let version = step.state().version(key);
+        let mut stale = Vec::new();
         while let Some((ticket, claim)) = self.claims.lines.next(key, last) {
             last = Some(ticket);
-            let is_stale = |it: &ReadCondition| match *it {
-                ReadCondition::Version(read, seen) => read == key && seen != version,
-                ReadCondition::Within(read, bounds) if read == key && bounds.min == bounds.max => {
-                    step.state()
-                        .cell(key)
-                        .is_some_and(|cell| cell.content != tessel_wire::Content::Count(bounds.min))
-                }
-                _ => false,
-            };
-            if claim.commit.proposal.part.conditions.iter().any(is_stale) {
-                self.turn_away(ticket, Unmet::Woken, step);
+            if claim.turns_stale_at(key, step.state()) {
+                stale.push(ticket);
                 continue;
             }
             if free == 0 {
@@ -316,7 +312,9 @@ impl Leader {
                 break;
             }
             free -= 1;
-            if claim.only_awaits {
+            if claim.stale_from.is_some() {
+                self.turn_away(ticket, Unmet::Woken, step);
+            } else if claim.only_awaits {
                 let claim = self.claims.remove(ticket);
                 self.call(claim.asker, claim.commit.proposal.id, key.var, step.now);
             } else if needs_look(claim.take()) {
@@ -326,6 +324,7 @@ impl Leader {
                 self.submit(asker, Work::Commit(commit), step);
             }
         }
+        self.wake_in_turn(stale, step);
         true
     }
 
@@ -355,8 +354,8 @@ impl Leader {
         }
         while let Some(ticket) = self.claims.lines.next_expired(step.now) {
             let claim = self.claims.lines.get_mut(ticket).expect("it stands until it is answered");
-            let has_changed =
-                fingerprint(&claim.commit.proposal.part, step.state()) != claim.fingerprint;
+            let has_changed = claim.stale_from.is_some()
+                || fingerprint(&claim.commit.proposal.part, step.state()) != claim.fingerprint;
             // A wakeup waits for the whole log. A worker that is told to retry reads the change at once.
             let wakes = has_changed && !self.scheduler.large.would_delay(&claim.commit.proposal);
             self.turn_away(ticket, if wakes { Unmet::Woken } else { Unmet::Retry }, step);
@@ -379,7 +378,7 @@ impl Leader {
     fn turn_away(&mut self, ticket: Ticket, why: Unmet, step: &Step) {
         let claim = self.claims.leave(ticket);
         if why == Unmet::Woken {
-            self.claims.places.keep(&claim, ticket, step.now);
+            self.claims.places.keep(&claim, claim.stale_from.unwrap_or(ticket), step.now);
         }
         let (asker, no) = (claim.asker, Vote::No(Refusal::Unmet(why)));
         match why == Unmet::Woken && rules::WakeWaitsForDisk.kept() {

@@ -4,6 +4,9 @@
 //! may wait for them. Any other is refused instead, because the older transaction may be waiting
 //! for its intents on another host. The holder of a queue's front does not give way to the consumers
 //! that await it.
+//!
+//! A part that commits in one step leaves no intent. So it is in no one's way on the keys that it only reads,
+//! and passes their locks.
 
 use tessel_base::Time;
 use tessel_wire::{Access, Priority};
@@ -57,6 +60,9 @@ impl CommitPolicy for CommitAttempt<'_> {
     }
 
     fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
+        if !(self.commit.is_prepare() || access.is_change()) {
+            return Ok(());
+        }
         let is_exact = access.contains(Access::READ);
         // A stream of transactions that rely on a bag being empty must not starve its producer.
         let access = if access == Access::BOUND { Access::READ } else { access };
@@ -90,7 +96,7 @@ impl CommitPolicy for FreshAttempt<'_> {
     }
 
     fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
-        match self.scheduler.locks.has_older(key, access, self.priority) {
+        match access.is_change() && self.scheduler.locks.has_older(key, access, self.priority) {
             true => Err(Objection::Wait(Wait::Queued(key, access))),
             false => Ok(()),
         }
