@@ -313,6 +313,23 @@ impl Attempt {
         Ok(true)
     }
 
+    /// Runs `operation` once [`Self::check_room`] has passed. While the view is empty, an operation can tell the
+    /// body nothing of any host. So it may then complete with no check, or else shares its round with the check.
+    pub fn run_checked<T>(
+        &mut self,
+        operation: impl Fn(&mut Self) -> Result<T, Halt>,
+    ) -> Result<T, Halt> {
+        let checks = match self.check_room() {
+            Err(Halt::Ask(checks)) if self.view.is_empty() => checks,
+            checked => checked.map(|()| Vec::new())?,
+        };
+        let mut result = operation(self);
+        if let Err(Halt::Ask(asks)) = &mut result {
+            asks.splice(..0, checks);
+        }
+        result
+    }
+
     /// Replaces the presumptions of room, and that leases are held, with a host's word.
     pub fn check_room(&mut self) -> Result<(), Halt> {
         if !self.job_use.presumed.is_empty() {

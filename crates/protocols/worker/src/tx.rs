@@ -439,15 +439,13 @@ impl Tx {
             yield_now().await;
         }
         loop {
-            let step = self.with(|state| {
-                match state.attempt.check_room().and_then(|()| operation(&mut state.attempt)) {
-                    Ok(result) => Ok(Ok(result)),
-                    Err(Halt::Ask(asks)) => {
-                        state.attempt.changes.deferred.note_ask();
-                        Ok(Err(asks))
-                    }
-                    Err(Halt::Stop(stop)) => Err(stop),
+            let step = self.with(|state| match state.attempt.run_checked(&operation) {
+                Ok(result) => Ok(Ok(result)),
+                Err(Halt::Ask(asks)) => {
+                    state.attempt.changes.deferred.note_ask();
+                    Ok(Err(asks))
                 }
+                Err(Halt::Stop(stop)) => Err(stop),
             })?;
             match step {
                 Ok(result) => return Ok(result),

@@ -20,7 +20,7 @@ use crate::attempt::Attempt;
 use crate::deferred::{Action, Step, Store, Supply};
 use crate::prefetch::Prefetch;
 use crate::tx::State;
-use crate::{Error, Later, Stop, Worker};
+use crate::{Error, Later, Lease, Stop, Worker};
 
 /// How many commits one attempt may send before it runs its steps in place.
 const MAX_SENDS: usize = 8;
@@ -127,6 +127,10 @@ impl Call {
                         self.worker.session().stocked_guard = guard.filter(|_| is_stocked);
                     }
                     self.on_done(attempt, true);
+                    for granted in returns.results.iter().filter_map(|it| it.lease.as_ref()) {
+                        let (var, index) = granted.lease;
+                        state.note_lease(Lease { var, index }, &self.worker);
+                    }
                     return Ok(Some(Finish::Done));
                 }
                 Sent::Refused(refusal) => refusal,

@@ -6,6 +6,8 @@
 //!   stamp is asked for in the same request, so it costs no round trip and adds no host.
 //! - An attempt that ends with an empty view still checks its stamps: by a condition of its commit
 //!   at a host that it writes to, or else by reading them.
+//! - A body that has an assumption may presume that a lease is held only if the commit that granted the lease
+//!   checked the same stamp. So both were true in one state.
 //! - A rerun that finds a newer stamp than the last attempt assumed has found the reason for it. So it
 //!   may presume as a first attempt does, though not twice in a row after conflicts.
 
@@ -17,7 +19,7 @@ use super::cache::Stamped;
 use super::{Copied, Copies};
 use crate::tx::State;
 use crate::view::Sighting;
-use crate::{Stop, Tx, rules};
+use crate::{Lease, Stop, Tx, Worker, rules};
 
 /// An attempt's use of one copied variable.
 #[derive(Clone)]
@@ -96,6 +98,20 @@ impl State {
     fn explains_rerun(&self, var: Copied, new: &Stamped) -> bool {
         let is_older = |&(of, stamp): &(Copied, i64)| of == var && stamp < new.stamp;
         self.locks.attempt == 1 && self.last_stamps.iter().any(is_older)
+    }
+
+    /// Notes that the attempt has committed, and has been granted `lease`.
+    pub(crate) fn note_lease(&self, lease: Lease, worker: &Worker) {
+        for (reading, assumed) in self.assumptions() {
+            worker.copied().note_lease(reading.var, assumed.stamp, lease);
+        }
+    }
+
+    /// Whether `lease` was held in some state that had every copied value which the body has been shown.
+    pub(crate) fn was_held_as_assumed(&self, lease: Lease, worker: &Worker) -> bool {
+        self.copied.iter().all(|Reading { var, assumed, .. }| {
+            assumed.as_ref().is_some_and(|it| worker.copied().take_lease(*var, it.stamp, lease))
+        })
     }
 
     /// The count in a stamp that was prefetched for this attempt.
@@ -230,7 +246,7 @@ impl Tx {
             let writes =
                 !state.attempt.changes.is_empty() || state.deferred_hosts().next().is_some();
             let commits = succeeded && state.noted.is_none() && writes;
-            if commits && state.attempt.may_presume {
+            if commits && (state.attempt.may_presume || self.reason() == Reason::Woken) {
                 checks.iter().for_each(|check| check.presume(state));
                 return Ok(false);
             }

@@ -5,17 +5,19 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Ask, Found, Key, Lock, Query, Seen, Timestamp, Value, VarId, Want};
 
 use super::{Copied, Copies};
-use crate::{Stop, Tx};
+use crate::{Lease, Stop, Tx};
 
 /// A cache that grows past either of these forgets everything.
 const MAX_VARIABLES: usize = 1024;
 const MAX_BYTES: usize = 32 << 20;
+/// The most leases that are remembered with one value.
+const MAX_LEASES: usize = 1 << 14;
 /// How long a session waits between its tries to add a copy to one variable.
 const EXTENSION_PAUSE: Duration = Duration::from_secs(1);
 
@@ -47,6 +49,8 @@ struct Entry {
     /// Whether the value last had references. Only a read in an attempt's view protects those.
     has_refs: bool,
     extended_at: Option<Time>,
+    /// Some leases that were granted while the variable had this stamp.
+    leases: (i64, FxHashSet<(VarId, u64)>),
 }
 
 #[derive(Default)]
@@ -70,6 +74,21 @@ impl Cache {
     /// Notes a value that was read in a view, which shows whether fetching one is worth while.
     pub(super) fn note_value(&mut self, var: Copied, value: &Value) {
         self.entry(var).has_refs = !value.refs().is_empty();
+    }
+
+    /// Notes that a commit which relied on this `stamp` has granted `lease`.
+    pub(super) fn note_lease(&mut self, var: Copied, stamp: i64, lease: Lease) {
+        let (of, leases) = &mut self.entry(var).leases;
+        if std::mem::replace(of, stamp) != stamp || leases.len() == MAX_LEASES {
+            leases.clear();
+        }
+        leases.insert((lease.var, lease.index));
+    }
+
+    /// Forgets `lease`, and returns whether it was granted while the variable had this `stamp`.
+    pub(super) fn take_lease(&mut self, var: Copied, stamp: i64, lease: Lease) -> bool {
+        let (of, leases) = &mut self.entry(var).leases;
+        leases.remove(&(lease.var, lease.index)) && *of == stamp
     }
 
     /// Whether it is time for another try to add a copy. If so, the caller is to make that try.

@@ -3,6 +3,7 @@
 mod connections;
 mod credits;
 mod kinds;
+mod presuming;
 mod reading;
 mod reruns;
 

@@ -75,9 +75,12 @@ impl Lease {
     }
 
     async fn end(self, tx: &Tx, ending: Ending<'_>) -> Result<(), Stop> {
+        let presume = |key, state: &mut State| {
+            state.was_held_as_assumed(self, tx.worker()) && state.presume_ending(key, ending)
+        };
         let ended = match self.key()? {
             None => Box::pin(timed::end(tx, self.var, ending)).await,
-            Some(key) if tx.with(|state| Ok(state.presume_ending(key, ending)))? => Ok(()),
+            Some(key) if tx.with(|state| Ok(presume(key, state)))? => Ok(()),
             Some(key) => {
                 // A call that has lost a conflict must lock the job, and so must read it.
                 let has_locks = tx.with(|state| Ok(state.locks.attempt > 1))?;
@@ -95,7 +98,7 @@ impl Lease {
 
 impl State {
     fn presume_ending(&mut self, lease: Key, ending: Ending) -> bool {
-        let is_untold = self.rounds_open == 0 && self.copied.is_empty();
+        let is_untold = self.rounds_open == 0;
         let attempt = &mut *self.attempt;
         let may_presume = attempt.may_presume && is_untold && attempt.view.is_empty();
         if !may_presume || !attempt.can_leave_to_host(lease) {
