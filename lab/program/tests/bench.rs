@@ -170,7 +170,7 @@ fn dispatch_with_a_stock_take() {
 
 #[test]
 fn real_dispatch_across_a_kill() {
-    let flags = "dispatch --bins 5000 --seconds 4 --real --kill-at 1.5";
+    let flags = "dispatch --bins 5000 --seconds 4 --real --no-leases --kill-at 1.5";
     let result = passes_alone(flags, "setting_write_max_ms rush_p99_ms failover_ms");
     checked(&result, &REAL_CHECKS);
     assert!(result["variables"] == "records" && result["setting"] == "copied", "{result}");
@@ -178,7 +178,7 @@ fn real_dispatch_across_a_kill() {
 
 #[test]
 fn variants_that_cannot_be_combined_are_refused_by_name() {
-    for pair in ["--ordered --leases", "--real --plain", "--records --ask-first"] {
+    for pair in ["--no-leases --leases", "--real --plain", "--records --ask-first"] {
         let run = start(Command::new(built::tessel()).args(["bench", "dispatch"]), pair);
         let output = run.wait_with_output().unwrap();
         let error = String::from_utf8_lossy(&output.stderr);
@@ -242,8 +242,9 @@ fn transfer() {
 
 #[test]
 fn real_dispatch_with_leases() {
-    let flags = "dispatch --bins 5000 --seconds 2 --real --leases";
-    passes_alone(flags, "setting_write_max_ms rush_p99_ms redelivered");
+    let flags = "dispatch --bins 5000 --seconds 2 --real";
+    let figures = "setting_write_max_ms rush_p99_ms redelivered jobs_out_of_order";
+    checked(&passes_alone(flags, figures), &[RUSH_FIRST, FRESH_SETTING, "than it has room for"]);
 }
 
 #[test]
@@ -340,7 +341,7 @@ fn a_fleet_can_have_its_controller_on_a_further_machine() {
 
 #[test]
 fn a_fleet_runs_real_dispatch() {
-    let flags = "dispatch --bins 5000 --rate 300 --seconds 2 --real";
+    let flags = "dispatch --bins 5000 --rate 300 --seconds 2 --real --no-leases";
     let figures = "setting_write_max_ms worker_cpu_us_per_commit";
     checked(&passes_on_a_fleet(flags, figures), &REAL_CHECKS);
 }

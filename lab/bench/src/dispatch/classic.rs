@@ -22,7 +22,7 @@ impl Bodies for Classic {
             let host = self.0.host_id(job.host_or(to.host));
             job.order = Some(tx.on(host).var(JobOrder { job: job.serial, picks: 0 })?);
         }
-        self.0.queue(to).put(tx, job).await
+        self.0.queue(to).put(tx, to, job).await
     }
 
     async fn claim(&self, tx: &Tx) -> Attempt<Taken> {
@@ -75,6 +75,7 @@ impl Bodies for Classic {
 
 impl Classic {
     async fn carry_out(&self, tx: &Tx, job: Job) -> Attempt<Picked> {
+        job.room_of.into_iter().try_for_each(|queue| self.0.queue(queue).free_room(tx))?;
         let outcome = self.change(tx, &job.changes(self.0.own.host)).await?;
         let Some(variable) = &job.order else { return Ok(Picked { job, outcome, order: None }) };
         let order = variable.read(tx).await?;

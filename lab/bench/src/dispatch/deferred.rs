@@ -32,7 +32,8 @@ impl Bodies for Deferred {
         let first = if has_rush { RUSH } else { own };
         let queues = [first, own, QueueId { index: OVERFLOW, ..own }].map(|id| warehouse.queue(id));
         let skipped = usize::from(!has_rush);
-        if let [Queue::Leased(rush), Queue::Leased(own), Queue::Leased(overflow)] = queues {
+        if let [Queue::Leased(rush, _), Queue::Leased(own, _), Queue::Leased(overflow, _)] = queues
+        {
             return tx
                 .claim_later(&[rush, own, overflow][skipped..], LEASE)
                 .await
@@ -74,6 +75,6 @@ fn source(queue: &Queue) -> &dyn Source<Job> {
     match queue {
         Queue::Bag(jobs) => jobs,
         Queue::Ordered(jobs) => jobs,
-        Queue::Plain(_) | Queue::Leased(_) => unreachable!("those are claimed in other ways"),
+        Queue::Plain(_) | Queue::Leased(..) => unreachable!("those are claimed in other ways"),
     }
 }

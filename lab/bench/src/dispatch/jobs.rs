@@ -144,14 +144,24 @@ impl Jobs {
         Check::none_of("every job was claimed once and picked once", faults)
     }
 
-    /// Checks that each queue was first in and first out, and held `capacity` jobs at most.
-    pub fn check_queues(&self, capacity: u64, clock_error: Micros) -> [Check; 2] {
+    /// For each queue, the stays of its jobs.
+    fn stays(&self) -> impl Iterator<Item = Vec<Stay>> {
         let mut queues = FxHashMap::<QueueId, Vec<_>>::default();
         for (item, life) in self.lives() {
             life.queue.inspect(|&queue| queues.entry(queue).or_default().push(life.stay(item)));
         }
-        let overtakers = queues.values().flat_map(|stays| order::overtakers(stays, clock_error));
-        let peaks = queues.values().map(|stays| order::peak_length(stays, clock_error));
+        queues.into_values()
+    }
+
+    /// The jobs that left their queue before an older one.
+    pub fn overtakers(&self, clock_error: Micros) -> Vec<Serial> {
+        self.stays().flat_map(|stays| order::overtakers(&stays, clock_error)).collect()
+    }
+
+    /// Checks that each queue was first in and first out, and held `capacity` jobs at most.
+    pub fn check_queues(&self, capacity: u64, clock_error: Micros) -> [Check; 2] {
+        let overtakers = self.overtakers(clock_error).into_iter();
+        let peaks = self.stays().map(|stays| order::peak_length(&stays, clock_error));
         let overfull = peaks.filter(|peak| peak.cast_unsigned() > capacity);
         [
             Check::none_of(

@@ -48,6 +48,7 @@ pub const START: i64 = 1_000;
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
+    options.check_leases()?;
     let options = &with_hosts_to_grow(options)?;
     let Options { kill_at, restart_at, burst, ref common, .. } = *options;
     if let Some(kill_at) = kill_at {
@@ -192,7 +193,7 @@ impl<'a> Dispatch<'a> {
         }
         describe(options, &mut report);
         harness.growth.report(tally, &mut report);
-        if options.leases {
+        if options.has_leases() {
             report.set("redelivered", harness.ledger.jobs.redelivered());
             report.set("workers_killed", harness.killed);
         }
@@ -223,7 +224,13 @@ impl<'a> Dispatch<'a> {
         report.set("jobs_with_timestamps", jobs.with_timestamps());
         report.checks.push(jobs.check_once());
         if options.is_ordered() {
-            report.checks.extend(jobs.check_queues(queue::CAPACITY, clock_error));
+            let [order, bound] = jobs.check_queues(queue::CAPACITY, clock_error);
+            // A work queue's claim may pass over a job that another transaction is putting or using.
+            match options.has_leases() {
+                true => report.set("jobs_out_of_order", jobs.overtakers(clock_error).len()),
+                false => report.checks.push(order),
+            }
+            report.checks.push(bound);
         }
         report.checks.extend(options.has_rush().then(|| jobs.check_rush_first(clock_error)));
         report.checks.extend(options.setting_kind().map(|_| versions.check(clock_error)));
@@ -251,6 +258,7 @@ fn describe(options: &Options, report: &mut Report) {
     report.set("ordered", options.is_ordered());
     report.set("setting", options.setting_kind());
     report.set("real", options.real);
+    report.set("leases", options.has_leases());
     report.set("bodies", BodySet::chosen(options.classic || options.plain));
 }
 

@@ -38,15 +38,18 @@ pub struct Options {
     /// Make each bin a record of about 200 bytes, in its host's map
     #[arg(long, conflicts_with = "ask_first")]
     pub records: bool,
-    /// --records, --setting copied, --ordered and --rush together, and each job holds a handle on
-    /// its order
+    /// --records, --setting copied, --ordered, --rush and --leases together, and each job holds a
+    /// handle on its order
     #[arg(long, conflicts_with_all = ["plain", "ask_first"])]
     pub real: bool,
     /// Claim each job under a lease, and kill and replace workers while they hold one
-    #[arg(long, conflicts_with_all = ["ordered", "burst", "flood", "workers_per_process"])]
+    #[arg(long)]
     pub leases: bool,
+    /// With --real, keep each claimed job in a variable and not under a lease, and kill no workers
+    #[arg(long, requires = "real", conflicts_with = "leases")]
+    pub no_leases: bool,
     /// With --leases, how many workers in 1,000 are killed each second
-    #[arg(long, default_value_t = 1, value_name = "N", requires = "leases")]
+    #[arg(long, default_value_t = 1, value_name = "N")]
     pub deaths: u32,
     /// Add a client that sums all the bins from one snapshot, again and again
     #[arg(long)]
@@ -65,7 +68,7 @@ pub struct Options {
     pub burst: Option<Burst>,
     /// Change to this many nodes at this whole second of the measured time. Give it again to shrink
     /// back. The data is on as many hosts as there are ever nodes
-    #[arg(long, value_name = "AT,NODES", conflicts_with_all = ["address", "kill_at", "leases", "pinned"])]
+    #[arg(long, value_name = "AT,NODES", conflicts_with_all = ["address", "kill_at", "pinned"])]
     pub grow: Vec<Resize>,
     /// Have the first worker also keep this many moves, transfers and looks open at all times
     #[arg(long, default_value_t = 0, value_name = "CALLS")]
@@ -81,8 +84,27 @@ pub struct Options {
 /// What the flags come to, with those that `--real` implies.
 impl Options {
     pub(super) fn is_ordered(&self) -> bool {
-        // A work queue has no capacity, and a claim may pass a job that another call has reserved.
-        self.ordered || (self.real && !self.leases)
+        self.ordered || self.real
+    }
+
+    pub(super) fn has_leases(&self) -> bool {
+        self.leases || (self.real && !self.no_leases)
+    }
+
+    /// Fails if workers are to be killed in a run that could not replace them.
+    pub(super) fn check_leases(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(self.has_leases() || self.deaths == 1, "--deaths needs --leases or --real");
+        let others = [
+            ("--burst", self.burst.is_some()),
+            ("--flood", self.flood > 0),
+            ("--grow", !self.grow.is_empty()),
+            ("--workers-per-process", self.common.workers_per_process > 1),
+        ];
+        let flag = if self.leases { "--leases" } else { "--real without --no-leases" };
+        match others.into_iter().find(|&(_, is_given)| is_given && self.has_leases()) {
+            Some((other, _)) => anyhow::bail!("{flag} cannot be used with {other}"),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn has_rush(&self) -> bool {

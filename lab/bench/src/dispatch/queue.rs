@@ -7,7 +7,8 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel::{
-    Abort, Attempt, Claim, HostId, Kind, Lease, TBag, TQueue, TVar, TWorkQueue, Tessel, Tx,
+    Abort, Attempt, Claim, HostId, Kind, Lease, TBag, TCounter, TQueue, TVar, TWorkQueue, Tessel,
+    Tx,
 };
 
 use super::options::Options;
@@ -40,6 +41,9 @@ pub struct Job {
     /// With `--real`, the job's [order](super::orders).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<TVar<JobOrder>>,
+    /// The queue whose room its pick gives back, if that has a counter of its room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub room_of: Option<QueueId>,
 }
 
 impl Job {
@@ -66,7 +70,8 @@ pub enum Queue {
     Plain(TVar<VecDeque<Job>>),
     Bag(TBag<Job>),
     Ordered(TQueue<Job>),
-    Leased(TWorkQueue<Job>),
+    /// A work queue has no capacity. So with `--ordered` a counter has its room, which a job takes until its pick.
+    Leased(TWorkQueue<Job>, Option<TCounter>),
 }
 
 impl Queue {
@@ -76,7 +81,10 @@ impl Queue {
             let body = async |tx: &Tx| {
                 let tx = tx.on(host.id);
                 let create = |_| match options {
-                    Options { leases: true, .. } => tx.work_queue(MAX_TRIES).map(Self::Leased),
+                    _ if options.has_leases() => {
+                        let room = options.is_ordered().then(|| tx.counter(CAPACITY as i64));
+                        Ok(Self::Leased(tx.work_queue(MAX_TRIES)?, room.transpose()?))
+                    }
                     _ if options.is_ordered() => tx.bounded_queue(CAPACITY).map(Self::Ordered),
                     Options { plain: true, .. } => tx.var(VecDeque::new()).map(Self::Plain),
                     _ => tx.bag().map(Self::Bag),
@@ -94,7 +102,7 @@ impl Queue {
         match self {
             Self::Plain(jobs) => jobs.id().to_string(),
             Self::Bag(jobs) => jobs.id().to_string(),
-            Self::Leased(jobs) => jobs.id().to_string(),
+            Self::Leased(jobs, _) => jobs.id().to_string(),
             Self::Ordered(jobs) => jobs.id().to_string(),
         }
     }
@@ -103,26 +111,45 @@ impl Queue {
         match self {
             Self::Plain(jobs) => jobs.host(),
             Self::Bag(jobs) => jobs.host(),
-            Self::Leased(jobs) => jobs.host(),
+            Self::Leased(jobs, _) => jobs.host(),
             Self::Ordered(jobs) => jobs.host(),
         }
     }
 
-    pub fn open(tessel: &Tessel, id: &str) -> Result<Self> {
-        let handle = tessel::binding::adopt(tessel, id.parse()?);
+    fn room(&self) -> Option<&TCounter> {
+        if let Self::Leased(_, room) = self { room.as_ref() } else { None }
+    }
+
+    /// What another process needs to [`open`](Self::open) it.
+    pub fn ids(&self) -> (String, Option<String>) {
+        (self.id(), self.room().map(|room| room.id().to_string()))
+    }
+
+    pub fn open(tessel: &Tessel, (id, room): &(String, Option<String>)) -> Result<Self> {
+        let adopt = |id: &String| anyhow::Ok(tessel::binding::adopt(tessel, id.parse()?));
+        let (handle, room) = (adopt(id)?, room.as_ref().map(adopt).transpose()?);
         Ok(match handle.kind() {
             Kind::Bag => Self::Bag(handle.cast()?),
-            Kind::WorkQueue => Self::Leased(handle.cast()?),
+            Kind::WorkQueue => Self::Leased(handle.cast()?, room.map(|it| it.cast()).transpose()?),
             Kind::Queue => Self::Ordered(handle.cast()?),
             _ => Self::Plain(handle.cast()?),
         })
     }
 
-    /// Retries while an ordered queue is full.
-    pub async fn put(&self, tx: &Tx, job: Job) -> Attempt<()> {
+    /// Gives back the room that a job of this queue took.
+    pub fn free_room(&self, tx: &Tx) -> Attempt<()> {
+        self.room().map_or(Ok(()), |room| room.add(tx, 1))
+    }
+
+    /// Puts `job` in this queue, which is the one with this `id`. Retries while an ordered queue is full.
+    pub async fn put(&self, tx: &Tx, id: QueueId, job: Job) -> Attempt<()> {
         match self {
             Self::Bag(jobs) => jobs.put(tx, job),
-            Self::Leased(jobs) => jobs.put(tx, job),
+            Self::Leased(jobs, None) => jobs.put(tx, job),
+            Self::Leased(jobs, Some(room)) => {
+                room.deduct(tx, 1).await?;
+                jobs.put(tx, Job { room_of: Some(id), ..job })
+            }
             Self::Ordered(jobs) => jobs.push(tx, job).await,
             Self::Plain(jobs) => {
                 let mut waiting = jobs.read(tx).await?;
@@ -142,7 +169,7 @@ impl Queue {
                 let Some(job) = waiting.pop_front() else { return tx.retry() };
                 jobs.write(tx, waiting).map(|()| job)?
             }
-            Self::Leased(jobs) => {
+            Self::Leased(jobs, _) => {
                 let Claim { job, tries, lease } = jobs.claim(tx, LEASE).await?;
                 let job = job.map_err(|undecodable| Abort::new(undecodable.0))?;
                 return Ok(Taken { job, lease: Some(lease), tries });

@@ -55,7 +55,8 @@ impl Request {
         };
         let bins = picker.bins_on(host, 2, rng);
         let (from, to) = (bins[0].index, bins[1].index);
-        let job = Job { serial, from, to, units: units(rng), host: None, order: None };
+        let job =
+            Job { serial, from, to, units: units(rng), host: None, order: None, room_of: None };
         Request::Submit(QueueId { host, index }, job)
     }
 

@@ -23,7 +23,7 @@ pub struct Work {
     bodies: BodySet,
     bins: Vec<String>,
     ask_first: bool,
-    queues: Vec<Vec<String>>,
+    queues: Vec<Vec<(String, Option<String>)>>,
     setting: Option<String>,
     has_orders: bool,
 }
@@ -36,14 +36,15 @@ impl Work {
         setting: Option<&Setting>,
         options: &Options,
     ) -> Self {
-        let death_rate = if options.leases { f64::from(options.deaths) / 1000.0 } else { 0.0 };
+        let death_rate =
+            if options.has_leases() { f64::from(options.deaths) / 1000.0 } else { 0.0 };
         let (rush, flood) = (options.has_rush(), options.flood);
         Self {
             workload: Workload { picker, rush, death_rate, flood },
             bodies: BodySet::chosen(options.classic || options.plain),
             bins: bins.ids(),
             ask_first: options.ask_first,
-            queues: queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect(),
+            queues: queues.iter().map(|queues| queues.iter().map(Queue::ids).collect()).collect(),
             setting: setting.map(Setting::id),
             has_orders: options.real,
         }
@@ -51,9 +52,9 @@ impl Work {
 
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
         let tessel = &worker.tessel;
-        let open = |ids: &Vec<String>| ids.iter().map(|id| Queue::open(tessel, id)).collect();
+        let open = |all: &Vec<_>| all.iter().map(|ids| Queue::open(tessel, ids)).collect();
         let own = queue_of(worker.configuration(), worker.number);
-        let host = self.queues[usize::from(own.host)][0].parse::<tessel::Id>()?.variable().host;
+        let host = self.queues[usize::from(own.host)][0].0.parse::<tessel::Id>()?.variable().host;
         let warehouse = Warehouse {
             bins: Bins::open(tessel, &self.bins)?.asking_first(self.ask_first),
             queues: self.queues.iter().map(open).collect::<Result<_>>()?,
