@@ -86,7 +86,15 @@ fn a_rerun_that_is_queued_behind_a_stuck_one_keeps_no_other_lock() {
     during_outage(&[Read(undecided)], |world, Outage { workers, .. }| {
         world.call(workers[0], [Set(undecided)]);
         world.run_for(ms(500));
-        let waiting = world.call(workers[0], [Append(BESIDE_A), Read(undecided), Set(A)]);
+        // A commit on one host passes the writer, so only one on two hosts has to rerun.
+        assert!(ends_within(
+            world,
+            ms(100),
+            workers[0],
+            &[Append(BESIDE_A), Read(undecided), Set(A)]
+        ));
+        let waiting =
+            world.call(workers[0], [Append(BESIDE_A), Read(undecided), Set(A), Set(ELSEWHERE)]);
         world.run_for(ms(3000));
         assert!(ends_within(world, ms(100), workers[1], &[Append(BESIDE_A)]));
         assert!(the_call(world, waiting).end.is_none());
