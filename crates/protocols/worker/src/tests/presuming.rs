@@ -73,6 +73,7 @@ fn a_lease_is_presumed_beside_a_cached_setting_only_if_it_was_granted_under_that
             SETTING.read(tx).await?;
             Lease { index, ..lease() }.finish(tx).await
         });
+        s.sent.retain(|it| !matches!(it.request, Request::Holds { .. }));
         if index == lease().index {
             commits_without_a_read(&mut s);
             s.respond(Response::Committed(Timestamp(30)));
