@@ -4,6 +4,8 @@
 //!   together they are one state, though perhaps a past one.
 //! - No answer enters the view unless the stamp of each assumption does too, and is as assumed. The
 //!   stamp is asked for in the same request, so it costs no round trip and adds no host.
+//! - A deposed leader may have given the same stamp to a value that is then lost. So a stamp that is not yet
+//!   durable bears out an assumption only if its version is the same too.
 //! - An attempt that ends with an empty view still checks its stamps: by a condition of its commit
 //!   at a host that it writes to, or else by reading them.
 //! - A body that has an assumption may presume that a lease is held only if the commit that granted the lease
@@ -13,7 +15,7 @@
 
 use smallvec::SmallVec;
 use tessel_wire::worker::Reason;
-use tessel_wire::{Bounds, Found, HostId, Key, Value, Want};
+use tessel_wire::{Bounds, Found, HostId, Key, Seen, Timestamp, Value, Want};
 
 use super::cache::Stamped;
 use super::{Copied, Copies};
@@ -38,6 +40,7 @@ pub(crate) struct StampCheck {
     var: Copied,
     key: Key,
     stamp: i64,
+    since: Timestamp,
 }
 
 impl State {
@@ -127,7 +130,8 @@ impl State {
             let mut seen = view.hosts().filter_map(|host| view.known(copies.on(host)?.stamp));
             (seen.next().is_none() && rules::AssumptionsAreChecked.kept()).then(|| {
                 let hosts = wants.iter().map(|(key, _)| key.host()).chain(self.hosts_in_use());
-                StampCheck { var, key: copies.nearest(hosts, home).stamp, stamp: assumed.stamp }
+                let key = copies.nearest(hosts, home).stamp;
+                StampCheck { var, key, stamp: assumed.stamp, since: assumed.since }
             })
         };
         self.assumptions().filter_map(check).collect()
@@ -137,6 +141,10 @@ impl State {
 impl StampCheck {
     pub fn want(&self) -> (Key, Want) {
         (self.key, Want::Exact)
+    }
+
+    fn is_met_by(&self, seen: &Seen) -> bool {
+        seen.found == Found::Count(self.stamp) && (seen.durable || seen.version == self.since)
     }
 
     /// Leaves the check to the commit. If the attempt fails, its rerun takes no locks.
@@ -214,7 +222,7 @@ impl Tx {
             return Ok(());
         }
         let holds = |check: &&StampCheck| {
-            new.iter().any(|it| it.key == check.key && it.seen.found == Found::Count(check.stamp))
+            new.iter().any(|it| it.key == check.key && check.is_met_by(&it.seen))
         };
         let Some(failed) = checks.iter().find(|check| !holds(check)) else {
             // Deferred steps may be run in place after the stamps were left to a commit.

@@ -26,7 +26,7 @@ const EXTENSION_PAUSE: Duration = Duration::from_secs(1);
 pub(super) struct Stamped {
     pub value: Value,
     pub stamp: i64,
-    since: Timestamp,
+    pub since: Timestamp,
     until: Timestamp,
 }
 

@@ -1,4 +1,4 @@
-//! How many rounds it takes to finish a job.
+//! Leases and copied values that a body relies on before any host is asked.
 
 use std::time::Duration;
 
@@ -21,6 +21,15 @@ fn lease_key() -> Key {
 
 fn asked<T>(script: &mut Script<T>) -> Vec<Key> {
     script.asks().iter().map(|ask| ask.key).collect()
+}
+
+/// Answers the reads that fill the cache.
+fn serve_setting<T>(script: &mut Script<T>) {
+    let root = Found::Value(Value::new(&[], vec![STAMP.var, key(A, 22).var]));
+    for answer in [vec![root], vec![Found::Count(3), Found::Value(value("on"))]] {
+        script.queries();
+        script.answer([found(answer.into_iter().map(|it| (it, 5)), 10)]);
+    }
 }
 
 /// Takes the requests up to the next commit, and grants any enrolment among them.
@@ -56,11 +65,7 @@ fn a_lease_is_presumed_beside_a_cached_setting_only_if_it_was_granted_under_that
         SETTING.read(tx).await?;
         tx.take_later(vec![Supply::Jobs(QUEUE, Duration::from_secs(1))]).await.map(drop)
     });
-    let root = Found::Value(Value::new(&[], vec![STAMP.var, key(A, 22).var]));
-    for answer in [vec![root], vec![Found::Count(3), Found::Value(value("on"))]] {
-        s.queries();
-        s.answer([found(answer.into_iter().map(|it| (it, 5)), 10)]);
-    }
+    serve_setting(&mut s);
     commits_without_a_read(&mut s);
     let granted =
         Granted { lease: (lease().var, lease().index), tries: 1, job: Default::default() };
@@ -81,5 +86,24 @@ fn a_lease_is_presumed_beside_a_cached_setting_only_if_it_was_granted_under_that
             assert_eq!(asked(&mut s), [QUEUE.ready().at(index), STAMP]);
         }
         s.sent.clear();
+    }
+}
+
+#[test]
+fn a_stamp_that_a_deposed_leader_may_have_reused_bears_out_no_cached_value() {
+    for (version, durable, is_shown) in [(4, false, false), (5, false, true), (4, true, true)] {
+        let mut s = start!(async |tx| {
+            SETTING.read(tx).await?;
+            tx.read(X).await?;
+            tx.read(Y).await
+        });
+        serve_setting(&mut s);
+        assert_eq!(asked(&mut s), [X, STAMP]);
+        let mut answer = found([(Found::Value(value("x")), 4), (Found::Count(3), version)], 10);
+        if let Answer::Read { seen, .. } = &mut answer {
+            seen[1].durable = durable;
+        }
+        s.answer([answer]);
+        assert_eq!(asked(&mut s) == [Y], is_shown, "version {version}, durable: {durable}");
     }
 }
