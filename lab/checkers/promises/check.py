@@ -39,6 +39,7 @@ import load
 import restarts
 import stops
 import twins
+import upgrade
 from cluster import TESSEL, Cluster, Machine, SetupFailed, private_scratch, try_machine
 from contention import run as contention
 
@@ -57,6 +58,12 @@ SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault not in SPECIAL]
 DECKS = SCENARIOS | {name: [fault] for name, fault in FAULTS.items()}
 
 
+def in_background(job):
+    thread = threading.Thread(target=job, daemon=True)
+    thread.start()
+    return thread
+
+
 class Run:
     def __init__(self, options):
         self.options, self.folder, self.rng = options, options.folder, random.Random(options.seed)
@@ -72,16 +79,7 @@ class Run:
         ]
         if options.contention:
             flags[2:] = contention.NODE_FLAGS
-        self.cluster = Cluster(
-            self.folder,
-            self.scratch,
-            options.nodes,
-            flags,
-            options.tls,
-            options.clocks and random.Random(options.seed),
-            options.grown,
-            options.hosts,
-        )
+        self.cluster = Cluster(self.scratch, flags, options)
         os.environ.update(
             self.cluster.identity("worker"),
             TESSEL_MACHINE_ID="machine1",
@@ -104,6 +102,7 @@ class Run:
         )
         load.full_listeners.append(lambda message: self.record("full", message=message))
         self.has_recovered = True
+        self.added_variables = 0  # Those that the world gained when an upgrade was finalised.
         self.program = None  # The worker of `--contention` that has joined as one more node.
         self.recovery_limit = contention.TIMEOUT if options.contention else RECOVERY_LIMIT
         self.attempt = load.persist if options.untimed else load.once
@@ -269,41 +268,39 @@ class Run:
         deck = [fault for name in self.options.scenarios for fault in DECKS[name]]
         deadline, hand = time.monotonic() + self.options.seconds, []
         owed = len(deck) * self.options.each
-        while deck and (time.monotonic() < deadline or owed > 0):
+        while deck and self.has_recovered and (time.monotonic() < deadline or owed > 0):
             owed -= 1
             time.sleep(self.rng.uniform(0.3, 2.5))
             hand = hand or self.rng.sample(deck, len(deck))
-            fault, trouble, began = (
-                hand.pop(),
-                faults.Trouble(self, random.Random(self.rng.random())),
-                time.monotonic(),
-            )
-            fault(trouble)
-            mended = time.monotonic()
-            self.publish_addresses()
-            self.await_recovery("served", mended)
-            self.record(
-                "fault",
-                name=fault.__name__,
-                details=trouble.details,
-                began=began,
-                mended=mended,
-                severe=trouble.severe,
-                cut_off=[machine.ip for machine in trouble.cut_off],
-                paused=[node.address for node in trouble.paused_nodes],
-            )
-            status = self.await_recovery("healthy", mended)
-            self.record(
-                "recovery",
-                name=fault.__name__,
-                details=trouble.details,
-                mended=mended,
-                status=None if status.get("healthy") else status,
-            )
-            if not status.get("healthy"):
-                self.has_recovered = False
-                return
-        time.sleep(max(0, deadline - time.monotonic()))
+            self.deal(hand.pop())
+        if self.has_recovered:
+            time.sleep(max(0, deadline - time.monotonic()))
+
+    def deal(self, fault):
+        trouble, began = faults.Trouble(self, random.Random(self.rng.random())), time.monotonic()
+        fault(trouble)
+        mended = time.monotonic()
+        self.publish_addresses()
+        self.await_recovery("served", mended)
+        self.record(
+            "fault",
+            name=fault.__name__,
+            details=trouble.details,
+            began=began,
+            mended=mended,
+            severe=trouble.severe,
+            cut_off=[machine.ip for machine in trouble.cut_off],
+            paused=[node.address for node in trouble.paused_nodes],
+        )
+        status = self.await_recovery("healthy", mended)
+        self.has_recovered = bool(status.get("healthy"))
+        self.record(
+            "recovery",
+            name=fault.__name__,
+            details=trouble.details,
+            mended=mended,
+            status=None if self.has_recovered else status,
+        )
 
     def await_recovery(self, key, mended):
         """A node that exits meanwhile is a broken promise. It is started again, with `--peers`, so
@@ -426,6 +423,7 @@ class Run:
         """A run with only those steps whose outcome does not depend on the machine's speed."""
         with load.persist(tessel.connect, self.cluster.addresses()) as t:
             load.persist(load.create_world, t)
+            load.persist(load.extend_world, t)
         workers = [self.hire("mixed", machine) for machine in self.machines]
         workers += [self.hire("shipper", machine) for machine in self.machines[-3:-1]]
         workers += [self.hire("picker", machine) for machine in self.machines[-3:-1]]
@@ -447,11 +445,14 @@ class Run:
 
     def cause_trouble(self, *meanwhile):
         """Deals the faults, with each of `meanwhile` on a thread. Then tells workers to stop."""
-        self.feed_audit = feeds.Audit(self) if self.options.feed else None
-        meanwhile += (self.feed_audit.trouble,) if self.feed_audit else ()
-        threads = [threading.Thread(target=job, daemon=True) for job in meanwhile]
-        for thread in threads:
-            thread.start()
+        threads, self.feed_audit = list(map(in_background, meanwhile)), None
+        if self.options.old:
+            self.trouble_nodes()
+            if self.has_recovered:
+                self.deal(upgrade.finalise)
+        if self.options.feed and self.has_recovered:
+            self.feed_audit = feeds.Audit(self)
+            threads.append(in_background(self.feed_audit.trouble))
         self.trouble_nodes()
         self.is_over.set()
         for thread in threads:
@@ -469,6 +470,8 @@ class Run:
         self.publish_addresses()
         with tessel.connect(cluster.addresses()) as t:
             load.create_world(t)
+            if not options.old:
+                load.extend_world(t)
         time.sleep(0.5)
         baseline = self.variables()
         hoarder = self.hire("hoarder", self.rng.choice(self.machines))
@@ -504,7 +507,7 @@ class Run:
         if not (self.has_recovered and have_stopped):
             return  # The run has failed, and no one can say what should be garbage.
         record = judge.Record(judge.read_events(self.folder))  # The audit has added to it.
-        baseline += 1  # The export is a variable too.
+        baseline += 1 + self.added_variables  # The export is a variable too.
         self.await_reclaiming(
             "idle", baseline + record.links_held() + laters.kept_by_doubts(record)
         )
@@ -523,7 +526,7 @@ class Run:
     def audit(self, record):
         """Resolves each doubt a second time, and surveys the final state and some backups."""
         if self.feed_audit and self.has_recovered:
-            self.feed_audit.judge([fault["name"] for fault in record.events["fault"]])
+            self.feed_audit.judge(record.events["fault"])
         try:
             with self.attempt(tessel.connect, self.cluster.addresses()) as t:
                 for call in (call for call in record.calls.values() if call.outcome == "InDoubt"):
@@ -600,6 +603,12 @@ def parse_options():
     parser.add_argument(
         "--hosts", type=int, help="found the cluster with spare hosts, to this many"
     )
+    parser.add_argument("--replicas", type=int, help="found the cluster with this many")
+    parser.add_argument(
+        "--old",
+        type=os.path.abspath,
+        help="the last release's command: deal the faults to mixed releases, finalise, deal again",
+    )
     parser.add_argument(
         "--grown", action="store_true", help="found one node alone, and have the others join"
     )
@@ -674,6 +683,8 @@ def parse_options():
     for name in extras:
         if options.contention and getattr(options, name):
             parser.error(f"--{name} is for the usual load, and not for --contention")
+    if options.old and (options.contention or options.untimed or options.shelves):
+        parser.error("--contention, --untimed and --shelves do not go with --old")
     if options.grown and (options.address or options.nodes < 3):
         parser.error("--grown needs three or more nodes of the check's own")
     if {"growth", "lone_folder"} & set(options.scenarios) and not options.grown:

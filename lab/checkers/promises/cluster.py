@@ -6,6 +6,7 @@ import fcntl
 import itertools
 import json
 import os
+import random
 import shutil
 import struct
 import subprocess
@@ -104,14 +105,12 @@ class Cluster:
     #: A name that a grown cluster's founder stored while it was alone.
     FIRST_VARIABLE = "elder"
 
-    def __init__(self, folder, scratch, count, flags, tls, clocks=None, is_grown=False, hosts=None):
-        self.folder, self.scratch, self.flags, self.tls, self.clocks = (
-            folder,
-            scratch,
-            flags,
-            tls,
-            clocks,
-        )
+    def __init__(self, scratch, flags, options):
+        folder, count, tls, is_grown = options.folder, options.nodes, options.tls, options.grown
+        self.folder, self.scratch, self.flags, self.tls = folder, scratch, flags, tls
+        self.clocks = options.clocks and random.Random(options.seed)
+        # The last release's command. Founders run it, and so do half of the later starts.
+        self.old, self.releases = options.old, random.Random(options.seed)
         self.tables, self.ports, self.numbers = (
             itertools.count(),
             itertools.count(7401),
@@ -129,8 +128,10 @@ class Cluster:
         ]
         self.nodes, joiners = (self.nodes[:1], self.nodes[1:]) if is_grown else (self.nodes, [])
         for node in self.nodes:
-            self.start(node)
-        self.must("init", "--timeout", 100, *["--hosts", hosts] * bool(hosts), *self.addresses())
+            self.start(node, release=self.old)
+        sizes = ["--hosts", options.hosts] * bool(options.hosts)
+        sizes += ["--replicas", options.replicas] * bool(options.replicas)
+        self.must("init", "--timeout", 100, *sizes, *self.addresses())
         if is_grown:
             self.grow(joiners)
 
@@ -183,7 +184,9 @@ class Cluster:
     def is_settled(self):
         status = self.ask("status")
         is_still = status.get("healthy") and not any(it["moving_to"] for it in status["hosts"])
-        return is_still and all(len(it["copies"]) >= 3 for it in status["hosts"][: len(self.nodes)])
+        sizes = [len(it["copies"]) for it in status.get("hosts", [])[: len(self.nodes)]]
+        # Only the directory may have five replicas.
+        return is_still and sizes[0] in (3, 5) and all(size == 3 for size in sizes[1:])
 
     def addresses(self):
         return [node.address for node in self.nodes + self.visitors]
@@ -191,11 +194,11 @@ class Cluster:
     def identity(self, role):
         return {"TESSEL_TLS": f"{self.folder}/certs/{role}"} if self.tls and role else {}
 
-    def start(self, node, *flags, under=()):
+    def start(self, node, *flags, under=(), release=None):
         peers = ",".join(other.address for other in self.nodes if other.number != node.number)
         command = [
             *under,
-            TESSEL,
+            release or self.releases.choice([TESSEL, self.old or TESSEL]),
             "node",
             "--dir",
             node.folder,

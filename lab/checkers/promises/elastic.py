@@ -5,6 +5,7 @@ Half of these meet a second fault. The others excuse no limit, unless they say s
 
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -77,6 +78,24 @@ def move_hosts(f: Trouble) -> None:
         f.order("move", host, "--to", node)
 
 
+def move_beside_full_disk(f: Trouble) -> None:
+    """A disk fills just before or after hosts begin to move onto its node, or all off it."""
+    node = f.nodes[0].number
+    orders = [("move", host, "--to", node) for host in f.rng.sample(hosts_of(f), 3)]
+    orders, last = f.rng.choice([(orders, []), ([("drain", node)], [("undrain", node)])])
+    head_start = f.rng.uniform(-0.1, 0.3)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(time.sleep, max(0, -head_start))
+        filled = pool.submit(faults.full_disk, f)
+        time.sleep(max(0, head_start))
+        for words in orders:
+            f.cluster.command(*words, "--no-wait")
+        filled.result()
+    f.details.append(f"beside {orders}")
+    for words in orders + last:
+        f.order(*words)
+
+
 def make_host(f: Trouble) -> None:
     with tessel.connect(f.cluster.addresses()) as t, ThreadPoolExecutor(1) as pool:
         made = pool.submit(t.new_host)
@@ -105,3 +124,4 @@ def spread_anew(f: Trouble) -> None:
 
 
 SCENARIOS = {"elastic": [grow_and_shrink, interrupted_takeover, move_hosts, make_host, spread_anew]}
+SCENARIOS["elastic"].append(move_beside_full_disk)

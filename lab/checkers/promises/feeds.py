@@ -7,6 +7,7 @@ counts it. Meanwhile the check takes snapshots, and in the end replays the journ
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 import time
@@ -114,6 +115,12 @@ def faults_in(batches: list[Any], snapshots: list[Any], tally: int | None) -> It
         start = end
 
 
+def may_lose(log: str, faults: list[dict[str, Any]]) -> bool:
+    """Whether the consumer was first lost only after a fault that allows it had begun."""
+    lost = min(map(float, re.findall(r"FeedLost at ([\d.]+):", log)), default=0)
+    return any(it["began"] < lost and word in it["name"] for it in faults for word in MAY_LOSE)
+
+
 class Audit:
     def __init__(self, run: Any) -> None:
         self.run, self.snapshots, self.starts = run, [], 0
@@ -169,7 +176,7 @@ class Audit:
         journals = [path.read_text() for path in Path(self.run.folder).glob("consumer*.feed")]
         return [json.loads(line) for text in journals for line in text.split("\n")[:-1]]
 
-    def judge(self, faults: list[str]) -> None:
+    def judge(self, faults: list[dict[str, Any]]) -> None:
         """Call it once the load has stopped. Timers may still fire."""
         deadline = time.monotonic() + self.run.call_limit
         while not self.take_snapshot() and time.monotonic() < deadline:
@@ -188,9 +195,9 @@ class Audit:
             time.sleep(0.2)
         self.consumer.kill()
         self.consumer.wait()
-        said = (self.run.folder / "consumer.log").read_text()[-400:]
-        may_lose = "FeedLost" in said and any(word in it for it in faults for word in MAY_LOSE)
-        self.run.expect("F2", has_caught_up or may_lose, f"the consumer did not catch up: {said}")
+        said = (self.run.folder / "consumer.log").read_text()
+        has_ended_well = may_lose(said, faults) if "FeedLost" in said else has_caught_up
+        self.run.expect("F2", has_ended_well, f"the consumer did not keep up: {said[-400:]}")
         snapshots = self.snapshots[:1] + [it for it in self.snapshots[1:] if it[0] <= reached]
         found = list(faults_in(batches, snapshots, tally if has_caught_up else None))
         for fault in found + [None] * len(snapshots[1:]):
@@ -222,4 +229,7 @@ class Audit:
 
 
 if __name__ == "__main__":
-    consume(sys.argv[1])
+    try:
+        consume(sys.argv[1])
+    except tessel.FeedLost as error:
+        sys.exit(f"FeedLost at {time.monotonic()}: {error}")

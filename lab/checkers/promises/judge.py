@@ -1000,7 +1000,8 @@ def report(folder, shown=4):
     )
     if run.get("contention"):
         faults = record.events["fault"], record.events["recovery"]
-        if not contention.report(Path(folder) / "contention", *faults, run["untimed"]):
+        explains = functools.partial(explains_full, record)
+        if not contention.report(Path(folder) / "contention", *faults, run["untimed"], explains):
             broken["contention"].append("see its violations")
     else:
         print(json.dumps(totals), "; ".join(record.notes), sep="\n")

@@ -59,12 +59,14 @@ class Client:
         lent = {
             name: cell
             for name, cell in world.cells.items()
-            if name.startswith(("hot", "account")) or name in ELEMENTS
+            if name.startswith(("hot", "account", "copied", "setting")) or name in ELEMENTS
         }
         lent |= {name: it for name, it in world.counters.items() if not isinstance(it, load.Field)}
         lent |= {name: world.boxes[name] for name in BOXES}
         lent |= {f"receipts{n}": array for n, array in enumerate(world.receipts)}
         lent |= {"keyed": world.keyed, "bells": world.bells}
+        lent |= {"tank": world.tank, "pours": world.pours}
+        lent |= {"records": world.records} if world.is_extended else {}
         load.persist(t.atomically, lambda tx: tx.register(loan, tx.var(list(lent.values()))))
         self.insist("connect", *addresses)
         self.insist("let", "lent", ["atomically", ["var.read", ["name.unregister", loan]]])
@@ -87,7 +89,9 @@ class Client:
         return self.start(*expression).result()
 
     def insist(self, *expression):
-        while (reply := self.ask(*expression)).get("error") == "Unreachable":
+        while (reply := self.ask(*expression)).get("error") in ("Unreachable", "Full"):
+            if reply["error"] == "Full":
+                load.note_if_full(tessel.Full(reply["message"]))
             time.sleep(0.1)
         if "error" in reply:
             raise tessel.Error(f"{self.language}: {expression[0]} gave {reply}")
@@ -108,18 +112,27 @@ class Body:
     def __init__(self, world, token, rng):
         self.world, self.token, self.rng = world, token, rng
         self.steps, self.noters, self.does_write = [], [], False
+        # The driver's variables for the operations left to hosts, and what those gave if they ran.
+        self.laters, self.results = [], None
 
     def step(self, expression, noter, writes=False):
         self.steps.append(expression)
         self.noters.append(noter)
         self.does_write |= writes
 
+    def defer(self, expressions, noter):
+        """`noter` is given the results, so an attempt that did not commit notes nothing."""
+        self.laters = [f"{self.token[1]}.later{n}" for n in range(len(expressions))]
+        lets = [["let", *pair] for pair in zip(self.laters, expressions, strict=True)]
+        self.step(["do", *lets, None], lambda _: noter(*self.results) if self.results else [], True)
+
     def read(self, name):
         if name.startswith("key"):
             lookup = ["map.get", ["get", "keyed"], int(name[3:])]
             self.step(lookup, lambda found: [("read", name, found[0][0] if found else "0")])
         else:
-            self.step(["var.read", ["get", name]], lambda value: [("read", name, value[0])])
+            verb = "copied.read" if name == "copied" else "var.read"
+            self.step([verb, ["get", name]], lambda value: [("read", name, value[0])])
 
     def writing(self, name, token):
         if name.startswith("key"):
@@ -211,6 +224,35 @@ def consume(b):
     )
 
 
+def consume_later(b):
+    name = b.rng.choice([name for name in BOXES if name != "mvar"])
+    b.read("copied")
+    b.defer([["take_later", ["get", name]]], lambda item: [("take", name, item)])
+
+
+def pour(b):
+    amount = b.rng.choice([-3, -2, -1, 1, 2, 3])
+    count = ["add_later", ["get", "pours"], 1, ["list"], None, None]
+    fill = ["add_later", ["get", "tank"], amount, ["list", "units"], 0, load.BRIM]
+    b.defer([count, fill], lambda nth, units: [("pour", amount, nth, units)])
+
+
+def restock(b):
+    """Moves an amount between the counter fields of two records."""
+    keys, amount = b.rng.sample(range(load.ACCOUNTS), 2), b.rng.randint(1, 40)
+    target, source = (f"account{load.BANKS * load.ACCOUNTS + key}" for key in keys)
+    changes = [
+        [f"record-map.{verb}", ["get", "records"], key, "balance", amount]
+        for verb, key in zip(["add", b.rng.choice(["take", "deduct"])], keys, strict=True)
+    ]
+    b.read("copied")
+    b.step(
+        ["or_else", ["do", *changes, True], False],
+        lambda stood: [("add", target, amount), ("add", source, -amount)] * stood,
+        writes=True,
+    )
+
+
 class Task:
     """Makes one call at a time through a client. `native` is a task of `worker.py`, which lends it
     a receipt, and wakes its parked calls.
@@ -230,6 +272,7 @@ class Task:
         return call
 
     def end(self, call, reply, token):
+        """Returns how the call's doubt was resolved, if it had one."""
         if "error" not in reply:
             self.record("end", call=call, outcome="ok", token=token)
         elif reply["error"] == "InDoubt":
@@ -239,13 +282,18 @@ class Task:
             except tessel.Error as error:
                 answer = repr(error)
             self.record("resolved", call=call, answer=answer, by_owner=True)
+            return answer
         else:
             self.record("end", call=call, outcome=reply["error"], message=reply["message"])
 
     def call(self, make):
-        timeout = 10 ** self.rng.uniform(-3.5, -0.3) if self.rng.random() < 0.15 else None
+        is_hurried = self.rng.random() < 0.15 or make in (consume_later, pour)  # Those may wait.
+        timeout = 10 ** self.rng.uniform(-3.5, -0.3) if is_hurried else None
         began, call = time.monotonic(), self.begin(make.__name__, timeout)
-        make(b := Body(self.world, ["get", self.token], self.rng))
+        b = Body(self.world, ["get", self.token], self.rng)
+        if self.rng.random() < 0.5:
+            b.read("setting")  # It seldom changes, so a client comes to guess it.
+        make(b)
         b.step(["after_commit", b.token], lambda _: [])
         if b.does_write:
             index, slot = self.rng.randrange(len(self.world.hosts)), self.native.slot
@@ -256,12 +304,18 @@ class Task:
         body = ["do", ["let", self.token, token], ["let", self.log, entry], b.token]
         atomically = ["atomically", body, *[timeout] * bool(timeout)]
         reply = self.client.ask("do", ["let", self.log, ["list"]], atomically)
+        was_applied, results = self.end(call, reply, reply.get("value")) is True, None
+        if b.laters and was_applied:
+            results = self.client.insist("resolved", reply["message"])
+        elif b.laters and "value" in reply:
+            results = self.client.insist("list", *(["result", ["get", it]] for it in b.laters))
 
         log, seen = self.client.insist("get", self.log), {}
         while log:
             log, number, values = log
             seen[number] = values
         for number in range(1, max(seen, default=0) + 1):
+            b.results = results if number == max(seen) else None
             self.record(
                 "attempt",
                 call=call,
@@ -271,7 +325,17 @@ class Task:
                 ops=b.ops(seen[number], f"{call}/{number}") if number in seen else [],
             )
         self.client.committed += [reply["value"]] if "value" in reply else []
-        self.end(call, reply, reply.get("value"))
+
+    def take_stock(self):
+        """Reads a bank and a few cells in a snapshot."""
+        began, call = time.monotonic(), self.begin("snapshot")
+        audit(b := Body(self.world, ["get", self.token], self.rng))
+        look(b)
+        reply, token = self.client.ask("snapshot", ["list", *b.steps]), f"{call}/1"
+        if "value" in reply:
+            ops = b.ops(from_wire(reply["value"]), token)
+            self.record("attempt", call=call, token=token, began=began, ended="returned", ops=ops)
+        self.end(call, reply, token)
 
     def keep(self):
         """Reads the variable that only this task's handle keeps, and may then make another."""
@@ -288,10 +352,12 @@ class Task:
             self.client.insist("do", ["let", self.kept, ["atomically", make]], None)
 
     def work(self):
-        bodies = {transfer: 4, audit: 1, hot: 2, mixed: 3, look: 3, produce: 2, consume: 2, None: 1}
+        bodies = {transfer: 4, audit: 1, hot: 2, mixed: 3, look: 3, produce: 2, consume: 2}
+        bodies |= {consume_later: 2, pour: 1, restock: 2 * self.world.is_extended}
+        others = {self.keep: 1, self.take_stock: 0.1 * self.world.is_extended}
         while not self.stopping.wait(self.rng.expovariate(1 / float(os.environ["THINK"]))):
-            [body] = self.rng.choices(list(bodies), list(bodies.values()))
-            self.call(body) if body else self.keep()
+            [body] = self.rng.choices([*bodies, *others], [*bodies.values(), *others.values()])
+            self.call(body) if body in bodies else body()
         if self.mark:
             self.client.insist("forget", self.kept)
 

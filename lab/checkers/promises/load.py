@@ -68,11 +68,7 @@ def create_world(t):
     boxes |= {"queue.near": t.queue(BOUND, host=at(1)), "bag.near": t.bag(host=at(1))}
     boxes |= {"queue.far": t.queue(host=at(2)), "bag.far": t.bounded_bag(BOUND, host=at(2))}
     boxes["queue.out"] = t.queue(host=at(3))
-    records = t.spread_record_map(hosts, ["balance"])
-    t.atomically(lambda tx: [records.insert(tx, n, {"balance": BALANCE}) for n in range(ACCOUNTS)])
     world = dict(
-        records=records,
-        lots=lots.create(t, hosts),
         tank=t.var({"units": 0}, host=at(4)),
         pours=t.var(0, host=at(4)),
         hands=[t.array(TASKS, None, host=host) for host in hosts],
@@ -92,6 +88,15 @@ def create_world(t):
         flood=[t.counters(2000, host=host) for host in hosts],
     )
     t.register("world", t.var(world))
+
+
+def extend_world(t: tessel.Tessel) -> None:
+    """Adds what needs a finalised upgrade. Workers that start later use it, and snapshots."""
+    hosts, world = World(t).hosts, t.lookup("world")
+    records = t.spread_record_map(hosts, ["balance"])
+    t.atomically(lambda tx: [records.insert(tx, n, {"balance": BALANCE}) for n in range(ACCOUNTS)])
+    more = dict(records=records, lots=lots.create(t, hosts))
+    t.atomically(world.modify, lambda parts: parts | more)
 
 
 class Keyed:
@@ -135,8 +140,11 @@ class World:
         self.hosts = [array.host for array in self.receipts]
         self.cells |= {f"element{n}": self.arrays[n % 3][n // 3] for n in range(600)}
         self.cells |= {f"key{n}": Keyed(self.keyed, n) for n in range(8)}
-        self.cells |= {f"lot{n}": lots.Lot(self.lots, n) for n in range(lots.LOTS)}
         self.boxes |= {f"slot{n}": Slot(self.slots, n) for n in range(SLOTS)}
+        self.is_extended = "lots" in vars(self)
+        if not self.is_extended:
+            return
+        self.cells |= {f"lot{n}": lots.Lot(self.lots, n) for n in range(lots.LOTS)}
         for n in range(ACCOUNTS):
             self.counters[f"account{BANKS * ACCOUNTS + n}"] = Field(self.records, n)
 
@@ -457,6 +465,11 @@ def walk(a, chain):
     a.note("same", "whether every link is there", len(seen) >= length, True)
 
 
+def is_whole(tx, chain):
+    walk(a := Attempt(tx, None, "survey", 0), chain)
+    return all(op[2] == op[3] for op in a.ops if op[0] == "same")
+
+
 def behead(a, chain):
     """Returns the rest of a chain, which then only a handle that was read from a variable keeps."""
     return [chain[0].read(a.tx)[1], chain[1], chain[2] - 1] if chain[2] > 1 else None
@@ -528,10 +541,6 @@ def survey(t, receipts, attempt=once):
         got = world.jobs.claim(tx, 60)
         got.lease.finish(tx)
         return got.job
-
-    def is_whole(tx, chain):
-        walk(a := Attempt(tx, world, "survey", 0), chain)
-        return all(op[2] == op[3] for op in a.ops if op[0] == "same")
 
     def drain(take):
         def some(tx):

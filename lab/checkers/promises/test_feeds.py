@@ -1,7 +1,7 @@
 """The check of the feed fails on planted records."""
 
 import pytest
-from feeds import faults_in
+from feeds import faults_in, may_lose
 
 A = ["1", [["set", "x", "1"], ["put", "bag i", None]]]
 B = ["2", [["remove", "y", "0"], ["take", "bag i", None]]]
@@ -25,3 +25,9 @@ def test_a_restart_may_repeat_what_was_not_saved():
 )
 def test_a_gap_a_part_a_repeat_or_a_swap_is_found(batches, tally, words):
     assert words in " ".join(faults_in(batches, SNAPSHOTS, tally))
+
+
+def test_only_an_earlier_override_or_full_node_excuses_a_lost_consumer():
+    log = "FeedLost at 5.0: behind\nFeedLost at 9.0: behind\n"
+    assert may_lose(log, [{"name": "full_disk", "began": 4}])
+    assert not may_lose(log, [{"name": "full_disk", "began": 6}, {"name": "kill_one", "began": 4}])

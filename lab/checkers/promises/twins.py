@@ -8,10 +8,12 @@ a name in DNS does: each machine's new connections go to one process or the othe
 connections stay where they are. No fault here lets two folders be short of data at once.
 """
 
+import re
 import shutil
 import signal
 import time
 from contextlib import ExitStack, contextmanager
+from functools import partial
 
 from cluster import Node, sh
 
@@ -31,7 +33,7 @@ class Twins:
         self.replacement = Node(self.original.number, self.run.spare, self.original.disk, 7400)
         self.replacement.name = f"twin{self.original.number}"
         self.replacement.folder = self.original.disk.path / self.replacement.name
-        self.is_rebuilt = False
+        self.is_rebuilt = self.was_original_killed = False
         self.machines = [*self.run.machines, self.run.spare]
         f.severe = True
         if self.start == "old copy":
@@ -80,9 +82,9 @@ class Twins:
             self.cluster.visitors.append(self.replacement)
             self.run.publish_addresses()
 
-    def await_replacement(self):
+    def await_replacement(self, since=None):
         """Returns whether it took over. Only the move of a host's one replica may be refused."""
-        deadline = time.monotonic() + (REFUSAL_LIMIT if self.is_alone else READY_LIMIT)
+        deadline = (since or time.monotonic()) + (REFUSAL_LIMIT if self.is_alone else READY_LIMIT)
         while self.replacement.process.poll() is None and time.monotonic() < deadline:
             if self.cluster.is_ready(self.replacement, PAGE):
                 if self.is_alone or self.cluster.ask("status").get("healthy"):
@@ -95,6 +97,22 @@ class Twins:
         self.run.expect("O2", self.is_rebuilt or self.is_alone, complaint)
         self.f.wait(1, 2)
         return self.is_rebuilt
+
+    def end_original_if_paired(self) -> None:
+        """A clean stop beside a silent node may leave a pair, in which a replacement rightly waits
+        for an operator to say that the original has stopped.
+        """
+
+        def is_paired() -> bool:
+            said = str(self.cluster.ask("status").get("problems"))
+            return "logged out" in said and "earlier process may be running" in said
+
+        is_ready = partial(self.cluster.is_ready, self.replacement, PAGE)
+        if self.f.comes_true(lambda: is_ready() or is_paired(), REFUSAL_LIMIT) and is_paired():
+            self.f.kill([self.original])
+            self.was_original_killed = True
+            advice = self.cluster.command("override").stderr
+            self.f.order("override", "--stopped", *re.findall(r"--stopped ([\w,]+)", advice)[:1])
 
     def restart(self, peer, how):
         self.f.terminate(peer) if how == "stop" else self.f.kill([peer])
@@ -130,6 +148,8 @@ class Twins:
             len(exited) == 1 or (is_refused and not exited),
             f"{len(exited)} of 2 processes of one node exited, {said}: {self.f.details}",
         )
+        if self.was_original_killed:
+            del said[self.original.name]
         for name, (code, line) in said.items():
             self.run.expect("O12", code > 0 and line, f"{name} gave way with {code}: {line}")
 
@@ -226,7 +246,9 @@ def twin_keeps_note(f):
         t.start_replacement()
         f.wait(1, 3)
         f.start([stopped])
-        if t.await_replacement():
+        began = time.monotonic()
+        t.end_original_if_paired()
+        if t.await_replacement(began) and not t.was_original_killed:
             f.kill([stopped])
             f.swap_folder(stopped, None)
             with t.cut_off(t.original, stopped):

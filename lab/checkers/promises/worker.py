@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import depot
@@ -183,7 +184,7 @@ class Task:
             self.call(load.take_stock, [some_task() for _ in range(4)], kind="snapshot")
 
         mix = {
-            snapshot: 1,
+            snapshot: 1 * self.world.is_extended,
             calls(load.ponder): 0.5,
             calls(load.transfer): 20,
             calls(load.audit): 4,
@@ -193,8 +194,8 @@ class Task:
             calls(load.produce): 10,
             calls(load.consume): 12,
             calls(load.measure): 1,
-            calls(lots.move): 3,
-            calls(lots.list_all): 0.3,
+            calls(lots.move): 3 * self.world.is_extended,
+            calls(lots.list_all): 0.3 * self.world.is_extended,
             calls(load.long): 0.2,
             self.timers: 3 * is_timed,
             self.jobs: 4 * is_timed,
@@ -215,6 +216,7 @@ class Task:
     def pick(self) -> None:
         """Works at the depot. A call that waits has a timeout, which may end while it stands."""
         plain = {depot.send: 25, depot.fetch: 3, depot.restock: 8, depot.recopy: 0.3}
+        plain[depot.restock] *= self.world.is_extended
         mix = plain | {depot.fetch_later: 45, depot.pour: 15, depot.claim_later: 3 * is_timed}
         while self.thinks():
             body, waits = (
@@ -484,6 +486,22 @@ def go_through_pages(t, world):
         record("expected", promise="S12", complaint=complaint)
 
 
+def browse(t: tessel.Tessel, world: load.World) -> None:
+    """Takes chains from a snapshot that alone may have kept them, and walks them afterwards."""
+    while not stopping.is_set():
+        chains = []
+        with suppress(tessel.Unreachable, tessel.SnapshotLost), t.snapshot() as snapshot:
+            stopping.wait(random.uniform(0, 10))
+            chains = [chain for chain in snapshot.read_many(world.shelves) if chain]
+        stopping.wait(random.uniform(1, 10))
+        for chain in chains:
+            try:
+                complaint = None if persist(t.atomically, load.is_whole, chain) else "it is broken"
+            except tessel.NotFound as error:
+                complaint = f"a chain from a snapshot was reclaimed: {error}"
+            record("expected", promise="R10", complaint=complaint)
+
+
 def stock_shelves(t, world):
     rng = random.Random(f"{seed} {number}")
     for promise, complaint in shelves.stock(t, world.hosts, rng, stopping):
@@ -516,7 +534,7 @@ def main():
     if role == "parker":
         other = persist(tessel.connect, addresses[::-1])
         kinds = "var element either key name room counter sem bag queue mvar chan".split()
-        kinds += ["later", "sum", "copied", "field", "range"]
+        kinds += ["later", "sum", "copied"] + ["field", "range"] * world.is_extended
         jobs = [
             (task.park_on, kind, Task(other, world, len(kinds) + n))
             for n, (kind, task) in enumerate(zip(kinds, new, strict=False))
@@ -530,6 +548,7 @@ def main():
         address = other.stdout.readline().strip()
         assert address, "the other cluster did not start"
         jobs = [(run_programs, name, address) for name in handles.PROGRAMS]
+        jobs += [(browse, t, world)] * 2 * world.is_extended
     elif role == "stocker":
         jobs = [(stock_shelves, t, world)]
     elif role == "pager":

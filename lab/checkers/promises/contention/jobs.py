@@ -7,9 +7,11 @@ import random
 from collections import Counter, defaultdict
 from time import monotonic, sleep
 
+from load import persist
+
 import tessel
 
-from .load import persist, sign
+from .load import sign
 from .record import RECEIPT
 
 TRIES = 3

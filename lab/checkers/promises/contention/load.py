@@ -7,7 +7,6 @@ Every value that it writes carries the attempt's id, so every value read identif
 import itertools
 import random
 import zlib
-from time import sleep
 
 import tessel
 
@@ -37,15 +36,6 @@ DAMAGED = "damaged"
 
 class Raised(Exception):
     """A body's own error."""
-
-
-def persist(action, *args, **options):
-    """An error means that nothing was applied, so it is safe to ask again."""
-    while True:
-        try:
-            return action(*args, **options)
-        except tessel.Unreachable:
-            sleep(0.1)
 
 
 def make_world(tx, hosts, prefix):

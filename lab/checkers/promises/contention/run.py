@@ -9,12 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from time import monotonic, sleep
 
+from load import persist
+
 import tessel
 
 from . import jobs, load, specialists
 from .backups import Backups
 from .crew import TIMEOUT, Stuck, Workers, ask, holding, line_from, until
-from .load import persist
 from .record import Journal, events_in
 from .worker import meter
 

@@ -69,6 +69,9 @@ def errors(record):
     killed = {note["worker"] for note in record.notes["killed"]}
     for call in record.calls.values():
         allowed = {"raised", "doubt", "Timeout", "Unreachable"}
+        puts = any(move[0] == "put" for move in call.last.get("moves", []))
+        if puts or call.last.get("wrote") or "receipt" in call.last:
+            allowed.add("Full")  # `verdict.py` asks for a fault that explains it.
         allowed.add("TooLarge" if call.last.get("too_large") else "ok")
         if call.outcome not in allowed and not (call.outcome == "open" and call.worker in killed):
             yield f"{call.id} of {call.load} ended as {call.outcome}"

@@ -11,11 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from time import sleep
 
+from load import persist
+
 import tessel
 import tessel.aio
 
 from . import load
-from .load import persist
 
 #: In a round, each of this many connections makes this many calls.
 PLAYERS, MOVES = 8, 25

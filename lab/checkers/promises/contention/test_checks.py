@@ -305,3 +305,10 @@ def test_a_fault_of_the_nodes_excuses_only_those_whom_it_hits(facts, excused):
     assert (
         verdict.excuses({"severe": False, "paused": [], "cut_off": []} | facts, machines) == excused
     )
+
+
+@pytest.mark.parametrize("is_explained", [False, True])
+def test_each_refusal_for_room_needs_a_fault_that_explains_it(is_explained):
+    notes = note("error", call="a", at=1, text="disk"), note("full", worker=0, at=2, text="disk")
+    found = verdict.unexplained_refusals(signed("Full", *notes, times=0), lambda *_: is_explained)
+    assert len(list(found)) == (0 if is_explained else 2)

@@ -15,7 +15,20 @@ def excuses(fault, machines):
     return ["all"] * fault["severe"] + fault["paused"] + cut_off
 
 
-def report(folder, faults, recoveries, untimed):
+def unexplained_refusals(record, explains_full):
+    """Each `Full` must name a node that a fault was filling."""
+    for note in record.notes["error"] + record.notes["full"]:
+        if call := record.calls.get(note.get("call")):
+            began = call.began
+        else:  # A worker that was paused reports it late.
+            pauses = timing.excuses(record, note["at"] - 1, note["at"], note["worker"], None)
+            began = min([note["at"], *(began for began, _ in pauses)])
+        is_full = not call or call.outcome == "Full"
+        if is_full and not explains_full(began, note["at"], note["text"]):
+            yield f"errors: at {note['at']:.2f}, no fault explains: {note['text']}"
+
+
+def report(folder, faults, recoveries, untimed, explains_full):
     """Prints the findings, given `check.py`'s events. Returns whether there was no violation."""
     events = list(events_in(folder))
     if not any(event["what"] == "final" for event in events):
@@ -24,14 +37,15 @@ def report(folder, faults, recoveries, untimed):
     for fault, recovery in zip(faults, recoveries, strict=True):
         note = {"kind": fault["name"], "began": fault["began"], "at": recovery["at"]}
         record.notes["fault"].append(note | {"excuses": excuses(fault, record.notes["machine"])})
-    result = judge(record, untimed)
+    result = judge(record, untimed, explains_full)
     print("{\n" + ",\n".join(f'  "{key}": {json.dumps(it)}' for key, it in result.items()) + "\n}")
     return not result["violations"]
 
 
-def judge(record, untimed):
+def judge(record, untimed, explains_full):
     checks = [*safety.CHECKS, *timing.UNTIMED, *timing.TIMED]
     found = {"violations": [], "starved": [], "late": []}
+    found["violations"] += unexplained_refusals(record, explains_full)
     for check in checks:
         for finding in check(record):
             heap = "late" if untimed and check in timing.TIMED else "violations"

@@ -14,11 +14,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from time import monotonic, sleep
 
+from load import full_listeners, persist
+
 import tessel
 import tessel.aio
 
 from . import jobs, load, specialists
-from .load import persist
 from .record import Journal
 
 #: More than the 8,192 requests that a connection may have open.
@@ -81,6 +82,7 @@ class Worker:
     def __init__(self, folder, number, addresses, name, node=None):
         self.number, self.addresses = number, addresses
         self.journal = Journal(Path(folder), f"worker-{number}")
+        full_listeners.append(lambda text: self.journal.note("full", worker=number, text=text))
         self.stop, self.serials = threading.Event(), itertools.count()
         if node:
             self.t = persist(tessel.open, **node, join=addresses)
