@@ -6,6 +6,7 @@
 //! interrupted.
 //!
 //! Each pause of commits earns the writers a **rest**, which snapshots wait for before the next.
+//! Pauses that overlap earn it once, since all the nodes that wait out one rest then cut together.
 
 use std::time::Duration;
 
@@ -31,20 +32,23 @@ pub enum Owner {
 pub struct Pause {
     cuts: Vec<Paused>,
     rested_at: Time,
-    last_length: Duration,
+    spell: Spell,
+}
+
+/// The latest stretch of time throughout which some cut paused commits.
+#[derive(Clone, Debug, Default)]
+struct Spell {
+    began: Time,
+    /// How much of it has earned a rest so far, and how much may.
+    counted: Duration,
+    most: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Paused {
     owner: Owner,
     forgetting_until: Time,
-    commits_since: Option<Time>,
-}
-
-impl Paused {
-    fn commits_until(&self) -> Option<Time> {
-        Some(self.commits_since? + timing::COMMIT_PAUSE_TIMEOUT)
-    }
+    commits_until: Option<Time>,
 }
 
 impl Pause {
@@ -55,21 +59,29 @@ impl Pause {
         let is_free = !(is_backup(owner) && self.cuts.iter().any(|it| is_backup(it.owner)));
         if is_free {
             let forgetting_until = now + timing::FORGET_PAUSE_TIMEOUT;
-            self.cuts.push(Paused { owner, forgetting_until, commits_since: None });
+            self.cuts.push(Paused { owner, forgetting_until, commits_until: None });
         }
         is_free
     }
 
     /// Pauses commits too, if forgetting will stay paused for as long. Returns whether it did.
     pub fn hold(&mut self, owner: Owner, now: Time) -> bool {
+        self.end_lapsed(now);
+        if self.cuts.iter().all(|it| it.commits_until.is_none()) {
+            // What a spell counts for can only double from one to the next. A fault that stalls a
+            // cut or two would otherwise keep readers waiting for half a minute.
+            let most =
+                (2 * self.spell.counted).clamp(timing::LONG_PAUSE, timing::COMMIT_PAUSE_TIMEOUT);
+            self.spell = Spell { began: now, counted: Duration::ZERO, most };
+        }
         let until = now + timing::COMMIT_PAUSE_TIMEOUT;
         let cut = self.cuts.iter_mut().find(|it| it.owner == owner && until < it.forgetting_until);
-        cut.map(|cut| cut.commits_since = Some(now)).is_some()
+        cut.map(|cut| cut.commits_until = Some(until)).is_some()
     }
 
     /// Ends both pauses, and returns whether they had lasted until now.
     pub fn release(&mut self, owner: Owner, now: Time) -> bool {
-        let has_lasted = |it: &Paused| it.owner == owner && Some(now) < it.commits_until();
+        let has_lasted = |it: &Paused| it.owner == owner && Some(now) < it.commits_until;
         let has_lasted = self.cuts.iter().any(has_lasted);
         self.end(|it| it.owner == owner, now);
         has_lasted
@@ -77,7 +89,7 @@ impl Pause {
 
     /// How long a snapshot should wait before it pauses commits.
     pub fn rest(&mut self, now: Time) -> Duration {
-        self.end(|it| it.commits_until().is_some_and(|until| until <= now), now);
+        self.end_lapsed(now);
         (self.rested_at.max(now) - now).saturating_sub(timing::REST_OWED)
     }
 
@@ -91,32 +103,37 @@ impl Pause {
 
     /// When the last of the pauses of commits expires, unless it is released sooner.
     pub fn commits_resume_by(&self) -> Time {
-        let last = self.cuts.iter().filter_map(Paused::commits_until).max();
+        let last = self.cuts.iter().filter_map(|it| it.commits_until).max();
         last.filter(|_| rules::BackupHoldsCommits.kept()).unwrap_or_default()
     }
 
+    fn end_lapsed(&mut self, now: Time) {
+        self.end(|it| it.commits_until.is_some_and(|until| until <= now), now);
+    }
+
     fn end(&mut self, is_over: impl Fn(&Paused) -> bool, now: Time) {
-        for since in self.cuts.extract_if(.., |it| is_over(it)).filter_map(|it| it.commits_since) {
-            let length = (now - since).clamp(timing::SHORTEST_PAUSE, timing::COMMIT_PAUSE_TIMEOUT);
-            // What a pause counts for can only double from one to the next. A fault that stalls a
-            // cut or two would otherwise keep readers waiting for half a minute.
-            self.last_length = length.min((2 * self.last_length).max(timing::LONG_PAUSE));
-            self.rested_at = self.rested_at.max(now) + self.last_length * REST_PER_PAUSE;
+        for until in self.cuts.extract_if(.., |it| is_over(it)).filter_map(|it| it.commits_until) {
+            let Spell { began, counted, most } = &mut self.spell;
+            let length = (now.min(until).max(*began) - *began).min(*most);
+            let more = length.saturating_sub(*counted).max(timing::SHORTEST_PAUSE);
+            *counted += more;
+            self.rested_at = self.rested_at.max(now) + more * REST_PER_PAUSE;
         }
     }
 }
 
 #[test]
 fn snapshots_that_wait_for_each_rest_pause_commits_for_under_a_hundredth_of_the_time() {
-    for length in [200, 3_000, 120_000].map(Duration::from_micros) {
+    for (length, nodes) in [(200, 1), (3_000, 1), (120_000, 1), (120_000, 5)] {
         let (mut pause, mut now) = (Pause::default(), Time(0));
         for number in 0..1000 {
-            let owner = Owner::Snapshot(CutId(tessel_wire::NodeId(1), number));
+            let owners =
+                (0..nodes).map(|it| Owner::Snapshot(CutId(tessel_wire::NodeId(it), number)));
             now = now + pause.rest(now);
-            assert!(pause.remember(owner, now) && pause.hold(owner, now));
-            now = now + length;
-            assert!(pause.stops_commits(now) && pause.release(owner, now));
+            assert!(owners.clone().all(|it| pause.remember(it, now) && pause.hold(it, now)));
+            now = now + Duration::from_micros(length);
+            assert!(owners.clone().all(|it| pause.stops_commits(now) && pause.release(it, now)));
         }
-        assert!((100..=130).contains(&(now.0 / (1000 * length.as_micros() as u64))), "{length:?}");
+        assert!((100..=130).contains(&(now.0 / (1000 * length))), "{length} µs, {nodes} nodes");
     }
 }
