@@ -58,6 +58,7 @@ def check_stock(t: tessel.Tessel, bins: list[Any]) -> None:
 
 def make_busy_keys(t: tessel.Tessel, item_bytes: int) -> None:
     t.replace("transfers/number", t.var(0))
+    t.replace("transfers/lots", t.ordered_map())
     t.replace("transfers/jobs", t.work_queue(3))
     t.replace("transfers/queue", queue := t.queue())
     for item in range(ITEMS):
@@ -137,7 +138,6 @@ def main() -> None:
         tessel.connect(cluster.address) as t,
     ):
         make_busy_keys(t, options.item_bytes)
-        t.replace("transfers/lots", t.ordered_map())
         write_lots(t, options.entries)
         for values in options.values:
             bins = stock_bins(t, values)

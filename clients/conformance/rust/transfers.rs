@@ -50,6 +50,12 @@ async fn transfer_until_stopped<T: Held>(
     bins: Arc<Vec<TVar<T>>>,
     work: String,
 ) -> tessel::Result<()> {
+    while work == "transfers" && !STOPPING.load(Relaxed) {
+        let from = fastrand::usize(..bins.len());
+        let to = (from + fastrand::usize(1..bins.len())) % bins.len();
+        tessel.atomically(async |tx| transfer(tx, &bins[from], &bins[to]).await).await?;
+        DONE.fetch_add(1, Relaxed);
+    }
     let number: TVar<i64> = tessel.lookup("transfers/number").await?;
     let queue: TQueue<String> = tessel.lookup("transfers/queue").await?;
     let turn = async |tx: &Tx| queue.push(tx, queue.pop(tx).await?).await;
@@ -84,11 +90,7 @@ async fn transfer_until_stopped<T: Held>(
             }
             "queue" => tessel.atomically(turn).await?,
             "queue-later" => _ = tessel.atomically(turn_later).await?.get()?,
-            _ => {
-                let from = fastrand::usize(..bins.len());
-                let to = (from + fastrand::usize(1..bins.len())) % bins.len();
-                tessel.atomically(async |tx| transfer(tx, &bins[from], &bins[to]).await).await?;
-            }
+            _ => panic!("there is no work {work:?}"),
         }
         DONE.fetch_add(1, Relaxed);
     }

@@ -44,6 +44,12 @@ public final class Transfers {
 
   static <T> void transferUntilStopped(
       Tessel tessel, List<TVar<T>> bins, BiFunction<T, Long, T> added, String work) {
+    while (work.equals("transfers") && !stopping) {
+      int from = ThreadLocalRandom.current().nextInt(bins.size());
+      int to = (from + ThreadLocalRandom.current().nextInt(1, bins.size())) % bins.size();
+      tessel.run(tx -> move(tx, bins.get(from), bins.get(to), added));
+      DONE.increment();
+    }
     TVar<Long> number =
         tessel.atomically(tx -> tx.lookup("transfers/number", new TypeOf<TVar<Long>>() {}));
     TQueue<String> queue =
@@ -75,11 +81,7 @@ public final class Transfers {
         case "number-later" -> tessel.atomically(tx -> number.addLater(tx, 1, Guard.NONE)).get();
         case "queue" -> tessel.run(tx -> queue.push(tx, queue.pop(tx)));
         case "queue-later" -> tessel.atomically(tx -> turnLater(tx, queue)).get();
-        default -> {
-          int from = ThreadLocalRandom.current().nextInt(bins.size());
-          int to = (from + ThreadLocalRandom.current().nextInt(1, bins.size())) % bins.size();
-          tessel.run(tx -> move(tx, bins.get(from), bins.get(to), added));
-        }
+        default -> throw new IllegalArgumentException(work);
       }
       DONE.increment();
     }
