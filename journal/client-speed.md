@@ -85,3 +85,29 @@ to 65 µs (57 to 77), but 64 calls only from 98 to 90. Laying out each Go struct
 
 With 64 in flight, Go's CPU is 42% the native library, 28% Go and 25% the kernel. The native share alone is twice a whole Rust call, with no function above 5%.
 My guess is that a call's state moves between cores at each of its five requests. To reach the target would take fewer crossings, as by sending the writes with `end`.
+
+## Jobs, ranges, scans and the feed
+
+`benchmark.py --work` times these in each client. Each cell is **one** run of a second or so, with one call in flight, on the same busy
+machine. The library was built at level 2 without LTO, except Python's, which was built as it ships. Java's cells include some compiling.
+
+| µs of CPU | Rust | asyncio | Go | Java | TypeScript |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| put, claim and finish a job of 16 bytes | 55 | 353 | 348 | 642 | 662 |
+| the same, of 30,000 bytes | 158 | 700 | 707 | 965 | 1,054 |
+| a range of 10 records | 41 | 343 | 190 | 342 | 261 |
+| of 1,000 | 1,375 | 4,719 | 3,671 | 5,958 | 3,207 |
+| open a snapshot, and scan 10 records | 309 | 964 | 826 | 2,508 | 1,244 |
+| and scan 1,000 | 1,002 | 5,955 | 3,534 | 4,212 | 4,060 |
+| from the feed, a transaction of 10 changes | 47 | 125 | 117 | 156 | 76 |
+| of 1,000 | 3,966 | 8,455 | 7,771 | 4,872 | 7,008 |
+
+No feature has a gap of its own. The widest is the fixed cost of a small, lone call, so I looked at that again, and found nothing to remove.
+
+- **I guessed that a read wakes the I/O thread just to be sent.** It does not: over shared memory the caller sends it. Counting context switches
+  showed two for each thread in a call of two round trips, in TypeScript, Java and asyncio. That is the least for two threads. Go makes five in all.
+- **I guessed that TypeScript's async hooks were costly.** The hook for new promises is 0.3% of its profile.
+- With 64 calls in flight, none of Tessel's own functions has 1% of Go's profile, or 2% of that of TypeScript's main thread. With 64 Python threads,
+  47% is the kernel, mostly switching between them.
+
+`scripts/bench-clients` used to build Python's extension with debug assertions, and now builds what ships.
