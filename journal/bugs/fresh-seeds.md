@@ -20,6 +20,8 @@ requests are repeated four times as often in an outage. The first guess, that th
 | `--deferred --snapshots`, 30006737 | A body popped, deferred a step, and then found room without asking. The check forgot the pop because a put came later, and took the room for a new read. |
 | `--grow --deferred --snapshots --hand-backs`, 41000062 and 41001233 | The time for reclaiming, scaled to 3 s, ran while a node kept a snapshot for a stalled connection that its worker had left. Stalls are not scaled, and a real node drops such a connection after 30 s. In runs with snapshots, the time now starts when the stalls end. |
 | the same, 41001313 | A new host waited for a seed that had been removed. A real node hears its seeds as it starts, but a simulated one only when it must. The simulated operator now restarts it without that seed. |
+| `--grow --deferred --kinds --snapshots`, 43000070 | The same, but the operator did not look while only unborn hosts were waiting. |
+| the same, 43002853 | **Open.** A cut's end overtook its first order, so a host kept a dead worker's results for the 5 s of its pause. The scaled time for reclaiming was 3 s. |
 
 ## In torture
 

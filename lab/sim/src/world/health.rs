@@ -75,6 +75,7 @@ impl World {
 
         let mut all_well = self.is_healthy()
             && self.map.moves.is_empty()
+            && self.map.hosting.unborn.is_empty()
             && !self.machines.iter().any(|m| m.suspect);
         self.history.borrow_mut().troubles.set(None, troubled, now);
         for worker in self.workers() {
