@@ -48,7 +48,10 @@ pub const START: i64 = 1_000;
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
-    options.check_leases()?;
+    ensure!(
+        options.kills_workers() || options.deaths <= 1,
+        "--deaths needs --leases or --real, and cannot be used with --burst, --flood, --grow or --workers-per-process"
+    );
     let options = &with_hosts_to_grow(options)?;
     let Options { kill_at, restart_at, burst, ref common, .. } = *options;
     if let Some(kill_at) = kill_at {

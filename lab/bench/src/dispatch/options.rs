@@ -42,7 +42,8 @@ pub struct Options {
     /// handle on its order
     #[arg(long, conflicts_with_all = ["plain", "ask_first"])]
     pub real: bool,
-    /// Claim each job under a lease, and kill and replace workers while they hold one
+    /// Claim each job under a lease, and kill and replace workers while they hold one. None is
+    /// killed with --burst, --flood, --grow or --workers-per-process
     #[arg(long)]
     pub leases: bool,
     /// With --real, keep each claimed job in a variable and not under a lease, and kill no workers
@@ -91,20 +92,13 @@ impl Options {
         self.leases || (self.real && !self.no_leases)
     }
 
-    /// Fails if workers are to be killed in a run that could not replace them.
-    pub(super) fn check_leases(&self) -> anyhow::Result<()> {
-        anyhow::ensure!(self.has_leases() || self.deaths == 1, "--deaths needs --leases or --real");
-        let others = [
-            ("--burst", self.burst.is_some()),
-            ("--flood", self.flood > 0),
-            ("--grow", !self.grow.is_empty()),
-            ("--workers-per-process", self.common.workers_per_process > 1),
-        ];
-        let flag = if self.leases { "--leases" } else { "--real without --no-leases" };
-        match others.into_iter().find(|&(_, is_given)| is_given && self.has_leases()) {
-            Some((other, _)) => anyhow::bail!("{flag} cannot be used with {other}"),
-            None => Ok(()),
-        }
+    /// Some runs could not replace a worker, so they have leases but no deaths.
+    pub(super) fn kills_workers(&self) -> bool {
+        self.has_leases()
+            && self.burst.is_none()
+            && self.flood == 0
+            && self.grow.is_empty()
+            && self.common.workers_per_process == 1
     }
 
     pub(super) fn has_rush(&self) -> bool {

@@ -37,7 +37,7 @@ impl Work {
         options: &Options,
     ) -> Self {
         let death_rate =
-            if options.has_leases() { f64::from(options.deaths) / 1000.0 } else { 0.0 };
+            if options.kills_workers() { f64::from(options.deaths) / 1000.0 } else { 0.0 };
         let (rush, flood) = (options.has_rush(), options.flood);
         Self {
             workload: Workload { picker, rush, death_rate, flood },
