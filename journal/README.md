@@ -21,6 +21,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [hot-data](hot-data.md) | what ordered queues, a rush queue, a setting and records cost dispatch | current |
 | [deferred-operations](deferred-operations.md) | takes and additions that the host runs, standing claims, and the look at a rush queue | current |
 | [lock-storms](lock-storms.md) | four ways in which calls drove one another to take locks on busy keys | current |
+| [real-dispatch](real-dispatch.md) | why a change of a setting stalled every call; leases; items that refer to a third host | current |
 | [copies-and-counter-fields](copies-and-counter-fields.md) | a setting that costs no message, and stock in records that moves by escrow | current |
 | [exact-reads](exact-reads.md) | reading a counter that is always changing | partly: gaps and bars are now one read barrier, and its admission was replaced by [overload](overload.md) |
 | [progress](progress.md) | locks, batches and queues, and the speed of hot data | partly: lease renewals and the old admission were replaced by [overload](overload.md) |
