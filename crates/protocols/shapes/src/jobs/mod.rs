@@ -10,6 +10,7 @@
 
 mod numbered;
 mod order;
+mod ready;
 mod turns;
 
 use std::iter::once;

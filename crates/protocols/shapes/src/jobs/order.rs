@@ -9,6 +9,7 @@ use tessel_wire::jobs::{Counts, Cursor, Job, Rank, Stage};
 use tessel_wire::{Cell, Content, Schedule, Span, Timestamp, WallTime};
 
 use super::ZERO;
+use super::ready::Ready;
 use crate::behaviour::value_of;
 
 /// Ready jobs are counted by the spans of this many microseconds in which they became ready.
@@ -46,8 +47,7 @@ impl TimerClock {
 /// The jobs of one group that are ready or out.
 #[derive(Clone, Debug)]
 pub(super) struct Group {
-    /// Each ready job's limit.
-    pub ready: OrdMap<Rank, u32>,
+    pub ready: Ready,
     /// How many are out, and the version at which the group last changed.
     pub out: Cell,
     /// The version of its last claim. This is not stored, so a restart may change whose turn it is.
@@ -56,7 +56,7 @@ pub(super) struct Group {
 
 impl Default for Group {
     fn default() -> Self {
-        Self { ready: OrdMap::new(), out: ZERO.clone(), served: Timestamp::NEVER }
+        Self { ready: Ready::default(), out: ZERO.clone(), served: Timestamp::NEVER }
     }
 }
 
@@ -84,15 +84,15 @@ impl Group {
 
     /// Its turn, and how many of its jobs can be claimed, unless none can.
     fn turn(&self, index: u64) -> Option<(Turn, u64)> {
-        let &(first, limit) = self.ready.get_min()?;
+        let (first, limit) = self.ready.first()?;
         let room = u64::from(limit).saturating_sub(self.out()).min(self.ready.len() as u64);
         (room > 0).then(|| (Turn::new(index, first, self.served), room))
     }
 
     fn replace(&mut self, index: u64, old: Option<&Job>, new: Option<&Job>, now: Timestamp) {
         let is_ready = |job: &&Job| job.stage == Stage::Ready;
-        old.filter(is_ready).inspect(|job| _ = self.ready.remove(&job.rank(index)));
-        new.filter(is_ready).inspect(|job| _ = self.ready.insert(job.rank(index), job.limit));
+        old.filter(is_ready).inspect(|job| self.ready.remove(job.rank(index)));
+        new.filter(is_ready).inspect(|job| self.ready.insert((job.rank(index), job.limit)));
         let [was, is] = [old, new].map(|job| i64::from(job.is_some_and(|it| it.stage.is_out())));
         let content = Content::Count(self.out().cast_signed() + is - was);
         self.out = Cell { version: now, content };
@@ -244,7 +244,7 @@ impl Order {
         let loose = (start.0 == 0).then_some((&0, &self.loose));
         loose.into_iter().chain(self.groups.range(start.0..)).flat_map(move |(&index, group)| {
             let first = if index == start.0 { start.1 } else { FIRST };
-            group.ready.range(first..).map(move |(&it, _)| (Cursor::Ready(index, it), it.index))
+            group.ready.iter_from(first).map(move |(it, _)| (Cursor::Ready(index, it), it.index))
         })
     }
 

@@ -40,7 +40,7 @@ impl Items {
         others.extend(loose.map(|turn| Reverse((turn, 0))));
         for (at, &index) in freed.iter().enumerate() {
             if let Some(group) = order.groups.get(&index).filter(|_| !freed[..at].contains(&index))
-                && let Some(&(first, limit)) = group.ready.get_min()
+                && let Some((first, limit)) = group.ready.first()
                 && group.out() >= u64::from(limit)
                 && has_room(index, 0, limit)
             {
@@ -58,9 +58,9 @@ impl Items {
                 }
                 let next = match group {
                     LOOSE => self.next_loose(Some(first)),
-                    _ => (order.groups[&group].ready.get_next(&successor(first)))
-                        .filter(|&(_, &limit)| has_room(group, before + 1, limit))
-                        .map(|(&rank, _)| rank),
+                    _ => (order.groups[&group].ready.iter_from(successor(first)).next())
+                        .filter(|&(_, limit)| has_room(group, before + 1, limit))
+                        .map(|it| it.0),
                 };
                 served = served.next();
                 others.extend(next.map(|it| Reverse((Turn::new(group, it, served), before + 1))));
@@ -80,7 +80,7 @@ impl Items {
         let of_item = |index| Rank { committed: Timestamp(index), index, ..Rank::default() };
         let Some(from) = last.map(successor) else {
             let item = self.items.get_min().map(|it| of_item(it.0));
-            return records.get_min().map(|it| it.0).into_iter().chain(item).min();
+            return records.first().map(|it| it.0).into_iter().chain(item).min();
         };
         let first_item = match from.priority.0 {
             1.. => 0,
@@ -88,7 +88,7 @@ impl Items {
             ..0 => u64::MAX,
         };
         let item = self.items.get_next(&first_item).map(|(&index, _)| of_item(index));
-        records.get_next(&from).map(|(&rank, _)| rank).into_iter().chain(item).min()
+        records.iter_from(from).next().map(|it| it.0).into_iter().chain(item).min()
     }
 
     /// A version since which a job could have been claimed without a break.
