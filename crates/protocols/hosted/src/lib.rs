@@ -366,7 +366,7 @@ pub fn key_count(request: &Request) -> usize {
     }
 }
 
-/// The cells that a request reads or writes.
+/// The elements that a request reads or writes, and the head of each queue that it takes from.
 fn cells(request: &Request) -> impl Iterator<Item = Key> {
     let (asks, writes): (&[Ask], &[Write]) = match request {
         Request::Query(_, query) => (query.asks(), &[]),
@@ -375,7 +375,9 @@ fn cells(request: &Request) -> impl Iterator<Item = Key> {
         }
         _ => (&[], &[]),
     };
-    asks.iter().map(|ask| ask.key).chain(writes.iter().map(Write::cell))
+    let written =
+        writes.iter().filter(|it| matches!(it, Write::TakeFirst(_)) || it.cell().index != 0);
+    asks.iter().map(|ask| ask.key).filter(|key| key.index != 0).chain(written.map(Write::cell))
 }
 
 /// Hands a request back untouched, since its host is not led here.

@@ -107,14 +107,17 @@ impl Variable {
     }
 }
 
-/// Starts to load these elements into the processor's cache, if they are of arrays or tables.
+/// Starts to load these elements into the processor's cache, if they are of arrays, tables or work queues.
 pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Variable, u64)>) {
     let mut of_tables = SmallVec::<[(&Table, u64); 64]>::new();
+    let mut of_jobs = Vec::new();
     array::prefetch(elements.filter_map(|(variable, index)| {
         of_tables.extend(variable.table().map(|table| (table, index)));
+        of_jobs.extend(variable.jobs().map(|jobs| (jobs, index)));
         if let Variable::Array(array) = variable { Some((&**array, index)) } else { None }
     }));
     table::prefetch(of_tables.into_iter());
+    jobs::prefetch(&of_jobs);
 }
 
 impl Deref for Variable {

@@ -101,9 +101,8 @@ enum Undo {
 /// Prefetches each key's cell into the processor's cache. Most cells are cold, and memory can fetch
 /// many at once.
 pub fn prefetch<'a>(keys: impl Iterator<Item = (&'a State, Key)>) {
-    let elements = keys.filter(|(_, key)| key.index != 0);
     let element = |(state, key): (&'a State, Key)| Some((state.variable(key.var)?, key.index));
-    tessel_shapes::prefetch(elements.filter_map(element));
+    tessel_shapes::prefetch(keys.filter_map(element));
 }
 
 impl State {
@@ -319,7 +318,9 @@ impl State {
         let cell = |mutation: &Mutation| {
             if let Mutation::Cell(key, _) = *mutation { Some(key) } else { None }
         };
-        prefetch(mutations.iter().filter_map(cell).map(|key| (&*self, key)));
+        prefetch(
+            mutations.iter().filter_map(cell).filter(|key| key.index != 0).map(|key| (&*self, key)),
+        );
         for mutation in &mut mutations {
             if let Mutation::Outcome(id, outcome) = mutation {
                 self.set_outcome(*id, outcome.take());

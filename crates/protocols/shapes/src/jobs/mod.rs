@@ -10,6 +10,7 @@
 
 mod numbered;
 mod order;
+mod prefetch;
 mod ready;
 mod turns;
 
@@ -22,6 +23,7 @@ use tessel_wire::{Cell, Content, Shape, Timestamp, Value, VarId};
 
 use self::numbered::Numbered;
 pub use self::order::{Order, TimerClock};
+pub(crate) use self::prefetch::prefetch;
 pub use self::turns::Candidate;
 use crate::behaviour::value_of;
 use crate::paging::scan_page;

@@ -38,6 +38,11 @@ impl Numbered {
         self.cells.get(key_of(index))
     }
 
+    /// Where the cell at `index` is or would be.
+    pub fn place_of(&self, index: u64) -> (&Trie, u64) {
+        (&self.cells, key_of(index))
+    }
+
     /// Exchanges `cell` with the one at `index`. A cell that is `unwritten` takes no room.
     pub fn swap(&mut self, index: u64, cell: &mut Cell, unwritten: &Cell) {
         let (key, new) = (key_of(index), std::mem::replace(cell, unwritten.clone()));

@@ -16,7 +16,7 @@ use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId, expiry};
 
-pub(crate) use self::trie::Trie;
+pub(crate) use self::trie::{Trie, prefetch as prefetch_tries};
 use crate::behaviour::value_of;
 use crate::paging::{Refers, scan_page};
 use crate::{Behaviour, Mutations, TimerClock};
