@@ -44,6 +44,18 @@ two rounds of reads, fetches the whole leaf, and may race others to rotate.
 With scattered keys, in a release build, the map took 26,800 inserts a second beside a hash map's 48,200, and 16,200 with
 one index. Gets were 117,000 beside 121,000. Before an attempt remembered its decoded pages, it took 15,500 beside 37,600.
 
+Later single runs, in an optimised build on a machine as busy, showed that the share depends on the number of connections:
+
+| connections, and tasks on each | ascending keys | scattered keys |
+| --- | --- | --- |
+| 32 and 1 | 52% | 57% |
+| 8 and 64 | | 51% |
+| 600 and 1 | 34%, twice | 37 to 47%, in four runs |
+
+With ascending keys no function has over 5% of the worker's time. Planning an edit has 27%, of which rotations are 7, and fetching the leaf has 12.
+Caching the leaf would not help 600 connections, since its inbox rotates between one connection's insertions. Presuming the inbox's label would
+save a round, but a range in the same body could then miss the body's own key. Neither was built.
+
 ## Waiting
 
 A call that parked on its leaves would be woken by splits and by neighbouring keys. So a second transaction parks on

@@ -75,7 +75,7 @@ Such a job is listed under its timer's id. It used to fall due as a plain item, 
 | --- | --- |
 | Delete a work queue's `put_later`, in favour of `submit` with `due`. | The guide of 0.2 uses it and its timer, and `submit` is refused until an upgrade is finalised. Stored timers would still change their jobs' ids. |
 | Deliver a record only to a bag that has a tally. | `tessel jobs` lists in a snapshot, which gives a new queue no tally. |
-| **Deliver a record under the timer's id.** A host knows a work queue by its root. | Chosen. Each such job leaves a tombstone until the next purge. |
+| **Deliver a record under the timer's id.** A host knows a work queue by its root. | Chosen. Each such job leaves a tombstone until the next purge. 200,000 that fell due at once took 5.1 s, against 2.5 s before in a better optimised build. |
 
 A client of 0.2 would never have reached those records in a queue that always has plain items. So the host turns one into an
 item when its turn comes, and it then waits for a second turn. A job whose lease is a timer of 0.2 still gets a new id when that runs out.
@@ -101,6 +101,8 @@ Each claim was a question that carried all the claims before it, and a thousand 
 | The host keeps each attempt's writes. | It must still apply them all to its newest state for each question. |
 | The host names the next jobs, and each claim asks for one by name. | Each claim is still a round trip. |
 | **The host reserves several,** choosing each as if those before it had been claimed. | Chosen. A thousand claims ask fewer than 30 questions. |
+
+From Python, 1,000, 10,000 and 30,000 claims now take 0.03, 0.26 and 0.77 s.
 
 An attempt asks for half as many jobs as it has claimed in a row. So its first four claims are as they were, and at most a third
 of what it reserves goes unused. The run survives if the attempt finishes each job or none, or submits others that are no more urgent.
@@ -137,6 +139,25 @@ on such a core, where the target is 50,000.
 A large backlog was expected to cost nothing, but it costs about a third, much of it in cache misses. With 2 million jobs,
 finding records in a B-tree took 14% of the leader's time. In a table's trie it takes 6%, though the rate did not change by
 more than the noise. Finding the first job of a group takes 10%, and nothing else takes more than 3%.
+
+### Missing the cache less
+
+With 3 million jobs, updating the groups' B-trees took 12% of the leader's thread, and finding records 10%. A group's ready
+jobs are now a list of chunks. And the records that a turn's requests will use are prefetched together, as tables' cells are:
+*n* claims will most likely take the first jobs of the next *n* groups.
+
+These are three alternating runs of 6 s, with 3 nodes and 600 workers on eight cores of a busy machine, without link-time
+optimisation. The two changes were only timed together.
+
+| waiting jobs | jobs a second before | after | nodes' µs a commit before | after |
+| --- | --- | --- | --- | --- |
+| 100,000 | 11,100; 11,100; 9,400 | 11,200; 14,100; 10,600 | 53; 45; 49 | 50; 39; 57 |
+| 3 million | 7,700; 8,500; 9,300 | 10,400; 10,900; 11,800 | 64; 71; 68 | 54; 55; 54 |
+
+The gain with the small backlog is within the noise. There, a profile of only 355 samples gave about 40% of the thread to work queues: 26%
+to changing their cells, and the rest to choosing jobs and finding accesses. So even if all that were free, 30,000 jobs a second would only
+just become 50,000. A claim logs four cells, and a finish that submits logs five. Deriving the tally and the head would save four of the nine,
+but those are the cheap ones, and it was not built.
 
 ## What it costs
 
