@@ -85,6 +85,7 @@ a changed set was paired by position, which made the whole merge wrong, so every
 A 32-bit float is still stored again with 64 bits. That is exact, so no reader gets another number.
 
 `deepcopy` makes a new time, which had no note. So once a time with nanoseconds has been read, `deepcopy` is told
-to return times as they are, as it does numbers. An unpickled time is still a new value, which cannot be told from one
+to return times as they are, as it does numbers. `multiprocessing` is told to send the note along, since its receiver has this package too.
+Any other unpickled time is a new value, which cannot be told from one
 that the program made. Only a pickle that named this package could carry the note, and a receiver without the
 package could then not load an ordinary `datetime`.

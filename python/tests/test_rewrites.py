@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import enum
+import multiprocessing
 import pickle
 from collections import defaultdict
 from dataclasses import dataclass, make_dataclass, replace
@@ -356,6 +357,16 @@ def test_a_deep_copy_of_a_time_keeps_its_nanoseconds(t, style):
     first = {"at": NANOS, "span": {"secs": 1, "nanos": 5}}
     read = t.atomically(t.var(first).of(record(style, at=datetime, span=timedelta)).read)
     assert t.atomically(t.var(copy.deepcopy(read)).of().read) == first
+
+
+def test_so_does_a_time_that_goes_to_another_process_and_back(t):
+    first = {"at": NANOS, "span": {"secs": 1, "nanos": 5}}
+    read = t.atomically(t.var(first).of(record(STYLES[0], at=datetime, span=timedelta)).read)
+    ordinary = datetime(2031, 2, 3, fold=1)
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        at, span, same = pool.apply(tuple, [[read.at, read.span, ordinary]])
+    assert t.atomically(t.var({"at": at, "span": span}).of().read) == first
+    assert (same, same.fold) == (ordinary, 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -54,16 +54,28 @@ def note_precise(time: Any, stored: Any) -> None:
                 _precise.pop(key, None)
         _sweep_at = 1024 + 2 * len(_precise)
     _precise[id(time)] = time, stored
-    _copy_as_itself(type(time))
+    _keep_notes_in_copies(type(time))
 
 
 @per_type
-def _copy_as_itself(kind: type) -> None:
-    """Has `deepcopy` treat times as it does other immutable values, and so keep their notes."""
+def _keep_notes_in_copies(kind: type) -> None:
+    """Has `deepcopy` return times as they are, and `multiprocessing` send their notes along."""
     import copy
+    from multiprocessing.reduction import ForkingPickler
 
     if kind.__module__ == "datetime":
         getattr(copy, "_deepcopy_dispatch", {}).setdefault(kind, lambda time, _: time)
+        ForkingPickler.register(kind, _reduce_with_note)
+
+
+def _reduce_with_note(time: Any) -> Any:
+    plain, stored = time.__reduce_ex__(4), precise_form(time)
+    return (_restore_with_note, (*plain, stored)) if stored else plain
+
+
+def _restore_with_note(kind: type, arguments: tuple[Any, ...], stored: Any) -> Any:
+    note_precise(time := kind(*arguments), stored)
+    return time
 
 
 def _count_references(entry: tuple[Any, Any]) -> int:
