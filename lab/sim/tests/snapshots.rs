@@ -327,3 +327,19 @@ fn seeds_need_cuts_that_are_fresh() {
     let fails = |seed| run(seed, options).verdict.is_err_and(|it| it.promise == Promise::InOrder);
     assert!((0..3000).into_par_iter().any(fails), "no seed needs the rule");
 }
+
+#[test]
+#[should_panic(expected = "a snapshot took")]
+fn known_issue_snapshots_in_a_row_open_promptly_beside_a_starved_node() {
+    holds(3, |world| {
+        world.inflict(Fault::HalveCpu(TWO, ms(20)));
+        world.inflict(Fault::HalveCpu(THREE, ms(30)));
+        for _ in 0..20 {
+            let (began, call) = (world.now(), world.snapshot(0, [Read(A), Read(B), Read(C)]));
+            assert_eq!(end_of(world, call)?, End::Done);
+            let took = world.now() - began;
+            assert!(took < ms(2000), "a snapshot took {took:?}");
+        }
+        Ok(())
+    });
+}

@@ -70,3 +70,32 @@ fn the_others_go_on_without_a_node_whose_disk_is_exhausted() {
         });
     }
 }
+
+/// Every node has a replica of both hosts, so the transaction makes no node any fuller.
+#[test]
+#[should_panic(expected = "the consumer was refused")]
+fn known_issue_a_consumer_stores_its_result_on_another_host_that_is_short() {
+    tell(|world| {
+        let bag = bag_of_one(world)?;
+        world.inflict(Fault::Fill(ONE, Fullness::Short(Resource::Disk)));
+        world.run_for(ms(20));
+        let call = world.complete(2, [Pop(bag), Set(B)])?;
+        let is_refused = matches!(the_call(world, call).end, Some((_, End::Error(Error::Full(_)))));
+        assert!(!is_refused, "the consumer was refused");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the short node was given a replica")]
+fn known_issue_a_dead_nodes_replica_is_rebuilt_where_there_is_room() {
+    for short in [4, 5].map(NodeId) {
+        let world = &mut World::ready(5, 1, 0).unwrap();
+        let holds = |world: &World, node| world.map().hosts[&A.host()].contains(&node);
+        assert!(!holds(world, short));
+        world.inflict(Fault::Fill(short, Fullness::Short(Resource::Disk)));
+        world.inflict(Fault::Kill(NodeId(3)));
+        world.run_until("the repair", |world| !holds(world, NodeId(3))).unwrap();
+        assert!(!holds(world, short), "the short node was given a replica");
+    }
+}

@@ -80,3 +80,23 @@ impl Traffic<'_> {
         self.taken.len() == self.put.len() && before.take(self.put.len() + MAX_COMPARED).eq(after)
     }
 }
+
+#[test]
+#[should_panic(expected = "it counts as a change")]
+fn known_issue_an_item_that_is_put_back_behind_any_number_of_equal_ones_changes_nothing() {
+    use tessel_wire::log::Mutation;
+    use tessel_wire::{HostId, Shape, Timestamp};
+
+    let is_unchanged = |behind: usize| {
+        let (queue, item) = (VarId { host: HostId(1), maker: 1, serial: 1 }, Value::from(&[7][..]));
+        let mut state = State::default();
+        state.apply(Mutation::Create(queue, Shape::Queue { capacity: None }, Timestamp(1)));
+        for index in 2..=2 + behind as u64 {
+            state.apply(Mutation::Item(queue.at(index), Some(item.clone())));
+        }
+        unchanged(&[Write::Take(queue.at(2)), Write::Put(queue, item)], &[], &state)
+            .contains(&queue)
+    };
+    assert!(is_unchanged(MAX_COMPARED));
+    assert!(is_unchanged(MAX_COMPARED + 1), "it counts as a change");
+}
