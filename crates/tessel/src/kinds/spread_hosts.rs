@@ -7,10 +7,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessel_wire::placement::Wish;
-use tessel_wire::{Format, HostId};
+use tessel_wire::{Format, HostId, limits};
 
 use crate::tx::Notes;
 use crate::{Attempt, Error, Result, Tessel, Tx};
+
+/// The most parts that a collection gets. One commit creates them all, and this leaves it room for other hosts.
+const MAX_PARTS: usize = limits::HOSTS - 24;
 
 /// What a call knows of those hosts.
 #[derive(Clone, Default)]
@@ -25,7 +28,7 @@ pub(crate) enum SpreadHosts {
 impl Tessel {
     /// The hosts for a spread collection that is to follow the cluster as it grows. They are all of its
     /// hosts, after it has made any spare ones that it lacks. It makes none during an outage that
-    /// would leave them short of replicas.
+    /// would leave them short of replicas. Of over 1,000 hosts, it gives 1,000.
     pub async fn spread_hosts(&self) -> Result<Vec<HostId>> {
         if self.map().await?.formats.in_use >= Format::V0_3 {
             match self.await_hosts(Wish::Spares).await {
@@ -33,7 +36,7 @@ impl Tessel {
                 Err(error) => return Err(error),
             }
         }
-        self.hosts().await
+        Ok(thin_out(self.hosts().await?))
     }
 
     /// Gives a new attempt the hosts that the `last` one had. If that one lacked them, returns the future
@@ -67,5 +70,20 @@ impl Tx {
             unknown => *unknown = SpreadHosts::Wanted,
         }
         Err(self.core.rerun().into())
+    }
+}
+
+/// At most [`MAX_PARTS`] of `hosts`, evenly spaced.
+fn thin_out(hosts: Vec<HostId>) -> Vec<HostId> {
+    let count = hosts.len().min(MAX_PARTS);
+    (0..count).map(|nth| hosts[nth * hosts.len() / count]).collect()
+}
+
+#[test]
+fn one_request_can_name_the_hosts_of_a_spread_collection_in_any_cluster() {
+    for (count, parts) in [(9, 9), (1000, 1000), (1001, 1000), (3000, 1000)] {
+        let hosts = thin_out((1..=count).map(HostId).collect());
+        assert!(hosts.len() == parts && hosts.is_sorted_by(|a, b| a < b));
+        assert!(hosts[parts - 1].0 > count - 3);
     }
 }
