@@ -14,10 +14,10 @@ use crate::record::{Call, Record};
 use crate::world::{CAPACITY, CONTAINERS, is_bag, is_bounded};
 
 /// An item's time in a container.
-pub struct Stay<'a> {
-    pub item: i64,
-    pub put: &'a Call,
-    pub take: &'a Call,
+struct Stay<'a> {
+    item: i64,
+    put: &'a Call,
+    take: &'a Call,
 }
 
 pub fn check(record: &Record, findings: &mut Findings) {
@@ -53,7 +53,7 @@ pub fn puts(record: &Record) -> HashMap<(usize, i64), &Call> {
 }
 
 /// The result is sorted by item, which is also the order in which one call put its items.
-pub fn stays<'a>(record: &'a Record, container: usize, findings: &mut Findings) -> Vec<Stay<'a>> {
+fn stays<'a>(record: &'a Record, container: usize, findings: &mut Findings) -> Vec<Stay<'a>> {
     let puts = record
         .committed()
         .flat_map(|call| put_by(call, container).iter().map(move |&item| (item, call)));

@@ -1,21 +1,15 @@
 //! Checks both halves of P4: a parked transaction reruns within a second of a change, and never
 //! without one.
-//!
-//! A deferred take that prefers another host's queue reads its sources only as it parks, for which it gets
-//! a second. An item that comes in that second need not wake it, if another call takes that item in time.
 
 use std::collections::HashMap;
 
 use tessel::Reason;
 
-use super::containers::{Stay, stays};
 use super::health::{Health, Limit};
 use crate::clock::{Nanos, SECOND};
-use crate::depot::PLACES;
 use crate::findings::{Findings, Promise};
 use crate::journal::{Attempt, Job};
 use crate::record::{Call, Fate, Record};
-use crate::world::{CONTAINERS, PLAIN_CONTAINERS};
 
 const WAKE: Limit = Limit { promise: Promise::P4, most: SECOND, figure: "slowest_wake_ms" };
 
@@ -34,21 +28,9 @@ type Change = (u64, Nanos);
 
 pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
     let changes = changes(record);
-    let stays =
-        Vec::from_iter((0..CONTAINERS).map(|it| stays(record, it, &mut Findings::default())));
     for call in &record.calls {
         for (place, attempt) in call.attempts.iter().enumerate().filter(|(_, each)| each.saw.parked)
         {
-            let rerun = call.attempts.get(place + 1).map_or(call.ended(), |next| next.start);
-            let (stalls, excuses) = (health.stalls_of(call.process), health.excuses(call.process));
-            let standing = attempt.end..attempt.end + SECOND;
-            let sources = guarded_sources(&call.job).filter(|_| rerun > standing.end);
-            let beside = sources.into_iter().flatten().flat_map(|&it| &stays[it]);
-            for Stay { item, put, take } in beside.filter(|it| standing.contains(&it.put.start)) {
-                let what = || format!("{call} stayed parked beside item {item}");
-                let wait = put.known..rerun.min(taken_at(take, health));
-                Health::time_beside(stalls, wait, excuses, &WAKE, findings, what);
-            }
             let copied = attempt.saw.copied.map(|seen| (Watched::Copied, seen.cast_unsigned()));
             let first_unseen =
                 watches(call, attempt).into_iter().chain(copied).filter_map(|(watched, seen)| {
@@ -56,26 +38,20 @@ pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
                     Some(changes.get(changes.partition_point(|&(mark, _)| mark < seen))?.1)
                 });
             let Some(changed) = first_unseen.min() else { continue };
+            let rerun = call.attempts.get(place + 1).map_or(call.ended(), |next| next.start);
             findings.count("wakes_timed");
             let what = || format!("{call} stayed parked after a commit at {changed}");
             let wait = changed.max(attempt.end)..rerun;
-            Health::time_beside(stalls, wait, excuses, &WAKE, findings, what);
+            Health::time_beside(
+                health.stalls_of(call.process),
+                wait,
+                health.excuses(call.process),
+                &WAKE,
+                findings,
+                what,
+            );
         }
     }
-}
-
-/// When a call took its item. After a doubt or a fault of its own, that may be long before it ended.
-fn taken_at(take: &Call, health: &Health) -> Nanos {
-    let sent = take.attempts.last().map_or(take.start, |last| last.end);
-    let was_troubled = health.excuses(take.process).touches(&(sent..take.ended()));
-    if was_troubled || take.doubt().is_some() { sent } else { take.ended() }
-}
-
-/// The sources of a deferred take, if they are on several hosts.
-fn guarded_sources(job: &Job) -> Option<&[usize]> {
-    let Job::TakeLater { containers, .. } = job else { return None };
-    let place = |container: usize| PLACES[container - PLAIN_CONTAINERS];
-    containers.iter().any(|&it| place(it) != place(containers[0])).then_some(containers)
 }
 
 /// Each variable's changes in order, each with the earliest time at which it or a later one was done.
@@ -124,8 +100,7 @@ fn changes(record: &Record) -> HashMap<Watched, Vec<Change>> {
 /// The variables that a parked attempt read, each with the lowest change number that it cannot have
 /// seen.
 fn watches(call: &Call, attempt: &Attempt) -> Vec<(Watched, u64)> {
-    let read = attempt.end + guarded_sources(&call.job).map_or(0, |_| SECOND);
-    let container = |&container: &usize| (Watched::Container(container), read);
+    let container = |&container: &usize| (Watched::Container(container), attempt.end);
     match &call.job {
         Job::Wait { triggers } => counts(triggers, &attempt.saw.counts).collect(),
         Job::Take { containers, .. } | Job::TakeLater { containers, .. } => {

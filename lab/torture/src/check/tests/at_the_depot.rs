@@ -138,19 +138,3 @@ fn a_claim_does_not_stand_beside_an_item() {
     restless.attempts.extend(vec![again; 20]);
     assert_eq!(judged(&[restless]), [P6]);
 }
-
-#[test]
-fn only_a_guarded_take_may_miss_an_item_and_only_one_that_comes_early_and_goes_in_time() {
-    let judged = |sources: &[usize], sent, taken| {
-        let job = Job::TakeLater { containers: sources.into(), wait: true, hand: 0, outbox: None };
-        let parked = Saw { parked: true, ..Saw::default() };
-        let waiter = ending(1..5_000, job, parked, Ending::Failed("cancelled".into()));
-        let mut rival = take_from(2..taken, &[ROUTINE], PLAIN, None);
-        rival.attempts[0].saw.parked = false;
-        timing::timed(&settled(&[waiter, send(sent..sent + 1, PLAIN), rival])).0
-    };
-    assert_eq!(judged(&[RUSH, ROUTINE], 100, 1_101), []);
-    assert_eq!(judged(&[RUSH, ROUTINE], 100, 1_102), [P4]);
-    assert_eq!(judged(&[RUSH, ROUTINE], 1_001, 1_010), [P4]);
-    assert_eq!(judged(&[ROUTINE], 100, 110), [P4]);
-}
