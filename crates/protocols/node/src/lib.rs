@@ -19,6 +19,7 @@ mod membership;
 mod new_hosts;
 mod outbox;
 mod overrides;
+mod questions;
 mod retirement;
 mod rivals;
 pub mod rules;
@@ -61,6 +62,7 @@ pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
+use self::questions::RecentQuestions;
 use self::retirement::Retirement;
 use self::rivals::Rivals;
 use self::shortages::Shortages;
@@ -81,6 +83,7 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     fence: Fence,
+    questions: RecentQuestions,
     rivals: Rivals,
     detector: Detector,
     detours: Detours,
@@ -153,6 +156,7 @@ impl Node {
             seed,
             seeds,
             fence,
+            questions: RecentQuestions::default(),
             rivals: Rivals::default(),
             detector: Detector::new(id),
             detours: Detours::default(),
@@ -223,6 +227,7 @@ impl Node {
             }
             Input::PeerLinked(peer) => {
                 self.compare_runs(peer, now);
+                self.questions.forget(peer);
                 self.reclaimer.handle_link(peer, now);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
@@ -306,6 +311,7 @@ impl Node {
         self.fence_hosts(Replica::has_joined);
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
+        self.questions.drop_repeats(effects, first, self.fence.run_count(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
         self.attach_runs(&mut effects[first..]);
