@@ -3,7 +3,7 @@
 **Both targets were missed.** No run on 1,000 nodes reached the end of its checks, on one machine or on many. So no wrong answer was seen, but the bins were never checked.
 Every figure is from one run, with a build at optimisation level 2 and no link-time optimisation.
 
-Every run had the changes to the map that are described below. The second fault run and the runs on 167 machines also had the rationing.
+**The changes below are not in the release,** since they were finished after its protocols were frozen. Every run had the map's changes. The second fault run and the runs on 167 machines also had the rationing.
 
 ## The questions for real machines
 

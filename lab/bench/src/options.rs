@@ -15,9 +15,6 @@ pub struct Common {
     /// Hosts in that cluster, which all get the same data [default: one for each node]
     #[arg(long, conflicts_with = "address")]
     pub hosts: Option<usize>,
-    /// Deal that cluster's nodes into this many zones, each node as a machine of its own
-    #[arg(long, conflicts_with = "address")]
-    pub zones: Option<usize>,
     /// Workers, on all machines together
     #[arg(long, default_value_t = 64)]
     pub workers: u32,
@@ -95,8 +92,6 @@ impl Common {
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(self.nodes > 0, "--nodes must be at least 1");
         ensure!(self.hosts.is_none_or(|it| it >= self.nodes), "--hosts must be at least --nodes");
-        let has_spare_zone = self.zones.is_none_or(|it| (3..=self.nodes).contains(&it));
-        ensure!(has_spare_zone, "--zones must be at least 3, and at most --nodes");
         ensure!(self.workers > 0, "--workers must be at least 1");
         ensure!(self.seconds > 0, "--seconds must be at least 1");
         ensure!(self.workers_per_process > 0, "--workers-per-process must be at least 1");

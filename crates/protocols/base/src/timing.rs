@@ -31,8 +31,6 @@ pub const MIN_TIMEOUT: Duration = HEARTBEAT;
 pub const MAX_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 5);
 /// How often a link that is in use has its round trip measured.
 pub const SAMPLE_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
-/// However many peers are silent, a node repeats only one ping in this long, after a first burst.
-pub const PING_REPEAT_INTERVAL: Duration = part(MAX_TIMEOUT, 1, 10);
 /// How quickly the detector forgets a long round trip.
 pub const DELAY_HALF_LIFE: Duration = WAKE_DEADLINE;
 /// How often a part that is waiting for something overdue checks on it.
@@ -232,11 +230,6 @@ impl TokenBucket {
     /// A full bucket of `burst` tokens, which gains one each `interval`.
     pub fn new(interval: Duration, burst: u32) -> Self {
         Self { interval, burst, full_at: Time(0) }
-    }
-
-    /// Changes how long each token that is taken from now on takes to come back.
-    pub fn set_interval(&mut self, interval: Duration) {
-        self.interval = interval;
     }
 
     /// Takes a token, if there is one.

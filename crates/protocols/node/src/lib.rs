@@ -10,7 +10,6 @@ mod controller;
 mod delays;
 mod detours;
 mod fencing;
-mod gossip;
 mod inquiries;
 mod intake;
 mod lineage;
@@ -19,7 +18,6 @@ mod membership;
 mod new_hosts;
 mod outbox;
 mod overrides;
-mod questions;
 mod retirement;
 mod rivals;
 pub mod rules;
@@ -55,14 +53,12 @@ use self::controller::PlacementController;
 use self::delays::DelayMeter;
 use self::detours::Detours;
 pub use self::fencing::Fence;
-use self::gossip::CatchUp;
 use self::inquiries::Inquiries;
 use self::intake::Intake;
 pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
-use self::questions::RecentQuestions;
 use self::retirement::Retirement;
 use self::rivals::Rivals;
 use self::shortages::Shortages;
@@ -83,7 +79,6 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     fence: Fence,
-    questions: RecentQuestions,
     rivals: Rivals,
     detector: Detector,
     detours: Detours,
@@ -101,7 +96,6 @@ pub struct Node {
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
     controller: Option<PlacementController>,
-    catch_up: CatchUp,
     reports: Reports,
     suspects: Suspects,
     intake: Intake,
@@ -156,7 +150,6 @@ impl Node {
             seed,
             seeds,
             fence,
-            questions: RecentQuestions::default(),
             rivals: Rivals::default(),
             detector: Detector::new(id),
             detours: Detours::default(),
@@ -171,7 +164,6 @@ impl Node {
             snapshots: Snapshots::new(seed),
             discarding: BTreeSet::new(),
             controller: None,
-            catch_up: CatchUp::default(),
             reports: Reports::default(),
             suspects: Suspects::default(),
             intake: Intake::default(),
@@ -227,7 +219,6 @@ impl Node {
             }
             Input::PeerLinked(peer) => {
                 self.compare_runs(peer, now);
-                self.questions.forget(peer);
                 self.reclaimer.handle_link(peer, now);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
@@ -285,7 +276,6 @@ impl Node {
         self.measure_load(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
-        self.ask_for_map(now);
         self.poll_retirement(now);
         self.replicas.each_awake(|hosted| hosted.recount(now));
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
@@ -311,7 +301,6 @@ impl Node {
         self.fence_hosts(Replica::has_joined);
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
-        self.questions.drop_repeats(effects, first, self.fence.run_count(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
         self.attach_runs(&mut effects[first..]);
@@ -333,7 +322,6 @@ impl Node {
             if self.requests.is_empty() { Time::NEVER } else { Time(0) },
             self.controller_timer(),
             self.intake.next_timer(),
-            self.catch_up.next_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
         ];
@@ -467,8 +455,6 @@ impl Node {
             }
             PeerMessage::Placement(message) => self.handle_placement(from, message, now),
             PeerMessage::Map(map) => self.adopt(map, now),
-            PeerMessage::MapChange(change) => self.handle_map_change(from, &change, now),
-            PeerMessage::NewerMap(epoch) => self.catch_up.note_offer(from, epoch, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Timing(timing) => {
                 if let Some(delay) = self.detector.handle(from, timing, now) {

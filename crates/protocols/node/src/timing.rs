@@ -6,8 +6,6 @@ pub use tessel_base::timing::*;
 
 /// How often two nodes that talk through a relay try their own link again.
 pub const DETOUR_REVIEW_INTERVAL: Duration = UNREACHABLE_AFTER;
-/// A node makes one round of calls in search of a relay in this long for each member of its cluster.
-pub const CALL_INTERVAL_PER_MEMBER: Duration = part(MAX_BACKOFF, 1, 1000);
 /// How often the directory's leader checks which nodes are up.
 pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
 /// How often a node repeats its report of a dead one, and how often the roll is called meanwhile.
@@ -24,8 +22,6 @@ pub const JOINT_STOP: Duration = times(LOST_AFTER, 2);
 pub const CHUNK_INTERVAL: Duration = part(HEARTBEAT, 1, 25);
 /// How often the directory's leader reviews the map while a change is under way.
 pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
-/// How long after hearing of a newer map a node asks for it.
-pub const MAP_REQUEST_DELAY: Duration = MAX_TIMEOUT;
 /// How often a node that is leaving, and holds nothing, asks whether it has been dropped.
 pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
 /// The longest that a stopping node spends on handing over its leads.
@@ -39,8 +35,6 @@ pub const SHORTAGE_INTERVAL: Duration = part(LOST_AFTER, 1, 4);
 pub const SHORTAGE_MEMORY: Duration = times(LOST_AFTER, 3);
 /// How long a node waits to exit after its last message, since closing a socket may discard that.
 pub const LAST_WORD_DELAY: Duration = SWEEP_INTERVAL;
-/// A replica's question is not repeated within this long for each run that it carries.
-pub const QUESTION_INTERVAL_PER_RUN: Duration = part(LOST_AFTER, 1, 1000);
 
 // Snapshots.
 

@@ -50,10 +50,7 @@ impl Bins {
 
     pub fn open(tessel: &Tessel, ids: &[String]) -> Result<Self> {
         let open = |id: &String| Ok(tessel::binding::adopt(tessel, id.parse()?));
-        Self::of(&ids.iter().map(open).collect::<Result<Vec<_>>>()?)
-    }
-
-    pub fn of(arrays: &[AnyHandle]) -> Result<Self> {
+        let arrays: Vec<AnyHandle> = ids.iter().map(open).collect::<Result<_>>()?;
         Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
             Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
         } else if arrays.iter().all(|map| matches!(map.kind(), Kind::Map | Kind::RecordMap)) {
