@@ -136,6 +136,8 @@ pub struct Fence {
     superseded_by: Option<AddressClaim>,
     /// See `overrides.rs`.
     pub(super) predecessors: Predecessors,
+    /// Whether some replica here has been held up by the predecessors ever since this run began.
+    pub(super) is_rebuilding: bool,
     pub(super) seat: Seat,
 }
 
@@ -157,6 +159,7 @@ impl Fence {
             has_taken_part: false,
             superseded_by: None,
             predecessors: Predecessors::default(),
+            is_rebuilding: true,
             seat: Seat::default(),
         }
     }

@@ -59,6 +59,7 @@ impl World {
             return;
         }
         self.probes.hit("machine destroyed");
+        self.has_lost_machine = true;
         self.forget_checks_among(&lost);
         for node in lost {
             self.crash(node, false);
