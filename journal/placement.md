@@ -34,10 +34,6 @@ survived. So any replica of the directory that can reach the node now refutes th
 Restarts are counted by every node, and not by the controller. A crashing node may be the directory's
 home, and would reset the controller's count each time that it took the lead back.
 
-A node that is killed for want of memory runs well once it has no replicas. So after 10 seconds it got them back, and crashed
-again: 21 times in 100 seconds on real processes, with a copy begun each time. Each relapse now makes it wait four times as long, up to ten minutes.
-A clean stop ends the wait, so an operator who has mended the node need not sit it out.
-
 A node takes in one large chunk of a snapshot every 2 ms, where it took up to eight in one turn. That caps
 copying at about 128 MB a second for each node. Its effect on the tail has not been measured.
 

@@ -6,14 +6,13 @@
 //!
 //! A node that was started on another folder also refuses the order while its earlier process may be
 //! running. This command names that process, and passes on the operator's word that it has stopped. In a host
-//! whose third member is logged out, that word is all that such a node waits for. So it is in a host that has
-//! lost most of its folders, but there the word is a risk to data as well.
+//! whose third member is logged out, that word is all that such a node waits for.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 use tessel_wire::status::{Hindrance, ReplicaStatus, Role};
@@ -27,7 +26,7 @@ const REPEAT_EVERY: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub struct Override {
     /// The node that will not come back: its number or, if it is not a member, its address in
-    /// --peers. Leave it out if a node waits only for your word, and for no other node
+    /// --peers. Leave it out if a node waits only for the word that its earlier process has stopped
     #[arg(long, value_name = "NODE")]
     gone: Option<String>,
     /// Only this host's replicas [default: all that wait for the node]
@@ -111,7 +110,7 @@ impl Override {
         Ok(())
     }
 
-    /// Passes the operator's word to the nodes that wait for nothing else.
+    /// Passes the operator's word to the nodes that wait for nothing else. No data is at risk if it is true.
     fn vouch(&self, survey: &Survey) -> Result<()> {
         let nodes = self.rivalled(survey);
         ensure!(
@@ -119,20 +118,9 @@ impl Override {
             "no node is waiting for its earlier process; name the node that they wait for with --gone"
         );
         let predecessors = self.predecessors(survey, &nodes)?;
-        let mut risks = Vec::from_iter(self.unstopped(&predecessors, "a peer that loses its disk"));
-        // A node takes the word for all its hosts, even one that is still waiting for an answer too.
-        let is_lost = |&host: &HostId| nodes.iter().any(|&it| survey.is_in_lost_majority(host, it));
-        let lost = Vec::from_iter(survey.map.hosts.keys().copied().filter(is_lost));
-        if !lost.is_empty() && !self.accept_data_loss {
-            risks.push(format!(
-                "{} would go on from a minority of the replicas, and commits that no running node has \
-                 would be lost for good, so start every node that still has its latest folder, even \
-                 one that `tessel status` does not list, and only then repeat this with \
-                 --accept-data-loss",
-                listed("host", lost)
-            ));
+        if let Some(risk) = self.unstopped(&predecessors, "a peer that loses its disk") {
+            bail!("nothing was changed: {risk}");
         }
-        ensure!(risks.is_empty(), "nothing was changed: {}", risks.join(". Also, "));
         for node in nodes {
             self.give_word(self.probe(survey, node))?;
             ensure!(

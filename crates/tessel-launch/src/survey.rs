@@ -105,18 +105,6 @@ impl Survey {
         Some(&newest.voters[..]).filter(|voters| voters.len() == 2)
     }
 
-    /// Whether `node` has no log of `host` that any leader wrote, and no majority of the replicas shows one.
-    pub fn is_in_lost_majority(&self, host: HostId, node: NodeId) -> bool {
-        let has_log = |hosted: &CopyStatus| hosted.replica.last_index > 1;
-        let survivors =
-            Vec::from_iter(self.replicas(host).filter(|it| has_log(it.1)).map(|it| it.0));
-        let suffice = match self.pair(host) {
-            Some(pair) => pair.iter().any(|member| survivors.contains(member)),
-            None => 2 * survivors.len() > BTreeSet::from_iter(self.map.holders(host)).len(),
-        };
-        self.replica(host, node).is_some_and(|hosted| !has_log(hosted)) && !suffice
-    }
-
     /// Whether the replica of `host` on `node` has rejoined, and has not been logged out.
     pub fn takes_part(&self, host: HostId, node: NodeId) -> bool {
         self.replica(host, node).is_some_and(|hosted| takes_part(&hosted.replica.role))

@@ -179,10 +179,7 @@ impl Folder {
         map.formats.check().map_err(StoreError::ClusterFormat)?;
         let dir = self.dir(identity, map);
         let is_occupied = is_occupied(&dir, !founded.is_empty())?;
-        // A joiner is listed under the complement of its token until it has run, and so replaces no folder.
-        let is_joiner =
-            map.members.get(&identity.node).is_some_and(|it| it.token == !identity.token);
-        if self.membership.is_none() && founded.is_empty() && !is_joiner {
+        if self.membership.is_none() && founded.is_empty() {
             Mark::Replacing.write(&self.path, &Replacing::Empty)?;
         }
         if is_occupied {

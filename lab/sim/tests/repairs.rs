@@ -92,20 +92,3 @@ fn a_node_that_keeps_crashing_is_replaced_once_and_gets_its_host_back_when_it_st
         world.run_until("its host to go home", |world| world.leader(A.host()) == Some(ONE))
     });
 }
-
-#[test]
-fn a_node_that_crashes_whenever_it_has_a_replica_is_tried_less_and_less_often() {
-    tell(|world| {
-        let mut last_crash = 0;
-        for second in 0..280 {
-            if second < 200 && world.map().replicas_on(ONE).next().is_some() {
-                world.inflict(Fault::Kill(ONE));
-                world.inflict_after(ms(100), Fault::Restart(ONE, Comeback::Intact));
-                last_crash = second;
-            }
-            world.run_for(ms(1000));
-        }
-        assert!((50..100).contains(&last_crash), "it last had a replica at {last_crash} s");
-        world.run_until("its host to go home", |world| world.leader(A.host()) == Some(ONE))
-    });
-}

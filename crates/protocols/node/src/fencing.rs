@@ -136,8 +136,6 @@ pub struct Fence {
     superseded_by: Option<AddressClaim>,
     /// See `overrides.rs`.
     pub(super) predecessors: Predecessors,
-    /// Whether some replica here has been held up by the predecessors ever since this run began.
-    pub(super) is_rebuilding: bool,
     pub(super) seat: Seat,
 }
 
@@ -159,7 +157,6 @@ impl Fence {
             has_taken_part: false,
             superseded_by: None,
             predecessors: Predecessors::default(),
-            is_rebuilding: true,
             seat: Seat::default(),
         }
     }

@@ -63,13 +63,7 @@ impl Node {
     }
 
     pub(crate) fn credentials(&self, host: HostId) -> Credentials {
-        let is_replacement = !self.fence.predecessors.processes.is_empty();
-        Credentials {
-            is_unrivalled: self.is_unrivalled(host),
-            is_confirmed: !self.is_tentative(),
-            is_replacement,
-            is_rebuilding: is_replacement && self.fence.is_rebuilding,
-        }
+        Credentials { is_unrivalled: self.is_unrivalled(host), is_confirmed: !self.is_tentative() }
     }
 
     /// Call this whenever the credentials may have changed.
@@ -127,7 +121,6 @@ impl Node {
             self.outbox.save_predecessors(self.fence.predecessors.clone());
             self.renew_credentials();
         }
-        self.fence.is_rebuilding = self.fence.is_rebuilding && !self.predecessors().is_empty();
     }
 
     /// Takes the start time of a predecessor from a peer, which knows of this `run` of an earlier

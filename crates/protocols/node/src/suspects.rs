@@ -16,7 +16,6 @@
 //! moves forward, and no safety rule rests on them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tessel_base::Time;
 use tessel_wire::peer::PeerMessage;
@@ -60,49 +59,13 @@ impl Reports {
     }
 }
 
-/// One node's latest restarts in a row.
-#[derive(Clone, Copy)]
-struct Restarts {
-    count: u32,
-    last: Time,
-    /// How long the node must run before it no longer counts as crashing.
-    probation: Duration,
-}
-
-impl Restarts {
-    fn first(now: Time) -> Self {
-        Self { count: 1, last: now, probation: timing::SHORT_RUN }
-    }
-
-    /// A node may crash only while it has replicas, as for want of memory. So each relapse lengthens its probation.
-    fn and_another(self, now: Time) -> Self {
-        if now < self.last + timing::SHORT_RUN || self.is_crashing(now) {
-            Self { count: self.count + 1, last: now, ..self }
-        } else if self.count >= RESTARTS && self.is_recent(now) {
-            Self {
-                probation: (4 * self.probation).min(timing::LONGEST_PROBATION),
-                ..Self::first(now)
-            }
-        } else {
-            Self::first(now)
-        }
-    }
-
-    fn is_crashing(self, now: Time) -> bool {
-        self.count >= RESTARTS && now < self.last + self.probation
-    }
-
-    fn is_recent(self, now: Time) -> bool {
-        now < self.last + self.probation + timing::RELAPSE_WITHIN
-    }
-}
-
 /// What a node has itself seen of the others' stops and starts.
 #[derive(Default)]
 pub struct Suspects {
     /// When each node said that it was stopping, unless it has started since.
     stops: BTreeMap<NodeId, Time>,
-    restarts: BTreeMap<NodeId, Restarts>,
+    /// How often each node has restarted in a row, and when it last did.
+    restarts: BTreeMap<NodeId, (u32, Time)>,
     /// The neighbours that could be replaced, and have not answered this node's word that it is stopping.
     unanswered: BTreeSet<NodeId>,
     next_report: Time,
@@ -110,10 +73,9 @@ pub struct Suspects {
 
 impl Suspects {
     pub fn note_restart(&mut self, node: NodeId, now: Time) {
-        let earlier = self.restarts.remove(&node);
+        let earlier = self.restarts.remove(&node).filter(|&(_, at)| now < at + timing::SHORT_RUN);
         if self.stops.remove(&node).is_none() {
-            self.restarts
-                .insert(node, earlier.map_or(Restarts::first(now), |it| it.and_another(now)));
+            self.restarts.insert(node, (earlier.map_or(1, |(count, _)| count + 1), now));
         }
     }
 
@@ -171,7 +133,7 @@ impl Node {
             return;
         }
         *next_report = now + timing::REPORT_INTERVAL;
-        restarts.retain(|_, it| it.is_recent(now));
+        restarts.retain(|_, (_, at)| now < *at + timing::SHORT_RUN);
         let map = self.gateway.map();
         let (absent, directory) = (&map.absent, map.settled(HostId::DIRECTORY).unwrap_or_default());
         if 2 * directory.iter().filter(|node| unanswered.contains(node)).count() > directory.len() {
@@ -184,7 +146,7 @@ impl Node {
         }
         let lost = self.replicas.values().flat_map(|hosted| hosted.replica.lost_followers());
         let silent = lost.filter(|node| !stops.contains_key(node) && !absent.contains(node));
-        let crashing = restarts.iter().filter(|(_, it)| it.is_crashing(now));
+        let crashing = restarts.iter().filter(|(_, (count, _))| *count >= RESTARTS);
         let mut suspects = BTreeSet::from_iter(silent.map(|node| (node, Suspicion::Silent)));
         suspects.extend(unanswered.iter().map(|&node| (node, Suspicion::DelaysStop)));
         suspects.extend(crashing.map(|(&node, _)| (node, Suspicion::Crashing)));

@@ -16,9 +16,6 @@ pub const REPORT_LIFE: Duration = times(REPORT_INTERVAL, 4);
 pub const ABSENT_AFTER: Duration = times(ROLL_CALL_INTERVAL, 15);
 /// A node that keeps crashing counts as dead until it has run for this long.
 pub const SHORT_RUN: Duration = times(LOST_AFTER, 10);
-/// If it begins to crash again this soon afterwards, it must next run four times as long, up to a limit.
-pub const RELAPSE_WITHIN: Duration = times(SHORT_RUN, 6);
-pub const LONGEST_PROBATION: Duration = times(SHORT_RUN, 60);
 /// Nodes that are told to stop within this long of each other are being shut down together.
 pub const JOINT_STOP: Duration = times(LOST_AFTER, 2);
 /// The least time between two large chunks of snapshots that a node takes in.

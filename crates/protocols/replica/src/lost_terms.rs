@@ -13,19 +13,13 @@
 //!    only an older one. It waits for the nodes of both.
 //! 3. A replica from before a leap is discarded once a leader from after it has another entry in the place of
 //!    one that the replica took for committed. Raft would never replace that entry.
-//!
-//! The lost disks may also have been all that knew of a node that has since joined, or that the survivor's folder
-//! was retired. That node then has the last commits, and no one would ask it. So there is a fourth rule:
-//!
-//! 4. A blank replica on a replacement folder **waits for an operator** while the blank ones may have been a majority. The
-//!    operator's word on its predecessors (`node/overrides.rs`) ends the wait, since it makes the run unrivalled.
 
 use tessel_wire::log::Point;
 use tessel_wire::replica::Body;
 use tessel_wire::{NodeId, Term};
 
 use super::Replica;
-use super::rejoin::{Credentials, FIRST};
+use super::rejoin::FIRST;
 use crate::rules;
 
 /// Over twice as many elections as one machine is taken to hold while no other hears of them.
@@ -41,49 +35,25 @@ pub fn may_be_lost(at: Point, term: Term) -> bool {
 }
 
 impl Replica {
-    /// Keeps rule 1: the last term that this replica's machine may have used and lost.
-    pub(super) fn last_lost_term(&self) -> Option<Term> {
-        let is_due = self.lost_logs().len() > 1 && rules::LostTermsAreLeapt.kept();
-        is_due.then(|| Term(self.rejoin.furthest_end().term.0.saturating_add(LEAP)))
-    }
-
-    /// Keeps rule 4: whether only an operator can let this replica take part.
-    pub(super) fn awaits_operator(&self) -> bool {
-        let Credentials { is_unrivalled, is_rebuilding, .. } = self.rejoin.credentials();
-        // If no other replica has anything, there is no survivor to be misled by.
-        !is_unrivalled
-            && self.rejoin.furthest_end() >= FIRST
-            && (is_rebuilding || self.must_have_had_log(self.me))
-            && self.may_have_been_majority(&self.lost_logs())
-            && rules::LostMajorityAwaitsOperator.kept()
-    }
-
-    /// A newcomer is blank too. So it counts only if it would have been lost with this replica's machine.
-    fn may_have_been_majority(&self, lost: &[NodeId]) -> bool {
+    /// Keeps rule 1: the last term that this replica's machine may have used and lost. The surviving logs
+    /// end in the term `last`.
+    pub(super) fn last_lost_term(&self, last: Term) -> Option<Term> {
         let (machines, voters) = (&self.assignment.machines, &self.assignment.settled.voters);
-        let asked = Vec::from_iter(self.rejoin.nodes_asked().iter().copied());
-        let here = lost.iter().filter(|&&node| machines.are_together(self.me, node)).count();
-        lost.iter().filter(|node| voters.contains(node)).count() > (voters.len() / 2).max(1)
-            || (here >= asked.len().div_ceil(2).max(2) && machines.are_apart(&asked))
-    }
-
-    /// The replicas that may have lost their logs together with this one, which is among them.
-    fn lost_logs(&self) -> Vec<NodeId> {
-        // A replacement cannot tell what its node once had, and may have founded a new host for a second time.
-        let is_replacement = self.rejoin.credentials().is_replacement;
-        let most = if is_replacement { FIRST } else { Point::default() };
-        let is_lost_too = |&&node: &&NodeId| {
-            self.rejoin.shows_at_most(node, most)
-                && (is_replacement || [node, self.me].iter().any(|&it| self.must_have_had_log(it)))
+        // The followers of a new host start blank, and a leap would only cost it an election.
+        let has_been_led = last > FIRST.term;
+        let is_neighbour = |node| {
+            machines.are_together(self.me, node) && machines.are_apart(&self.assignment.visited)
         };
-        let others = self.rejoin.nodes_asked().iter().filter(is_lost_too);
-        others.copied().chain([self.me]).filter(|_| self.end() <= most).collect()
-    }
-
-    /// Newcomers start blank, and so do the followers of a new host.
-    fn must_have_had_log(&self, node: NodeId) -> bool {
-        self.assignment.settled.voters.contains(&node)
-            && self.rejoin.furthest_end().term > FIRST.term
+        let is_lost_too = |&node: &NodeId| {
+            // Two newcomers have lost nothing.
+            (voters.contains(&node) || voters.contains(&self.me))
+                && self.rejoin.shows_no_log(node)
+                && (has_been_led || is_neighbour(node))
+        };
+        let is_due = self.consensus.log().is_blank()
+            && self.rejoin.nodes_asked().iter().any(is_lost_too)
+            && rules::LostTermsAreLeapt.kept();
+        is_due.then_some(Term(last.0.saturating_add(LEAP)))
     }
 
     /// Keeps rule 3: whether `body`, from the leader of `term`, shows that what this replica took for

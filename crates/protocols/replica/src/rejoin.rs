@@ -81,10 +81,6 @@ pub struct Credentials {
     pub is_unrivalled: bool,
     /// The folder's claim is not tentative (`node/lineage.rs`). Any host with other replicas needs that.
     pub is_confirmed: bool,
-    /// The folder has taken over from another, which may have had replicas that this one lacks (`lost_terms`).
-    pub is_replacement: bool,
-    /// It has yet to join all of its hosts, so even a replica that it has just heard of may not be new.
-    pub is_rebuilding: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,12 +120,7 @@ impl Rejoin {
             suspects: BTreeSet::new(),
             term: Term(1),
             callers: BTreeSet::new(),
-            credentials: Credentials {
-                is_unrivalled: true,
-                is_confirmed: true,
-                is_replacement: false,
-                is_rebuilding: false,
-            },
+            credentials: Credentials { is_unrivalled: true, is_confirmed: true },
             silent_ticks: BTreeMap::new(),
             unaware_of_five: BTreeSet::new(),
             has_skipped: false,
@@ -188,15 +179,7 @@ impl Rejoin {
 
     /// Whether `node` has no log to show, because it has answered so or is not waited for.
     pub fn shows_no_log(&self, node: NodeId) -> bool {
-        self.shows_at_most(node, Point::default())
-    }
-
-    pub fn shows_at_most(&self, node: NodeId, end: Point) -> bool {
-        self.answers.get(&node).is_some_and(|it| *it != Answer::Awaited && it.end() <= end)
-    }
-
-    pub fn credentials(&self) -> Credentials {
-        self.credentials
+        self.answers.get(&node).is_some_and(|it| *it != Answer::Awaited && it.end().index == 0)
     }
 
     pub fn is_waived(&self, node: NodeId) -> bool {
@@ -262,7 +245,7 @@ impl Rejoin {
         })
     }
 
-    pub fn furthest_end(&self) -> Point {
+    fn furthest_end(&self) -> Point {
         self.answers.values().map(|answer| answer.end()).max().unwrap_or_default()
     }
 
@@ -435,12 +418,7 @@ impl Replica {
     }
 
     fn has_heard_enough(&self) -> bool {
-        self.awaited().is_empty() && self.unheard_seeds().is_empty() && !self.needs_word()
-    }
-
-    /// Whether this replica waits to learn that its node's earlier runs are over.
-    fn needs_word(&self) -> bool {
-        self.rejoin.lacks_proof() || self.awaits_operator()
+        self.awaited().is_empty() && self.unheard_seeds().is_empty() && !self.rejoin.lacks_proof()
     }
 
     pub(super) fn try_to_join(&mut self) {
@@ -455,7 +433,7 @@ impl Replica {
         if !self.rejoin.is_asking() || (!may_join() && rules::AskBeforeVoting.kept()) {
             return;
         }
-        let lost = self.last_lost_term();
+        let lost = self.last_lost_term(self.rejoin.furthest_end().term);
         self.start_after(self.rejoin.term.max(lost.unwrap_or_default()));
         self.rejoin.phase = Phase::Behind;
         for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
@@ -482,7 +460,7 @@ impl Replica {
         match self.rejoin.phase {
             Phase::Asking if self.leader().is_some() => Role::CatchingUp,
             Phase::Asking => {
-                let earlier_run = self.needs_word().then_some(self.me);
+                let earlier_run = self.rejoin.lacks_proof().then_some(self.me);
                 Role::Waiting(self.awaited().into_iter().chain(earlier_run).collect())
             }
             Phase::CaughtUp if self.consensus.is_voter() => Role::Follower,

@@ -25,8 +25,6 @@ tessel_base::rules! {
     LostConfigurationsAreDoubted,
     /// A replica is discarded if it took entries for committed that were lost with that machine.
     LostCommitsAreDiscarded,
-    /// A host that has lost the folders of most of its replicas serves again only on an operator's word.
-    LostMajorityAwaitsOperator,
 
     // Restarting.
 

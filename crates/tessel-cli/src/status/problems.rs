@@ -94,14 +94,6 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
         }
     }
     let waiting = waiting.into_iter().map(|(other, hosts)| {
-        if other == node && hosts.iter().any(|&host| survey.is_in_lost_majority(host, node)) {
-            return format!(
-                "Node {node} and another have lost their folders, and take no part in {}, since a node \
-                 that is down may have the last commits. Start every node that still has its latest \
-                 folder, and then run `tessel override`.",
-                listed("host", hosts)
-            );
-        }
         if other == node {
             return format!(
                 "Node {node} is on another folder or machine than before, and takes no part in {} \

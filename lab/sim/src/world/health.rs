@@ -46,8 +46,8 @@ impl World {
         self.attend_to_seeds();
         if self.mended {
             self.stop_waiting_for_the_gone();
+            self.give_needed_words();
         }
-        self.give_needed_words();
         self.review_health();
     }
 

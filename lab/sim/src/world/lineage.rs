@@ -55,38 +55,20 @@ impl World {
         }
     }
 
-    /// Whether a replica on the node waits only for the word that its earlier process has stopped.
+    /// Whether the node is in a pair, and has no proof that its earlier process has stopped.
     pub fn needs_word(&self, id: NodeId) -> bool {
         let replicas = self.node(id).into_iter().flat_map(|node| node.status().copies);
         replicas.into_iter().any(|hosted| hosted.replica.role == Role::Waiting(vec![id]))
     }
 
-    /// The operator gives the word that `tessel status` asks for. A pair gets it once the faults have ended, and
-    /// the recovery of a lost machine amid them.
+    /// The operator gives the word that `tessel status` asks for.
     pub(super) fn give_needed_words(&mut self) {
-        // Two replicas that were still blank when their nodes were replaced look the same as two that were lost.
-        let seems_lost = |world: &Self, id| {
-            let is_second = |it| it != id && (world.needs_word(it) || !world.are_apart([&id, &it]));
-            world.has_lost_machine || world.nodes().into_iter().any(is_second)
-        };
         for id in self.nodes() {
-            if !(self.mended || self.has_lost_machine) || !self.needs_word(id) {
-                continue;
-            }
-            if self.mended && self.has_paired {
+            if self.has_paired && self.needs_word(id) {
                 self.probes.hit("word given to a pair");
-                self.stop_predecessors(id);
-            } else if seems_lost(self, id) && self.is_ready_to_recover(id) {
-                self.probes.hit("word given after a machine was lost");
                 self.stop_predecessors(id);
             }
         }
-    }
-
-    /// Whether the node lists every member, and no retired folder is running.
-    fn is_ready_to_recover(&self, id: NodeId) -> bool {
-        let listed = &self.machines[id.0 as usize - 1].disk.durable_state.map.members;
-        self.nodes().into_iter().all(|it| listed.contains_key(&it) && !self.runs_original(it))
     }
 
     /// An override promises nothing if the waiting disk is old, so none is given then. Nor is one given

@@ -59,7 +59,6 @@ impl World {
             return;
         }
         self.probes.hit("machine destroyed");
-        self.has_lost_machine = true;
         self.forget_checks_among(&lost);
         for node in lost {
             self.crash(node, false);

@@ -105,19 +105,3 @@ fn only_the_copy_has_dropped_c(copy: Comeback, misses: fn(&Packet) -> bool) {
         Ok(())
     });
 }
-
-/// C's disk is from before D joined, and D is down when A and B come back with C's old map.
-#[test]
-fn no_recovery_begins_by_itself_since_an_unknown_node_may_have_the_last_write() {
-    needs(rules::LostMajorityAwaitsOperator, &on("aab"), |world| {
-        happen(world, [Fault::Order(Order::Join)], 3000);
-        world.run_until("the moves to end", |world| world.map().moves.is_empty())?;
-        write(world, A)?;
-        happen(world, [], 1000);
-        happen(world, [Fault::Destroy(A), Fault::Kill(C), Fault::Kill(D)], 100);
-        assert!(world.node(B).is_none());
-        happen(world, [A, B, C].map(|node| Fault::Restart(node, Comeback::OldAnyway)), 2000);
-        attempt(world, C, Read(KEY), 1000);
-        Ok(())
-    });
-}

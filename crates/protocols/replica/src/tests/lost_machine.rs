@@ -1,14 +1,11 @@
 //! B and C go on without A, and then lose their disks together. Once the host has recovered, B comes back
 //! on a copy of its folder from just before the loss. The map does not say that they shared a machine.
 
-use tessel_wire::Member;
 use tessel_wire::log::{Entry, Point, Record};
-use tessel_wire::status::Role;
 
 use super::disk::Image;
-use super::group::{Group, node};
+use super::group::Group;
 use super::{A, B, C};
-use crate::Credentials;
 
 /// B and C elect several leaders, whose entries no caller hears of. Returns the copy.
 fn go_on_without_a(group: &mut Group) -> Image {
@@ -55,47 +52,4 @@ fn the_copy_is_discarded_though_only_the_survivors_old_tail_contradicts_it() {
     assert!(copy.read().snapshot.is_some_and(|it| it.point.index > shared.index));
     recover_and_bring_back(group, copy);
     assert!(group.replica(B).has_lost_commits(), "the copy can never catch up");
-}
-
-/// B and C come back on replacement folders, and must wait for an operator and then leap.
-fn expect_recovery_by_replacements(group: &mut Group, copy: &Image) {
-    let credentials = |is_unrivalled| Credentials {
-        is_unrivalled,
-        is_confirmed: true,
-        is_replacement: true,
-        is_rebuilding: true,
-    };
-    group.restart(A);
-    for member in [B, C] {
-        group.restart_from(member, Image::default());
-        group.replica(member).set_credentials(credentials(false));
-    }
-    group.run(2000);
-    for member in [B, C] {
-        assert_eq!(group.role(member), Some(Role::Waiting(vec![node(member)])));
-        group.replica(member).set_credentials(credentials(true));
-    }
-    group.run_until(|group| group.serves(A));
-    assert!(group.replica(A).end().term > copy.read().ballot.term);
-}
-
-#[test]
-fn replacements_wait_and_leap_though_the_survivor_has_no_entry_of_any_leader() {
-    let group = &mut Group::new(1, vec![Image::founded(); 3]);
-    group.block(|packet| packet.is_linked());
-    group.run(200);
-    let copy = go_on_without_a(group);
-    expect_recovery_by_replacements(group, &copy);
-}
-
-#[test]
-fn so_they_do_though_the_map_has_both_as_newcomers() {
-    let group = &mut Group::running(1);
-    let copy = go_on_without_a(group);
-    for machine in &mut group.machines[B..] {
-        machine.map.hosts.values_mut().for_each(|replicas| replicas.truncate(1));
-        let on = |name: &str| Member { machine: name.into(), ..Member::default() };
-        machine.map.members = [(node(A), on("a")), (node(B), on("b")), (node(C), on("b"))].into();
-    }
-    expect_recovery_by_replacements(group, &copy);
 }
