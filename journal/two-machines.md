@@ -138,3 +138,11 @@ Two cases are still left out of the leap, because each looks like a routine star
 
 - The survivor's log has no entry of any leader, as in a new host. The map's machines then decide, as before.
 - Neither blank replica is a voter in the map, as when a host grows. They may have become voters in a move that the map has yet to record.
+
+## A fix that is not in the release
+
+`7a7181b1` has a host that has lost the folders of half its replicas wait for `tessel override`, and has a replacement leap its terms in a new or growing host too. That would end both
+losses above. Its first 3,500 seeds found a stall in six. The stall was mended too late for the 100,000 seeds that a change to replication needs, so a later commit withdraws it.
+
+`300f212f` was withdrawn with it. It makes a node that keeps crashing wait four times as long after each relapse, before it gets replicas again. Without it, a node that was killed
+for want of memory crashed 21 times in 100 seconds. `8f9476fd` has scenarios of the promise check that were written beside them.
