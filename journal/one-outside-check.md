@@ -60,6 +60,12 @@ The old files are in `0be3218e`. `git diff -M 0be3218e -- lab/checkers` shows th
 - Faults are 0.3 to 2.5 s apart, where they were 1 to 2 s, and `--seconds` defaults to 90, not 60.
   Old seeds deal other faults.
 
+## A review by someone else
+
+Every fault, duration, excuse and check was compared with the old files. The fold itself lost only the faults of nodes on a machine without root. Later,
+`is_settled` came to accept any number of replicas from three up, for the sake of the directory's five. It asks for exactly three again, of every other host.
+And `restart_beside_dead` no longer gives an override, which is stricter, so this load now meets one only in the scenario `restarts`.
+
 ## How the fold was tried
 
 On the release build of `0be3218e`, with `--untimed` on a busy machine, these found no violation:

@@ -180,3 +180,64 @@ leased, dead and remembered jobs, groups, expiring entries of a spread map and a
 index and a counter. Some were made before the base, and some after. Two moments were restored, onto three nodes and onto one.
 Each equalled a snapshot of that moment, and every delay, lease and expiry had its remaining time to within 0.2 s. Afterwards
 jobs came in order, a stored lease could be finished and freed its group, and short leases and entries ran out.
+
+## Five languages, mixed releases, and where the new parts meet
+
+These runs had six cores to themselves, one run at a time. Each seed and its options were written down before the run. **None lost data or gave a
+wrong answer,** but the data of 5117 and 5120 could not be judged to the end. Build A is a release build of `edadd03d`. B is a test build of `bc1fe18c` and a few later commits, with
+guesses and the change of `ec7b00e5`, and C is one of `ec7b00e5`. `--old` names `0be3218e`. Runs have three nodes unless they say otherwise.
+
+| seed | build | faults and options | calls | verdict |
+| --- | --- | --- | ---: | --- |
+| 5101 | A | `crash power --languages all --shelves --feed --pages` | 82,013 | G2: 2 snapshots, of up to 2.5 s |
+| 5102 | A | `elastic --hosts 6 --languages all --shelves` | 68,934 | spoilt: three workers did not expect `Full` |
+| 5103 | A | `network --languages all --feed` | 99,311 | G2: 7 calls, of up to 2.8 s |
+| 5104 | A | `folders members --languages all --feed`, 5 nodes | 77,805 | G2: one call of 2.2 s |
+| 5105 | A | `--contention` | CALLS5105 | held |
+| 5111 | A | as 5112 | | a mistake in the new `--old` ended the check |
+| 5112 | A | kills, pauses, stops, power, cuts and empty folders, `--old --feed --handles` | 140,982 | held |
+| 5113 | A | `move_beside_full_disk move_hosts --hosts 6 --feed --handles --shelves`, 4 nodes | 132,239 | held |
+| 5114 | A | `twins --replicas 5 --feed`, 5 nodes | 171,098 | G2: 5 snapshots, of up to 2.2 s |
+| 5114 | B | the same, after the fix | 171,496 | held |
+| 5115 | A | `--contention crash power` | 350,531 | the judge refused 20 puts that were rightly `Full`. The same record then held |
+| 5116 | A | `restarts filling --shelves --feed --handles` | 139,953 | held |
+| 5117 | A | `twins --old --feed --handles` | 236,114 | O2, after finalising: a pair waited for an operator |
+| 5118 | A | `twin_keeps_note --feed --handles`, three times | 57,496 | held |
+| 5119 | A | as 5102 | 92,166 | G2: 16 calls, of up to 3.2 s |
+| 5120 | A | `chaos members --old --languages go,typescript --feed --handles`, 4 nodes | 38,558 | O1 and O2: a retired folder was refused |
+| 5121 | A | the check and all five clients of `0be3218e`, on mixed nodes, with the faults of 5112 | 74,556 | held |
+| 5122 | A | much the same, then finalised, and then the faults again | 113,445 | held |
+| 5123 | A | `members pile_up flap --old --languages go --feed --handles`, 4 nodes | 140,138 | held |
+| 5124 | A | `five move_hosts --hosts 8 --feed --handles --tls --clocks`, 5 nodes | 78,010 | held |
+| 5131 | B | as 5101 | 98,678 | G2: a snapshot and two other calls, of up to 2.3 s |
+| 5132 | B | `chaos --languages all --feed --handles` | 74,488 | G2: 5 calls, of up to 2.3 s |
+| 5133 | C | `crash`, moves, joins and full disks, `--hosts 6 --feed --handles --shelves`, 4 nodes | 122,723 | held |
+MORE
+| 5151 | A | `tessel torture` | | 15 misses. The ten that it printed were P4: standing takes of 1.3 to 3.7 s, on slow links |
+
+**Slow calls.** Ten more workers fill six cores. A read then took 20 to 40 ms, while 13% to 20% of the time still counted as idle, so the limit stayed at 2 s.
+The calls that were printed were snapshots, or the dock's readers and unloaders, which are a known issue. Most came while the drivers were starting.
+The snapshots had [a cause of their own](snapshots.md#what-failed), which is fixed. One or two stalled cuts can still earn a rest of over 2 s.
+
+**Errors that the check did not expect.** The two gaps of the last section are closed, and 5102 found a third in the other languages' workers. They record a
+call only once it has ended, so their crash left commits that the judge could not explain. Every complaint about a read, a receipt or a doubt named one of the three.
+All these programs now go on after `Full`, and the judge asks for a fault that was filling the node which the error names. A consumer may be lost only after such a fault has begun.
+
+**A pair waited for an operator (5117).** `twin_keeps_note` pauses one node for a second while another stops cleanly, and then replaces the third on
+another machine. Since 0.3 the stop logs the paused node out, so the replacement rightly waits for `override --stopped`, although all three nodes are up.
+With 0.2 it needed no one. [The third node's answer is no substitute](dead-nodes.md#wrong-guesses) for that word. So when `status` asks for it, the fault now kills the original and gives it, within the same time limit.
+
+**A retired folder was refused (5120).** A node started on an empty folder with 0.3, and then on a copy that only 0.2 had used. Release 0.2 leaves nothing
+by which to tell a copy, so this one counted as the retired original. The node exited with the file to delete. The changelog now says so, and the fault was left as it is.
+
+**Guesses.** One client learnt to guess a setting, another changed it, and the first at once ran a body of one of 23 shapes. They only read, wrote
+the same value, undid their writes, failed, parked, overflowed, deferred, or read a second variable. That ran on three layouts of hosts, twice, in each language. All 690 first attempts
+saw the old value. Every call returned the new one, and none saw two states.
+
+**The last release's programs.** Its guide, its README's example, its Python examples and its clients' READMEs run on the new packages, with two edits.
+`picker.rs` needs `Serialize` on one struct, as the changelog says, and the npm package's file has a new version. Of its 708 Python tests, 80 fail. By their
+names, they are expected failures that were fixed, tests of internals, or tests of the two rules that the changelog changes: holding `tx`, and reading back equal.
+`lab/checkers/upgrade` took five nodes from `0be3218e` to A, back, on again and through finalising. No call of either release's clients failed, and the slowest took 131 ms.
+
+**The simulator's rules.** `rules.rs` has lost no case since `0be3218e`. A test of a table in the documents became a test that some test names each rule,
+and one story's calls start 5 ms apart, not 1. One rule, `DelaysRestart`, went with its mechanism, and `SpansIgnoreWallClock` took its test.

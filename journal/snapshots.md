@@ -50,6 +50,9 @@ Neither fell behind, and the third pair shows how much the machine's other work 
 - **Charging a stalled pause in full.** Two cuts that a fault had stalled earned a rest of 32 s, and the
   simulator reported a reader that made no progress. What a pause counts for can now only double from
   one to the next.
+- **Charging each of several overlapping pauses.** Every node that has a reader waits out the same rest, so their cuts come together. Each
+  earned a whole rest, and doubled what the next could earn. So the cuts of five nodes earned five times what the writers were owed. Overlapping pauses
+  now count once. A lower first limit than 20 ms would shorten the wait after a fault, but would undercharge pauses whose lengths vary.
 - **Letting a rerun wait for its cut as a snapshot does.** In torture's seed 4651, faults and load made the
   pauses long, and reads of one or two keys waited 5 to 15 s for a rest to end. Many had counted as slow only
   because their confirmation was late. That time no longer counts, and a rerun takes locks after half a
