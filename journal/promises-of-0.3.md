@@ -184,8 +184,8 @@ jobs came in order, a stored lease could be finished and freed its group, and sh
 ## Five languages, mixed releases, and where the new parts meet
 
 These runs had six cores to themselves, one run at a time. Each seed and its options were written down before the run. **None lost data or gave a
-wrong answer,** but the data of 5117 and 5120 could not be judged to the end. Build A is a release build of `edadd03d`. B is a test build of `bc1fe18c` and a few later commits, with
-guesses and the change of `ec7b00e5`, and C is one of `ec7b00e5`. `--old` names `0be3218e`. Runs have three nodes unless they say otherwise.
+wrong answer,** but the data of 5117, 5120 and 5135 could not be judged to the end. Build A is a release build of `edadd03d`. B is a test build of `116ab044`, which has
+guesses, with the change of `ec7b00e5`, and C is one of `ec7b00e5`. `--old` names `0be3218e`. Runs have three nodes unless they say otherwise.
 
 | seed | build | faults and options | calls | verdict |
 | --- | --- | --- | ---: | --- |
@@ -193,7 +193,7 @@ guesses and the change of `ec7b00e5`, and C is one of `ec7b00e5`. `--old` names 
 | 5102 | A | `elastic --hosts 6 --languages all --shelves` | 68,934 | spoilt: three workers did not expect `Full` |
 | 5103 | A | `network --languages all --feed` | 99,311 | G2: 7 calls, of up to 2.8 s |
 | 5104 | A | `folders members --languages all --feed`, 5 nodes | 77,805 | G2: one call of 2.2 s |
-| 5105 | A | `--contention` | CALLS5105 | held |
+| 5105 | A | `--contention` | 289,809 | held |
 | 5111 | A | as 5112 | | a mistake in the new `--old` ended the check |
 | 5112 | A | kills, pauses, stops, power, cuts and empty folders, `--old --feed --handles` | 140,982 | held |
 | 5113 | A | `move_beside_full_disk move_hosts --hosts 6 --feed --handles --shelves`, 4 nodes | 132,239 | held |
@@ -212,7 +212,8 @@ guesses and the change of `ec7b00e5`, and C is one of `ec7b00e5`. `--old` names 
 | 5131 | B | as 5101 | 98,678 | G2: a snapshot and two other calls, of up to 2.3 s |
 | 5132 | B | `chaos --languages all --feed --handles` | 74,488 | G2: 5 calls, of up to 2.3 s |
 | 5133 | C | `crash`, moves, joins and full disks, `--hosts 6 --feed --handles --shelves`, 4 nodes | 122,723 | held |
-MORE
+| 5134 | C | `network power_several rolling_restart --old --feed --handles`, 4 nodes | 165,893 | held |
+| 5135 | C | `--contention crash power` | | spoilt: its workers had the package of A |
 | 5151 | A | `tessel torture` | | 15 misses. The ten that it printed were P4: standing takes of 1.3 to 3.7 s, on slow links |
 
 **Slow calls.** Ten more workers fill six cores. A read then took 20 to 40 ms, while 13% to 20% of the time still counted as idle, so the limit stayed at 2 s.
@@ -230,6 +231,9 @@ With 0.2 it needed no one. [The third node's answer is no substitute](dead-nodes
 **A retired folder was refused (5120).** A node started on an empty folder with 0.3, and then on a copy that only 0.2 had used. Release 0.2 leaves nothing
 by which to tell a copy, so this one counted as the retired original. The node exited with the file to delete. The changelog now says so, and the fault was left as it is.
 
+**Two builds of one unreleased format (5135).** The workers of `--contention` ignore `$PYTHONPATH`, and so used an older package. A claim had since gained a field.
+The nodes dropped each connection that sent one, and those workers' calls never ended. Format 0.3 was not yet frozen, so no release is affected.
+
 **Guesses.** One client learnt to guess a setting, another changed it, and the first at once ran a body of one of 23 shapes. They only read, wrote
 the same value, undid their writes, failed, parked, overflowed, deferred, or read a second variable. That ran on three layouts of hosts, twice, in each language. All 690 first attempts
 saw the old value. Every call returned the new one, and none saw two states.
@@ -241,3 +245,19 @@ names, they are expected failures that were fixed, tests of internals, or tests 
 
 **The simulator's rules.** `rules.rs` has lost no case since `0be3218e`. A test of a table in the documents became a test that some test names each rule,
 and one story's calls start 5 ms apart, not 1. One rule, `DelaysRestart`, went with its mechanism, and `SpansIgnoreWallClock` took its test.
+
+## The last build
+
+The nodes were a release build of `38a893c3`, and the clients were test builds of the same sources. No run lost data or gave a wrong answer.
+
+| seed | cores | faults and options | calls | verdict |
+| --- | ---: | --- | ---: | --- |
+| 5141 | 14 | `crash power --languages all --shelves --feed --pages --handles` | 204,365 | held |
+| 5142 | 8 | joins, moves, new hosts, a full disk, a cut and an old folder, `--hosts 6 --languages all --shelves --feed` | 131,755 | held |
+| 5143 | 8 | the check and all five clients of `0be3218e`, on mixed nodes and then finalised | 25,978 | held |
+| 5135 | 6 | `--contention crash power`, now with the right package | 180,272 | held |
+| | 6 | `lab/checkers/upgrade`, from `0be3218e` | 11,964 | held. The slowest call took 83 ms |
+| 5152 | 6 | `tessel torture` | | **72 misses.** The ten that it printed were P4 |
+
+So both runs of torture failed in the same way. While every link was slow, deferred takes from several sources stood beside items for over a second. The slowest wake of 5152 took 3.4 s.
+That is a [known issue](../docs/known-issues.md#wakeups), and its cause has not been traced.
