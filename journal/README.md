@@ -101,6 +101,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [first-figures](first-figures.md) | every run behind the first full performance page | history |
 | [figures-of-0.2](figures-of-0.2.md) | the runs made while 0.2 was built, against their targets, and the claims that did not last | history |
 | [figures-of-0.3](figures-of-0.3.md) | the runs of 0.3 on one machine, beside 0.2 and against their targets | current |
+| [last-figures-of-0.3](last-figures-of-0.3.md) | the last runs on 32 cores, beside 0.2, the floor and the peers | current |
 | [placement](placement.md) | planning among 1,000 nodes, replacing dead ones, and moving hosts by load | current |
 | [spreading-anew](spreading-anew.md) | giving a collection new parts while programs use it | current |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory | current |

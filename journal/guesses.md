@@ -30,3 +30,5 @@ A discarded attempt could always be out of date, but only after a fault or a rac
 Elements of arrays and maps are not guessed. A host changes an expiring entry as it stores it, and scattered keys would fill each session's table for nothing.
 
 `tessel-sim --guesses` has workers guess however often they are wrong. Without any one of the three rules, a seed among the first 14 fails.
+
+[The figures](last-figures-of-0.3.md#guesses-by-themselves) have its own gain.

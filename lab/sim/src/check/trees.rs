@@ -177,7 +177,14 @@ fn judge_reruns(
                 commit.sent <= woken.began && (writer.ended >= call.began || !writer.is_done);
             is_timely && attempt.changed_keys().any(|key| before.has_read(key))
         };
-        if !commits.iter().any(is_cause) {
+        // A deposed leader may have hidden a change that was made before the call began.
+        let was_current = || {
+            let mut set = BTreeSet::new();
+            let sent = commits.iter().filter(|(commit, ..)| commit.sent <= woken.began);
+            sent.flat_map(|it| it.2.changed_keys()).for_each(|key| _ = flip(&mut set, key));
+            before.fits(&mut set)
+        };
+        if !commits.iter().any(is_cause) && was_current() {
             return Promise::Woken.broken(format!(
                 "nothing that this attempt read has changed, but it was woken: {before:?}"
             ));
