@@ -41,7 +41,7 @@ simulator's check nearly does. Any later change must wake it, and so must every 
 ## A range that a deposed leader answered
 
 In `--trees`, seed 3663, a call read an empty range from a deposed leader and parked. It was woken once its node reached the new leader, where the range had entries. The check
-looked for a cause only among commits that ended after the call began, and so reported a wake for nothing. It now also accepts a wake if the parked answer really differs from the committed keys.
+looked for a cause only among commits that ended after the call began, and so reported a wake for nothing. It now also accepts a wake if the parked answer was once true, and a commit has made it false.
 
 ## The last run
 
@@ -49,5 +49,5 @@ With the release's protocols, 100,500 seeds ran from 60,000,000, in eleven mixes
 
 - **`--deferred --kinds`, 60009021:** a commit "has two outcomes". A call was dropped while its claim stood, so its session asked for the outcome, which withdraws a claim. The claim had just committed, and the session released it.
   The host forgot it before the question was repeated, and then answered that it had no record. A session ignores the answer to that question, so no caller was told. The session should hold the release back until then.
-- **`--deferred --kinds`, 60003752** fails in the same words, also for a claim, and was not traced. Both seeds fail at `edadd03d` too.
+- **`--deferred --kinds`, 60003752** has the same sequence of messages. Both seeds fail at `edadd03d` too.
 - **`--deferred --sponsors`, 60009058:** a body "read on past" a deferred step. It counted a queue from which it had taken its own item. That take had already shown it the count, so the check is probably wrong.

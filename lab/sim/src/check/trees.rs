@@ -178,13 +178,15 @@ fn judge_reruns(
             is_timely && attempt.changed_keys().any(|key| before.has_read(key))
         };
         // A deposed leader may have hidden a change that was made before the call began.
-        let was_current = || {
-            let mut set = BTreeSet::new();
-            let sent = commits.iter().filter(|(commit, ..)| commit.sent <= woken.began);
-            sent.flat_map(|it| it.2.changed_keys()).for_each(|key| _ = flip(&mut set, key));
-            before.fits(&mut set)
+        let was_overtaken = || {
+            let (mut set, mut has_fitted) = (BTreeSet::new(), false);
+            for (.., attempt) in commits.iter().filter(|it| it.0.sent <= woken.began) {
+                has_fitted |= before.fits(&mut set);
+                attempt.changed_keys().for_each(|key| _ = flip(&mut set, key));
+            }
+            has_fitted && !before.fits(&mut set)
         };
-        if !commits.iter().any(is_cause) && was_current() {
+        if !commits.iter().any(is_cause) && !was_overtaken() {
             return Promise::Woken.broken(format!(
                 "nothing that this attempt read has changed, but it was woken: {before:?}"
             ));
