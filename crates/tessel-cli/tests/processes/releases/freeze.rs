@@ -7,7 +7,8 @@ use serde_json::Value;
 use tessel::{Bytes, HostId, Tessel};
 
 use super::{
-    ADDRESSES, Fingerprint, Release, claim_addresses, folder_of, operate, sample, start_node,
+    ADDRESSES, Fingerprint, Release, claim_addresses, folder_of, operate, sample, sample_0_3,
+    start_node,
 };
 use crate::rig::{Process, tessel, text};
 
@@ -60,6 +61,7 @@ async fn write_this_release() {
         worker.atomically(async |tx| scratch.write(tx, Bytes::new())).await.unwrap();
     }
     sample::stock_0_2(&worker).await.unwrap();
+    sample_0_3::stock(&worker).await.unwrap();
     worker.close().await;
 
     _ = fs::remove_dir_all(&release.path);

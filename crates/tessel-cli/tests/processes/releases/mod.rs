@@ -15,6 +15,7 @@
 mod fingerprint;
 mod freeze;
 mod sample;
+mod sample_0_3;
 mod schema;
 mod tracer;
 
@@ -94,6 +95,9 @@ impl Release {
         in_time(sample::audit_0_1(&tessel)).await.unwrap();
         if self.number >= (0, 2) {
             in_time(sample::audit_0_2(&tessel)).await.unwrap();
+        }
+        if self.number >= (0, 3) {
+            in_time(sample_0_3::audit(&tessel)).await.unwrap();
         }
     }
 }

@@ -74,7 +74,7 @@ pub async fn audit_0_1(tessel: &Tessel) -> Result<()> {
 
 type Annex = (TBoundedBag<Bytes>, [TTimer; 2], TWorkQueue<String>, TSpreadMap<u32, f32>);
 
-fn far_future() -> SystemTime {
+pub fn far_future() -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(10_000_000_000)
 }
 
