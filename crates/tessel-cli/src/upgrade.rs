@@ -287,8 +287,8 @@ mod tests {
 
     use super::*;
 
-    const OLD: Format = Format::V0_2;
-    const NEW: Format = Format::V0_3;
+    const OLD: Format = Format::V0_3;
+    const NEW: Format = Format::V0_4;
 
     /// A cluster in the old format. Its nodes know these formats, or are down, and have saved its
     /// map.

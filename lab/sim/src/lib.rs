@@ -131,7 +131,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         plan.themes.extend([Theme::Handles; 3]);
     }
     if options.upgrades {
-        plan.hardware.format = tessel_wire::Format::V0_2;
+        plan.hardware.format = tessel_wire::Format::OLDEST;
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
     let plan = if options.deferred { plan.deferring() } else { plan };

@@ -11,6 +11,9 @@
 //!
 //! The folder `0.1` has only the first two files. The binary of commit c7ac247 wrote them.
 //! `0.2/4bc972f` has the data that this commit wrote, which is an early build of 0.2.
+//!
+//! Folders that are too old for this build are there again as `upgraded.tar.gz`. To make that, the
+//! last release's nodes ran on them, and were killed after `tessel upgrade finalise`.
 
 mod fingerprint;
 mod freeze;
@@ -83,7 +86,11 @@ impl Release {
     }
 
     fn unpack_folders(&self) -> TempDir {
-        let (dir, archive) = (tempfile::tempdir().unwrap(), self.path.join("folders.tar.gz"));
+        self.unpack("folders.tar.gz")
+    }
+
+    fn unpack(&self, name: &str) -> TempDir {
+        let (dir, archive) = (tempfile::tempdir().unwrap(), self.path.join(name));
         let tar = ["--extract", "--file", text(&archive), "--directory", text(dir.path())];
         Process::start(Command::new("tar").args(tar)).ok();
         dir
@@ -157,15 +164,29 @@ async fn the_folders_of_each_release_are_served_or_else_refused_unchanged() {
     for release in releases {
         let dir = release.unpack_folders();
         if release.is_recent() {
-            let _nodes = [0, 1, 2].map(|index| start_node(dir.path(), index));
-            operate(&["upgrade", "wait"]).ok();
-            release.audit(&ADDRESSES.map(String::from)).await;
+            serve_and_audit(&release, "folders.tar.gz").await;
         } else {
             let before = files_of(&folder_of(dir.path(), 0));
             let way_in = if release.number < (0, 2) { "tessel backup" } else { "one release at a" };
             start_node(dir.path(), 0).fails_with(way_in);
             assert!(files_of(&folder_of(dir.path(), 0)) == before);
+            if release.number >= (0, 2) {
+                serve_and_audit(&release, "upgraded.tar.gz").await;
+            }
         }
+    }
+}
+
+/// An audit takes items, so the one before finalising and the one after each get a fresh copy.
+async fn serve_and_audit(release: &Release, archive: &str) {
+    for finalises in [false, true] {
+        let dir = release.unpack(archive);
+        let _nodes = [0, 1, 2].map(|index| start_node(dir.path(), index));
+        operate(&["upgrade", "wait"]).ok();
+        if finalises {
+            operate(&["upgrade", "finalise"]).ok();
+        }
+        release.audit(&ADDRESSES.map(String::from)).await;
     }
 }
 
