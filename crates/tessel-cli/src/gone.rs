@@ -2,8 +2,10 @@
 //!
 //! A silent worker may still be alive, so the variables that it may hold stay on disk until
 //! something proves it gone. If no node will ever run on its machine again, only this command can.
+//!
+//! It ends the sessions that are unheard when it begins, and none that start later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -11,6 +13,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 use tessel_wire::reclaim::Progress;
+use tessel_wire::worker::Request;
+use tessel_wire::{Format, SessionId};
 
 use crate::client::Client;
 use crate::output::{counted, note, one_line, say};
@@ -19,6 +23,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// The orders for thousands of machines keep a node busy, so the pause before they are repeated is
 /// this many times as long as they took.
 const REST_FACTOR: u32 = 4;
+
+/// Some unheard workers, each with its machine.
+type Workers = BTreeMap<SessionId, String>;
 
 #[derive(clap::Args)]
 pub struct Gone {
@@ -60,7 +67,7 @@ impl Gone {
             describe(&chosen)
         );
         if chosen.is_empty() {
-            self.condemn(&survey, &self.machines)?;
+            self.order(&survey, self.machines.iter().cloned().map(Request::Condemn).collect())?;
             bail!(
                 "too many workers are unheard to tell whether any is of {given}; the order was \
                  given for those exact names, but it cannot be confirmed"
@@ -68,7 +75,7 @@ impl Gone {
         }
         note("Waiting for the next collections...");
         self.give_up(&mut chosen, survey)?;
-        let (machines, workers) = (Vec::from_iter(chosen.keys()), chosen.values().sum::<u64>());
+        let (machines, workers) = (machines_of(&chosen), chosen.len());
         Ok(match self.client.json {
             true => {
                 say(json!({ "machine": machines[0], "machines": machines, "workers": workers }))
@@ -80,31 +87,37 @@ impl Gone {
         }?)
     }
 
-    fn choose(&self, progress: &Progress) -> BTreeMap<String, u64> {
-        let mut machines = unheard_by_machine(progress);
-        machines.retain(|machine, _| self.machines.iter().any(|given| stands_for(given, machine)));
-        machines
+    fn choose(&self, progress: &Progress) -> Workers {
+        let all = progress.unheard.iter().map(|it| (it.session, it.process.machine.clone()));
+        all.filter(|(_, machine)| self.machines.iter().any(|it| stands_for(it, machine))).collect()
     }
 
     /// An order is not logged until a collection acts on it, so this repeats it until every host's
     /// has. If the list of unheard workers was cut short, those that then come to light are added.
-    fn give_up(&self, chosen: &mut BTreeMap<String, u64>, mut survey: Survey) -> Result<()> {
-        let (mut left, mut was_cut_short) = (chosen.clone(), false);
-        let mut repeat_at = Instant::now();
+    fn give_up(&self, chosen: &mut Workers, mut survey: Survey) -> Result<()> {
+        let (mut left, mut is_cut_short) = (chosen.clone(), false);
+        let (mut repeat_at, mut named) = (Instant::now(), BTreeSet::new());
         loop {
             if let Some(progress) = survey.reclaiming_everywhere() {
                 left = self.choose(&progress);
-                if !std::mem::replace(&mut was_cut_short, progress.is_cut_short()) {
-                    left.retain(|machine, _| chosen.contains_key(machine));
+                match std::mem::replace(&mut is_cut_short, progress.is_cut_short()) {
+                    true => chosen.extend(left.clone()),
+                    false => left.retain(|session, _| chosen.contains_key(session)),
                 }
-                left.iter().for_each(|(it, &count)| _ = chosen.entry(it.clone()).or_insert(count));
             }
             if left.is_empty() {
                 return Ok(());
             }
             let began = Instant::now();
             if repeat_at <= began {
-                self.condemn(&survey, left.keys())?;
+                let (mut machines, mut orders) = (machines_of(&left), Vec::new());
+                if survey.map.formats.in_use >= Format::V0_4 {
+                    // Only an order for its machine reaches a worker that the list has no room for.
+                    machines.retain(|it| is_cut_short && named.insert(it.clone()));
+                    orders.push(Request::CondemnSessions(left.keys().copied().collect()));
+                }
+                orders.extend(machines.into_iter().map(Request::Condemn));
+                self.order(&survey, orders)?;
                 repeat_at = began + began.elapsed() * REST_FACTOR;
             }
             sleep(LOOK_EVERY);
@@ -112,16 +125,12 @@ impl Gone {
         }
     }
 
-    fn condemn<'a>(
-        &self,
-        survey: &Survey,
-        machines: impl IntoIterator<Item = &'a String>,
-    ) -> Result<()> {
+    fn order(&self, survey: &Survey, orders: Vec<Request>) -> Result<()> {
         let leader = survey.leader(tessel_wire::HostId::DIRECTORY);
         let node = leader.context("the directory is not served; see `tessel status`")?;
         let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
         (Probe { address, cluster, node, timeout: self.client.timeout })
-            .condemn(machines.into_iter().cloned())
+            .order(orders.into_iter())
             .map_err(|why| anyhow!("node {node} did not take the order ({why}); try again"))
     }
 }
@@ -130,10 +139,14 @@ fn stands_for(given: &str, machine: &str) -> bool {
     given.strip_suffix('*').map_or(given == machine, |start| machine.starts_with(start))
 }
 
-fn describe(machines: &BTreeMap<String, u64>) -> String {
-    let workers = counted(machines.values().sum(), "unheard worker");
-    match Vec::from_iter(machines.keys())[..] {
+fn machines_of(workers: &Workers) -> Vec<String> {
+    BTreeSet::from_iter(workers.values()).into_iter().cloned().collect()
+}
+
+fn describe(chosen: &Workers) -> String {
+    let workers = counted(chosen.len() as u64, "unheard worker");
+    match &machines_of(chosen)[..] {
         [only] => format!("{workers} of {}", one_line(only)),
-        ref all => format!("{workers} of {}", counted(all.len() as u64, "machine")),
+        all => format!("{workers} of {}", counted(all.len() as u64, "machine")),
     }
 }

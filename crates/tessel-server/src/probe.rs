@@ -112,11 +112,9 @@ impl Probe<'_> {
         Ok(all)
     }
 
-    /// Declares `machines` gone, so that every host's next collection stops waiting for their silent
-    /// workers.
-    pub fn condemn(self, machines: impl Iterator<Item = String>) -> Result<(), String> {
+    /// Gives orders whose answers say nothing.
+    pub fn order(self, mut orders: impl Iterator<Item = Request>) -> Result<(), String> {
         let mut line = self.open().map_err(in_plain_words)?;
-        let mut orders = machines.map(Request::Condemn);
         orders.try_for_each(|order| line.ask(order).map(drop)).map_err(in_plain_words)
     }
 

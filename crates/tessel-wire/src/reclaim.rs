@@ -87,6 +87,8 @@ pub enum Body {
     RunsOn(String),
     /// An operator has overridden the wait of the sender's replica of this host. It gets no reply.
     Overridden(HostId),
+    /// An operator has declared these sessions gone for good. It gets no reply. Since format 0.4.
+    CondemnedSessions(Vec<SessionId>),
 }
 
 /// Whom a request is for.

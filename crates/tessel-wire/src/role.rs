@@ -55,6 +55,7 @@ impl Request {
             | Self::Stopped(_)
             | Self::Found(_)
             | Self::Condemn(_)
+            | Self::CondemnSessions(_)
             | Self::Backup(..) => Role::Operator,
             Self::Commit { parts, .. }
                 if parts.iter().any(|(host, _)| *host == HostId::DIRECTORY) =>
@@ -149,6 +150,7 @@ impl Request {
             | Self::Stopped(_)
             | Self::Found(_)
             | Self::Condemn(_)
+            | Self::CondemnSessions(_)
             | Self::Backup(..) => true,
         }
     }

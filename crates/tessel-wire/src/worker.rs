@@ -78,8 +78,8 @@ pub enum Request {
     /// Asks where these variables are stored, without taking holds or searching for what refers to
     /// them. The response is `Residences`.
     Residences(Vec<VarId>),
-    /// An operator's statement that this machine's silent workers will never be back. The response
-    /// is `Status`.
+    /// An operator's statement that the silent workers which this machine has had so far will never
+    /// be back. The response is `Status`.
     Condemn(String),
     /// An operator's order that this node stop waiting to hear from this seed address. The response
     /// is `Status`.
@@ -106,6 +106,8 @@ pub enum Request {
     /// Asks which keys of the hosts that are led here have calls waiting. The response is `Awaited`. Since
     /// format 0.3.
     Awaited,
+    /// As `Condemn`, for these sessions alone. Since format 0.4.
+    CondemnSessions(Vec<SessionId>),
 }
 
 impl Request {

@@ -33,10 +33,11 @@ impl Gateway {
         }
     }
 
-    /// Ends the quiet connections from a machine that an operator has declared gone. If a worker is
-    /// in fact still running there, it gets no answers, and so reconnects and enrols again.
-    pub fn condemn(&mut self, machine: &str, now: Time) {
-        for conn in self.holds().quiet_on(machine, |conn| self.sessions.last_heard(conn, now), now)
+    /// Ends the quiet connections of the workers that an operator has declared gone. If a worker is
+    /// in fact still running, it gets no answers, and so reconnects and enrols again.
+    pub fn condemn(&mut self, is_gone: impl Fn(&Holder) -> bool, now: Time) {
+        for conn in
+            self.holds().quiet_among(is_gone, |conn| self.sessions.last_heard(conn, now), now)
         {
             self.handle_left(conn, now);
         }

@@ -92,7 +92,8 @@ impl Gateway {
             | Request::Found(_)
             | Request::Why(_)
             | Request::Residences(_)
-            | Request::Condemn(_) => {}
+            | Request::Condemn(_)
+            | Request::CondemnSessions(_) => {}
         }
     }
 

@@ -5,9 +5,10 @@ use tessel_base::{ConnId, Time};
 use tessel_host::Owner;
 use tessel_wire::activity::{self, Activity};
 use tessel_wire::handshake::Rejection;
+use tessel_wire::reclaim::Body;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
-use tessel_wire::{Role, backup};
+use tessel_wire::{Format, Role, backup};
 
 use crate::Node;
 use crate::inquiries::Inquiry;
@@ -30,7 +31,14 @@ impl Node {
             Request::Load => return self.inquire(conn, message.id, Inquiry::Load, now),
             Request::NewHost(wish) => self.ask_for_host(wish, now),
             Request::Condemn(machine) => {
-                self.reclaimer.condemn(machine, &self.gateway);
+                self.reclaimer.tell_all(Body::Condemned(machine), &self.gateway);
+                self.status_response(now)
+            }
+            // The command repeats the order until this node has heard of the format too.
+            Request::CondemnSessions(sessions) => {
+                if self.map().formats.in_use >= Format::V0_4 {
+                    self.reclaimer.tell_all(Body::CondemnedSessions(sessions), &self.gateway);
+                }
                 self.status_response(now)
             }
             Request::Override { host, gone } => self.override_wait(host, gone, now),

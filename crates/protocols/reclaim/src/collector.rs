@@ -18,6 +18,7 @@ use tessel_wire::reclaim::{Holder, Progress, Status};
 use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
 use super::collection::Collection;
+use super::condemned::Condemned;
 use super::exchange::{Exchange, Urgency};
 use super::graph::Mark;
 use super::outcomes::Orphans;
@@ -32,9 +33,6 @@ const MIN_BUDGET: usize = 1 << 15;
 const ROUTINE_GATEWAYS: usize = 16;
 /// A collection that asks more hosts and gateways than this delays the next one, in proportion.
 const PARTIES_PER_PERIOD: usize = 128;
-/// The most *condemned* machines that a collector remembers. A machine is condemned when an
-/// operator has run `tessel gone` on it, and the next period ends its unheard workers' sessions.
-const MAX_CONDEMNED: usize = tessel_wire::limits::UNHEARD_LISTED;
 /// How many suspects one mutation clears.
 const CLEARED_AT_ONCE: usize = 2048;
 
@@ -54,8 +52,8 @@ enum Stage {
 /// What step 1 has found in this period.
 #[derive(Default)]
 struct Survey {
-    /// The condemned machines, whose unheard workers count as ended.
-    condemned: BTreeSet<String>,
+    /// The workers that count as ended if they are unheard.
+    condemned: Condemned,
     /// The gateways of all the enrolled connections, and the gateways to ask.
     gateways: BTreeSet<NodeId>,
     chosen: BTreeSet<NodeId>,
@@ -92,7 +90,8 @@ pub struct Collector {
     /// `last_routine` is where the rotation through the other gateways has got to.
     holding_gateways: BTreeSet<NodeId>,
     last_routine: NodeId,
-    condemned: BTreeSet<String>,
+    /// The orders that wait for the next period.
+    pub condemned: Condemned,
     /// For each absentee, when it was first missed, and the period in which it was last missed.
     absentees: BTreeMap<Absentee, (Time, u64)>,
     orphans: Orphans,
@@ -130,12 +129,6 @@ impl Collector {
             unheard,
             was_interrupted: false,
             progress: None,
-        }
-    }
-
-    pub fn condemn(&mut self, machine: &str) {
-        if self.condemned.len() < MAX_CONDEMNED {
-            self.condemned.insert(machine.into());
         }
     }
 
@@ -231,7 +224,7 @@ impl Collector {
             }
             &mut Stage::ChoosingGateways(first) => {
                 let (holders, next) = self.next_page(first, step.speculative.state());
-                self.choose_doubtful_gateways(&holders);
+                self.choose_doubtful_gateways(&holders, step.speculative.state());
                 if next.is_none() {
                     self.choose_routine_gateways();
                 }
@@ -259,7 +252,7 @@ impl Collector {
             }
             &mut Stage::NotingHolders(first) => {
                 let (holders, next) = self.next_page(first, step.speculative.state());
-                let ended = self.note_holders(&holders);
+                let ended = self.note_holders(&holders, step.speculative.state());
                 leader.participant().retire(&ended, &mut step);
                 let unheard = self.survey.unheard.range(first..).map(|(&session, _)| session);
                 leader.participant().log_horizons(unheard, &mut step);
@@ -350,11 +343,11 @@ impl Collector {
     }
 
     /// Notes the gateways of these connections, and chooses each that there is a reason to ask.
-    fn choose_doubtful_gateways(&mut self, holders: &[&Holder]) {
+    fn choose_doubtful_gateways(&mut self, holders: &[&Holder], state: &State) {
         let Survey { condemned, gateways, chosen, .. } = &mut self.survey;
-        for Holder { session, node, process, .. } in holders {
+        for holder @ Holder { session, node, .. } in holders {
             gateways.insert(*node);
-            if self.unheard.contains_key(session) || condemned.contains(&process.machine) {
+            if self.unheard.contains_key(session) || condemned.includes(holder, state) {
                 chosen.insert(*node);
             }
         }
@@ -372,16 +365,14 @@ impl Collector {
     }
 
     /// Notes which of these connections are unheard. Returns the sessions that have ended.
-    fn note_holders(&mut self, holders: &[&Holder]) -> Vec<SessionId> {
+    fn note_holders(&mut self, holders: &[&Holder], state: &State) -> Vec<SessionId> {
         let Survey { condemned, roots, unheard, .. } = &mut self.survey;
         let mut ended = Vec::new();
         for &holder in holders {
             match roots.status(holder) {
                 None | Some(Status::Heard) => {}
                 Some(Status::Ended) => ended.push(holder.session),
-                Some(_) if condemned.contains(&holder.process.machine) => {
-                    ended.push(holder.session)
-                }
+                Some(_) if condemned.includes(holder, state) => ended.push(holder.session),
                 Some(_) => drop(unheard.insert(holder.session, holder.clone())),
             }
         }

@@ -112,6 +112,7 @@
 mod blocked;
 mod collection;
 mod collector;
+mod condemned;
 mod deposits;
 mod enrolling;
 mod exchange;
@@ -255,10 +256,10 @@ impl Reclaimer {
         }
     }
 
-    /// Forwards to every node an operator's declaration that a machine is gone.
-    pub fn condemn(&mut self, machine: String, gateway: &Gateway) {
+    /// Forwards to every node an operator's declaration that some workers are gone.
+    pub fn tell_all(&mut self, declaration: Body, gateway: &Gateway) {
         for &node in gateway.map().members.keys() {
-            self.out.send(node, RequestId::default(), Body::Condemned(machine.clone()));
+            self.out.send(node, RequestId::default(), declaration.clone());
         }
     }
 
@@ -485,8 +486,20 @@ impl Reclaimer {
             }
             Body::RunsOn(machine) => self.machines.register(origin, machine),
             Body::Condemned(machine) => {
-                site.gateway.condemn(&machine, site.now);
-                self.led.values_mut().for_each(|led| led.collector.condemn(&machine));
+                site.gateway.condemn(|holder| holder.process.machine == machine, site.now);
+                for (&host, led) in &mut self.led {
+                    if let Some((leader, _)) = site.leader(host) {
+                        let clock = leader.participant().last_timestamp();
+                        led.collector.condemned.add_machine(&machine, clock);
+                    }
+                }
+            }
+            Body::CondemnedSessions(sessions) => {
+                let sessions = BTreeSet::from_iter(sessions);
+                site.gateway.condemn(|holder| sessions.contains(&holder.session), site.now);
+                self.led
+                    .values_mut()
+                    .for_each(|led| led.collector.condemned.add_sessions(&sessions));
             }
         }
     }

@@ -121,6 +121,11 @@ impl State {
         self.variables.live(var)
     }
 
+    /// When a session first enrolled here, if it is enrolled and that was logged.
+    pub fn enrolled_at(&self, session: SessionId) -> Option<Timestamp> {
+        self.enrolled_at.get(&session).copied()
+    }
+
     /// All the variables, live and dormant.
     pub fn heap(&self) -> &Heap {
         &self.variables

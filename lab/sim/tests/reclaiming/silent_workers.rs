@@ -216,6 +216,20 @@ fn a_machine_cut_off_for_an_hour_keeps_what_it_held_but_no_later_garbage() {
     });
 }
 
+/// The order waits for the next period. Meanwhile a worker enrols from that machine, and falls silent.
+#[test]
+fn gone_spares_later_sessions() {
+    needs(rules::GoneSparesLaterSessions, 3, |world| {
+        world.condemn("machine3");
+        world.run_for(ms(100));
+        make(world, 2, 1)?;
+        cut_off(world, THREE);
+        world.run_for(PROMISED);
+        world.settle()?;
+        transact(world, 2, [Visit(0)])
+    });
+}
+
 #[test]
 fn only_an_operator_ends_the_holds_of_a_machine_that_never_returns() {
     holds(3, |world| {

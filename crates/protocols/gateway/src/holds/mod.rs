@@ -247,14 +247,14 @@ impl Holds {
         }
     }
 
-    /// The open connections from `machine` that have long been silent.
-    pub fn quiet_on(
+    /// The chosen open connections that have long been silent.
+    pub fn quiet_among(
         &self,
-        machine: &str,
+        is_chosen: impl Fn(&Holder) -> bool,
         heard: impl Fn(ConnId) -> Time,
         now: Time,
     ) -> Vec<ConnId> {
-        let is_from = |held: &Held| held.holder.iter().any(|it| it.process.machine == machine);
+        let is_from = |held: &Held| held.holder.iter().any(&is_chosen);
         let conns = self.open.iter().filter(|(_, held)| is_from(held)).map(|(&conn, _)| conn);
         conns.filter(|&conn| now - heard(conn) > self.pace.silence()).collect()
     }

@@ -177,7 +177,8 @@ impl Open {
                 | Request::Override { .. }
                 | Request::OverrideSeed(_)
                 | Request::Found(_)
-                | Request::Condemn(_),
+                | Request::Condemn(_)
+                | Request::CondemnSessions(_),
                 Response::Status(_),
             )
             | (
