@@ -20,7 +20,7 @@ pub enum Order {
     Release,
     /// Gets `Lacks`, with those of these transactions that have no yes vote in the image.
     Find(Vec<TxId>),
-    /// Commits every prepared transaction in the image, except these. Gets `Done`.
+    /// Commits every prepared transaction in the image, except these, which are in order. Gets `Done`.
     Settle(Vec<TxId>),
     /// Gets `Mutations`: the next part of the image, or none at its end.
     Next,

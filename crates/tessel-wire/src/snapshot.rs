@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::backup::{Order, Report};
-use crate::{HostId, Key, NodeId, Priority, Seen, Term, Timestamp, Value, Want};
+use crate::{HostId, Key, NodeId, Priority, Seen, Term, Timestamp, Value, VarId, Want};
 
 /// Names a cut, by the node that made it and a number that the node never uses again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +40,12 @@ pub struct ImageAt {
     pub host: HostId,
     pub node: NodeId,
     pub term: Term,
+}
+
+/// The id whose export **covers** the images that `host` took in `term`. While that export lasts, later leaders
+/// keep whatever those images may refer to.
+pub fn cover_of(host: HostId, term: Term) -> VarId {
+    VarId { host, maker: u64::MAX, serial: term.0 as u32 }
 }
 
 /// What a reader asks of its node.

@@ -59,7 +59,7 @@ impl Tessel {
         let snapshot = self.link().worker.snapshot(lifetime).await.map_err(Error::from_core)?;
         let tx = self.tx(snapshot.tx(), (1, Reason::First), None);
         let result = holding::running(&tx, pin!(read(&tx))).await;
-        snapshot.finish().await.map_err(Error::from_core)?;
+        snapshot.finish().map_err(Error::from_core)?;
         let result = result.map_err(|abort| abort.into_error())?;
         crate::client::run_actions(&tx.notes);
         Ok(result)

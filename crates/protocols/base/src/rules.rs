@@ -29,6 +29,8 @@ rules! {
     EnrolFirst,
     /// A host acknowledges an adoption only once it has shown that it still leads.
     AdoptionProvesLead,
+    /// No reference from an image reaches a program once the image's cover may have expired.
+    ReferencesNeedCover,
 }
 
 /// A rule that some promise rests on, by its name.

@@ -53,7 +53,6 @@ use tessel_wire::{
 use self::alarms::Alarms;
 use self::claims::Claims;
 use self::feed::Feed;
-pub use self::participant::covers::cover_of;
 pub use self::participant::{CutClocks, Owner, TimerClocks, wake_dormant};
 use self::participant::{DurableVote, Obstacle, Participant, Pause};
 use self::request::{Asker, Commit, Firing, Wait, Work};

@@ -136,8 +136,12 @@ tessel_base::rules! {
     ImagesCastVotes,
     /// An image commits those transactions at their votes, so that their jobs come before those of later commits.
     ImagesCommitAtVotes,
+    /// A snapshot waits until the leader has durably placed their items, jobs and deadlines, and does the same.
+    ImagesFollowPlacings,
     /// A collection keeps what a snapshot's image refers to where the live state no longer does.
     ImagesKeepReferences,
+    /// It also keeps the results of deferred takes, which an image's undecided commits may store.
+    ImagesKeepResults,
     /// While an earlier leader's image may be read, a collection keeps whatever that could refer to.
     LaterLeadersKeepForImages,
 

@@ -291,7 +291,8 @@ impl Node {
             }
             self.replicas
                 .each_awake(|hosted| hosted.poll_replica(now, effects, &mut self.from_leaders));
-            if self.from_leaders.is_empty() {
+            self.settle_images(now);
+            if self.from_leaders.is_empty() && self.snapshots.out.is_empty() {
                 break;
             }
         }

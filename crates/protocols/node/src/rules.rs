@@ -38,6 +38,4 @@ tessel_base::rules! {
 
     /// A reader shares only a cut that begins after its request has arrived.
     ReadersAwaitFreshCut,
-    /// An image gives out no reference once its cover may have expired.
-    ReferencesNeedCover,
 }

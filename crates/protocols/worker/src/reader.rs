@@ -1,20 +1,27 @@
 //! A **reader**: one use of a cut, from asking for it until it is dropped.
 //!
 //! Its requests change nothing, so they are repeated on a new connection as queries are.
+//!
+//! An image keeps what it refers to only while it lasts. So the reader adopts a reference, and then checks that
+//! the image and its cover still last. Only then may the reference reach a program.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
+use rustc_hash::FxHashMap;
 use tessel_base::Time;
-use tessel_wire::snapshot::{Cut, Failure, ImageAt, Page, Read, Reply, Request, Scan, Scope};
+use tessel_base::rules::ReferencesNeedCover;
+use tessel_wire::snapshot::{
+    Cut, Failure, ImageAt, Page, Read, Reply, Request, Scan, Scope, cover_of,
+};
 use tessel_wire::worker::{self, Response};
-use tessel_wire::{Format, HostId, Key, Priority, Seen, Want, limits};
+use tessel_wire::{Answer, Format, HostId, Key, Priority, Query, Seen, VarId, Want, limits};
 
 use super::pending::Pending;
-use super::{Error, Worker, lock};
+use super::{Error, Hold, Worker, lock};
 
 /// How many pages a reader may have asked for ahead of its scans.
 const PAGES_AHEAD: usize = 128;
@@ -26,6 +33,7 @@ pub struct Reader {
     /// How many connections had been lost when the cut was last made known to a node.
     connections_lost: AtomicU64,
     ahead: Mutex<VecDeque<(Scan, Pending)>>,
+    kept: Mutex<FxHashMap<VarId, Hold>>,
     /// The first host that was wanted, and is not in the cut.
     pub missed: OnceLock<HostId>,
 }
@@ -59,8 +67,8 @@ impl Reader {
         let life_ms = life.as_millis().try_into().unwrap_or(u64::MAX);
         let pending = worker.submit(lease.wrap(Request::Open { scope, life_ms }), Vec::new())?;
         let Reply::Opened(cut) = reply_to(pending).await? else { return Err(inapt()) };
-        let (ends, (ahead, missed)) = (worker.0.driver.now() + life, Default::default());
-        Ok(Self { lease, cut, ends, connections_lost, ahead, missed })
+        let (ends, (ahead, kept, missed)) = (worker.0.driver.now() + life, Default::default());
+        Ok(Self { lease, cut, ends, connections_lost, ahead, kept, missed })
     }
 
     pub fn image(&self, host: HostId) -> Result<ImageAt, Error> {
@@ -85,9 +93,38 @@ impl Reader {
         Ok(try_join_all(lookups).await?.into_iter().flatten().collect())
     }
 
-    /// Fails unless the host still has its image.
-    pub async fn check(&self, host: HostId) -> Result<(), Error> {
-        self.collect(self.ask(host, Read::Keys(Vec::new()))?).await.map(drop)
+    /// Makes sure of holds on these variables, which last as long as the reader. Each comes with the host whose
+    /// image refers to it.
+    pub async fn keep(&self, mut refs: Vec<(HostId, VarId)>) -> Result<(), Error> {
+        refs.retain(|(_, var)| !lock(&self.kept).contains_key(var));
+        if refs.is_empty() {
+            return Ok(());
+        }
+        let Lease { worker, id } = &self.lease;
+        let holds = worker.update(|session, _| {
+            let holds = Vec::from_iter(refs.iter().map(|&(_, var)| (var, session.holds.take(var))));
+            refs.iter().for_each(|&(_, var)| session.holds.adopt_if_unconfirmed(var));
+            holds
+        });
+        let owners = BTreeSet::from_iter(refs.iter().map(|(_, var)| var.host));
+        try_join_all(owners.into_iter().map(|host| worker.enrol_adopted(host, *id, 1))).await?;
+        let sources = BTreeSet::from_iter(refs.into_iter().map(|(source, _)| source));
+        try_join_all(sources.into_iter().map(|host| self.check(host))).await?;
+        lock(&self.kept).extend(holds);
+        Ok(())
+    }
+
+    /// Fails unless the host has kept all that its image refers to until now.
+    async fn check(&self, host: HostId) -> Result<(), Error> {
+        let image = self.collect(self.ask(host, Read::Keys(Vec::new()))?);
+        let cover =
+            self.lease.worker.ask(host, Query::Import(cover_of(host, self.image(host)?.term)));
+        match try_join(image, cover).await? {
+            (_, Answer::Conflict) if ReferencesNeedCover.kept() => {
+                Err(Error::Snapshot(Failure::Lost(host)))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Asks for a page that [`Self::page`] is soon to be called for.

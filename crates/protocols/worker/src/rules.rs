@@ -73,6 +73,8 @@ tessel_base::rules! {
     RefsAreConfirmed,
     /// A rerun on a cut adopts the references that it has read, and then checks that the cut kept them.
     RerunsAdoptFromCuts,
+    /// A snapshot does the same before each read returns.
+    SnapshotsAdoptAsTheyRead,
     /// A connection enrols again when it meets a new term, in case an operator's override has cut
     /// the log short.
     EnrolInEachTerm,

@@ -2,20 +2,22 @@
 //!
 //! Such an attempt has the same operations and the same view as any other. But its answers come from
 //! images, which never change, so they need no validity intervals and no confirmation.
+//!
+//! A program may keep a handle from a snapshot at once. So a read returns only when its references are [kept](Reader::keep).
 
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::snapshot::{Contents, Page, Scan, Scope};
-use tessel_wire::{Found, Key, Term, Timestamp, Want, limits, worker::Reason};
+use tessel_wire::{Found, HostId, Key, Term, Timestamp, VarId, Want, limits, worker::Reason};
 
 use super::changes::Changes;
 use super::locks::Locks;
 use super::reader::{Reader, inapt};
 use super::tx::State;
 use super::view::{Sighting, View};
-use super::{Error, Stop, Tx, Worker};
+use super::{Error, Stop, Tx, Worker, rules};
 
 /// A snapshot forgets what it has read once that comes to this many bytes, so it has no limit of size.
 const REMEMBERED_BYTES: usize = limits::TRANSACTION_BYTES;
@@ -53,22 +55,16 @@ impl Snapshot {
         &self.0
     }
 
-    /// Ends the snapshot, once the hosts know of the handles that the program has taken from it.
-    pub async fn finish(self) -> Result<(), Error> {
+    /// Ends the snapshot. It fails if an operation has stopped it.
+    pub fn finish(self) -> Result<(), Error> {
         match self.0.stopped() {
-            Some(Stop::Error(error)) => return Err(error),
+            Some(Stop::Error(error)) => Err(error),
             Some(_) => {
                 let why = "a snapshot never changes, so nothing in it can retry or wait";
-                return Err(Error::Refused(why.into()));
+                Err(Error::Refused(why.into()))
             }
-            None => {}
+            None => Ok(()),
         }
-        let hosts = self.0.with(|state| Ok(std::mem::take(&mut state.hosts_of_refs)));
-        for host in hosts.unwrap_or_default() {
-            // What was read stands. The session goes on trying to tell a host that is down.
-            _ = self.0.worker().enrol_adopted(host, self.0.priority(), 1).await;
-        }
-        Ok(())
     }
 }
 
@@ -91,15 +87,13 @@ impl Tx {
 
     /// What a snapshot has of an array, table, bag or queue, from this key on.
     pub async fn scan(&self, from: impl Into<Scan>) -> Result<Page, Stop> {
-        let page = self.snapshot_reader()?.page(from.into()).await?;
-        self.with(|state| {
-            if let Contents::Values(values) = &page.contents {
-                state
-                    .hosts_of_refs
-                    .extend(values.iter().flat_map(|it| it.refs()).map(|it| it.host));
-            }
-            Ok(page)
-        })
+        let (reader, scan) = (self.snapshot_reader()?, from.into());
+        let page = reader.page(scan).await?;
+        if let Contents::Values(values) = &page.contents {
+            let vars = values.iter().flat_map(|it| it.refs());
+            keep(&reader, vars.map(|&var| (scan.from.host(), var)).collect()).await?;
+        }
+        self.with(|_| Ok(page))
     }
 
     /// A snapshot has exactly the transactions that the feed has up to this position.
@@ -132,7 +126,14 @@ impl Tx {
     ) -> Result<(), Stop> {
         let found = match source {
             Source::Leaders => unreachable!("that is no cut"),
-            Source::Snapshot(reader) => reader.look_up(wants).await?,
+            Source::Snapshot(reader) => {
+                let (found, mut all) = (reader.look_up(wants).await?, Vec::new());
+                for (key, _, seen) in &found {
+                    all.extend(refs(&seen.found).iter().map(|&var| (key.host(), var)));
+                }
+                keep(&reader, all).await?;
+                found
+            }
             Source::Rerun(reader) => {
                 // What the cut lacks may have been made since, so only a leader can call it missing.
                 let found = match reader.look_up(wants).await {
@@ -151,7 +152,6 @@ impl Tx {
                 if seen.found == Found::WrongKind {
                     return Err(Error::WrongKind(key).into());
                 }
-                state.hosts_of_refs.extend(refs(&seen.found).iter().map(|var| var.host));
                 state.remembered_bytes += seen.weight();
                 let (until, term) = (Timestamp::LIMIT, Term(0));
                 let new = Sighting { key, want, seen, until, term, round: 0, is_confirmed: true };
@@ -205,10 +205,15 @@ impl State {
     }
 }
 
-fn refs(found: &Found) -> Cow<'_, [tessel_wire::VarId]> {
+async fn keep(reader: &Reader, refs: Vec<(HostId, VarId)>) -> Result<(), Error> {
+    if rules::SnapshotsAdoptAsTheyRead.kept() { reader.keep(refs).await } else { Ok(()) }
+}
+
+fn refs(found: &Found) -> Cow<'_, [VarId]> {
     match found {
         Found::Value(value) | Found::Item { value, .. } => value.refs().into(),
         Found::Jobs(report) => report.values().flat_map(|job| job.refs()).copied().collect(),
+        Found::Listing(listing) => listing.items.iter().flat_map(|it| it.refs()).copied().collect(),
         _ => Cow::default(),
     }
 }

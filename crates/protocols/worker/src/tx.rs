@@ -3,7 +3,6 @@
 //! A retry or a conflict is recorded here as well as returned, and the record decides how the
 //! attempt ends. So a body that swallows one still cannot commit.
 
-use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -54,9 +53,8 @@ pub(super) struct State {
     pub locks: Locks,
     pub noted: Option<Stop>,
     pub source: Source,
-    /// On a cut, the size of the answers in the view, and the hosts of the references in any answer.
+    /// On a cut, the size of the answers in the view.
     pub remembered_bytes: usize,
-    pub hosts_of_refs: BTreeSet<HostId>,
     pub stopwatch: Stopwatch,
     /// How many bytes may be written before the attempt's size is next measured.
     pub measure_after: usize,
@@ -321,7 +319,6 @@ impl Tx {
             noted: None,
             source: Source::Leaders,
             remembered_bytes: 0,
-            hosts_of_refs: BTreeSet::new(),
             stopwatch: Stopwatch { began: Some(worker.0.driver.now()), ..Stopwatch::default() },
             measure_after: tessel_wire::limits::TRANSACTION_BYTES,
             retries: 0,

@@ -1,9 +1,11 @@
 //! What a cut keeps from being reclaimed, and for how long.
 
 use tessel_base::Pace;
+use tessel_sim::deferred::Deferred;
 use tessel_sim::history::End;
 use tessel_sim::{Order, Packet};
-use tessel_wire::{Query, Standing, host};
+use tessel_wire::{Query, Shape, Standing, host};
+use tessel_worker::{Items, Store};
 
 use crate::*;
 
@@ -102,20 +104,64 @@ fn a_snapshot_reads_a_dormant_variable_off_the_event_loop_and_leaves_it_dormant(
     });
 }
 
+/// The reader is paused as soon as its read has returned, and until its snapshot has lapsed.
 #[test]
-fn a_snapshot_ends_only_once_the_handles_from_its_scans_are_safe() {
-    let world = &mut World::ready(3, 3, 0).unwrap();
-    let var = plant(world, 0, 2, A).unwrap();
-    let (told, is_safe) = std::sync::mpsc::channel();
-    world.spawn(2, async move |context| {
-        let snapshot = context.worker.snapshot(MINUTE).await.unwrap();
-        snapshot.tx().scan(A).await.unwrap();
-        let _handle = context.worker.hold(var);
-        snapshot.finish().await.unwrap();
-        told.send(context.worker.is_sure_of(var)).unwrap();
-    });
-    world.run_for(ms(500));
-    assert_eq!(is_safe.try_recv(), Ok(true));
+fn a_handle_from_a_snapshot_is_safe_once_its_read_returns() {
+    for scans in [false, true] {
+        let story = || {
+            let world = &mut World::ready(3, 3, 0).unwrap();
+            let (var, is_sure) = (plant(world, 0, 2, A).unwrap(), Rc::new(Cell::new(None)));
+            let told = is_sure.clone();
+            world.spawn(2, async move |context| {
+                let snapshot = context.worker.snapshot(MINUTE).await.unwrap();
+                match scans {
+                    true => drop(snapshot.tx().scan(A).await.unwrap()),
+                    false => drop(snapshot.tx().read(A).await.unwrap()),
+                }
+                told.set(Some(context.worker.is_sure_of(var)));
+                context.sleep(60 * MINUTE).await;
+            });
+            world.run_until("the read", |_| is_sure.get().is_some()).unwrap();
+            world.inflict(Fault::PauseWorker(2));
+            world.inflict(Fault::Disconnect(2));
+            transact(world, 0, [Set(A)]).unwrap();
+            world.run_for(2 * PROMISED);
+            (is_sure.get(), world.residence(var))
+        };
+        assert_eq!(story(), (Some(true), Residence::Dormant));
+        assert_eq!(
+            rules::SnapshotsAdoptAsTheyRead.broken_in(story),
+            (Some(false), Residence::Gone)
+        );
+    }
+}
+
+/// At the cut, host 2 has given up the item, and host 1 has yet to hear what it is to store.
+#[test]
+fn a_snapshot_keeps_the_item_that_a_deferred_take_was_passing_to_another_host() {
+    let story = || {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        let bag = Items::Bag(world.create(0, [Create(HostId(2), Shape::Bag)]).unwrap()[0]);
+        let var = make(world, 0, 3).unwrap();
+        transact(world, 0, [Post(0, bag), Discard(0)]).unwrap();
+        world.hold(|it| it.to == ONE && it.request().is_some_and(is_decision));
+        transact(world, 1, [Later(Deferred::Take(vec![bag], vec![Store::Cell(A)]))]).unwrap();
+        world.snapshot(2, [Sleep(4 * MINUTE), Trace(A)]);
+        world.run_for(ms(60));
+        assert!(!world.held().is_empty());
+        world.release();
+        transact(world, 1, [Set(A), Discard(0)]).unwrap();
+        world.run_for(3 * MINUTE);
+        world.residence(var)
+    };
+    assert_eq!(
+        [story(), rules::ImagesKeepResults.broken_in(story)],
+        [Residence::Live, Residence::Gone]
+    );
+}
+
+fn is_decision(request: &host::Request) -> bool {
+    matches!(request, host::Request::Decide(..) | host::Request::DecideWith(..))
 }
 
 fn is_renewal(packet: &Packet) -> bool {

@@ -258,6 +258,45 @@ fn a_backup_has_an_undecided_job_before_those_of_later_commits() {
     assert_eq!([order(), rules::ImagesCommitAtVotes.broken_in(order)], [[1, 2], [2, 1]]);
 }
 
+/// Each bit of `shape` makes one of four jobs wait for its decision, or gives it options. Three commit before
+/// the cut, and the fourth may overtake them afterwards.
+#[test]
+fn a_snapshot_lists_undecided_jobs_as_the_leader_does() {
+    let agrees = |shape: u8| {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        let ready =
+            async move |tx: &Tx| Ok(queue.page(tx, State::Ready, Cursor::Start, 9).await?.0);
+        let add = |world: &mut World, number: u8| {
+            transact(world, async move |tx| {
+                if shape >> number & 1 == 1 {
+                    tx.write(A.var.at(101 + u64::from(number)), job(1))?;
+                }
+                match shape >> (4 + number) & 1 {
+                    1 => queue.submit(tx, &job(number), &JobOptions::default()).await.map(drop),
+                    _ => queue.put(tx, &job(number)),
+                }
+            })
+        };
+        hold_decisions(&mut world);
+        (0..3).for_each(|number| add(&mut world, number));
+        let listed = Rc::new(RefCell::new(None));
+        let result = listed.clone();
+        world.spawn(0, async move |context| {
+            let snapshot = context.worker.snapshot(HOUR).await.unwrap();
+            result.replace(ready(snapshot.tx()).await.ok());
+        });
+        world.run_for(ms(30));
+        add(&mut world, 3);
+        world.release();
+        world.run_until("the snapshot", |_| listed.borrow().is_some()).unwrap();
+        let mut live = transact(&mut world, ready);
+        live.retain(|it| it.job != job(3));
+        listed.take() == Some(live)
+    };
+    assert_eq!((0..=u8::MAX).find(|&shape| !agrees(shape)), None);
+    assert!(!rules::ImagesFollowPlacings.broken_in(|| agrees(1)));
+}
+
 #[test]
 fn a_dead_letter_whose_decision_comes_late_keeps_the_place_of_its_commit() {
     let (mut world, queue) = queue_in(Format::NEWEST);

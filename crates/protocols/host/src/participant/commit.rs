@@ -58,7 +58,14 @@ impl Participant {
         step.mark(|| Edit::Accepted(id.seal, Some(self.acceptance(reading))));
         step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));
         let (since, recovery) = (Some(step.now), Recovery::new(Some(asker.node), step.now));
-        self.add_prepared(Prepared { proposal, accesses, vote: None, since, recovery });
+        self.add_prepared(Prepared {
+            proposal,
+            accesses,
+            vote: None,
+            since,
+            recovery,
+            placed: None,
+        });
         self.unflushed_votes.push_back((step.speculative.head(), id, asker));
     }
 

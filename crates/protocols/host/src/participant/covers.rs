@@ -11,15 +11,11 @@
 use std::time::Duration;
 
 use tessel_state::State;
-use tessel_wire::{HostId, Term, Timestamp, VarId};
+use tessel_wire::snapshot::cover_of;
+use tessel_wire::{Term, Timestamp, VarId};
 
 use super::Participant;
 use crate::{Step, rules};
-
-/// The id whose export covers the images that `host` took in `term`.
-pub fn cover_of(host: HostId, term: Term) -> VarId {
-    VarId { host, maker: u64::MAX, serial: term.0 as u32 }
-}
 
 impl Participant {
     /// Covers this term's images for at least `life`. Frequent cuts share one entry in the log.

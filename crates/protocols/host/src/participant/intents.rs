@@ -20,6 +20,7 @@ use tessel_wire::{Access, Key, Timestamp, TxId};
 use super::access::KeyAccess;
 use super::escrow::{Margins, Totals};
 use super::recovery::Recovery;
+use super::settling::Placed;
 use crate::rules;
 
 /// A transaction that is prepared here, and whose decision has not arrived.
@@ -32,11 +33,14 @@ pub struct Prepared {
     /// When this leader prepared the transaction, or `None` if an earlier leader did.
     pub since: Option<Time>,
     pub(super) recovery: Recovery,
+    /// It is set if an image is waiting to learn how the part is applied.
+    pub(super) placed: Option<Placed>,
 }
 
 impl Prepared {
     pub(super) fn inherited(proposal: Arc<Proposal>, accesses: Vec<KeyAccess>, now: Time) -> Self {
-        Self { proposal, accesses, vote: None, since: None, recovery: Recovery::new(None, now) }
+        let recovery = Recovery::new(None, now);
+        Self { proposal, accesses, vote: None, since: None, recovery, placed: None }
     }
 }
 

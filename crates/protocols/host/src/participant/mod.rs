@@ -19,7 +19,7 @@ mod access;
 mod batch;
 mod clock;
 mod commit;
-pub mod covers;
+mod covers;
 mod decider;
 mod enrolment;
 mod escrow;
@@ -42,17 +42,16 @@ mod read;
 mod reclaim;
 mod recording;
 mod recovery;
+mod settling;
 mod timer_clocks;
 mod validate;
 mod vote;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use tessel_base::Time;
-use tessel_state::{Position, SpeculativeState, State};
+use tessel_state::{Position, State};
 use tessel_wire::capacity::Shortage;
-use tessel_wire::deferred::Returns;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
 use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, VarId};
@@ -78,6 +77,7 @@ pub use self::purge::last_emptied;
 pub use self::read::{ReadPolicy, passes_unvoted};
 use self::reclaim::Barrier;
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
+pub use self::settling::CutClocks;
 pub use self::timer_clocks::TimerClocks;
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
@@ -125,15 +125,6 @@ pub struct Participant {
     keep_fences_until: Time,
     /// When the host's total time under a leader was last logged.
     led_logged_at: Time,
-}
-
-/// A leader's clocks as a cut takes its image.
-#[derive(Clone)]
-pub struct CutClocks {
-    /// The clocks for timers.
-    pub timers: TimerClocks,
-    /// The leader's vote for each undecided transaction, or its clock if it has yet to vote.
-    votes: BTreeMap<TxId, Timestamp>,
 }
 
 impl Participant {
@@ -194,35 +185,6 @@ impl Participant {
                 Outcome::Committed(_) | Outcome::Returned(_) => {}
             }
         }
-    }
-
-    /// The clocks by which to settle an image that is taken now.
-    pub fn cut_clocks(&self) -> CutClocks {
-        let vote = |it: &Prepared| (it.proposal.id, it.vote.unwrap_or(self.clock.last()));
-        let votes = self.intents.transactions().map(vote).collect();
-        CutClocks { timers: self.timer_clocks.clone(), votes }
-    }
-
-    /// Returns `image` with the prepared transactions that `is_in` selects committed, by these clocks.
-    pub fn commit_prepared(
-        host: HostId,
-        (image, clocks): (State, CutClocks),
-        is_in: impl Fn(TxId) -> bool,
-        returns: &BTreeMap<TxId, Arc<Returns>>,
-    ) -> State {
-        let prepared = image.outcomes().filter(|(_, it)| matches!(it, Outcome::Prepared(_)));
-        let ids: Vec<_> = prepared.map(|(id, _)| id).filter(|&id| is_in(id)).collect();
-        let mut speculative = SpeculativeState::new(image);
-        let mut step = Step { speculative: &mut speculative, now: Time(0) };
-        let mut participant = Self::with_intents(host, Term(0), 0, &mut step);
-        participant.timer_clocks = clocks.timers;
-        for id in ids {
-            let new_vote = participant.cast_vote(id, step.now);
-            let vote = clocks.votes.get(&id).filter(|_| crate::rules::ImagesCommitAtVotes.kept());
-            let timestamp = vote.copied().unwrap_or(new_vote);
-            participant.finish(id, timestamp, returns.get(&id).cloned(), &mut step);
-        }
-        speculative.into_state()
     }
 
     pub fn host(&self) -> HostId {

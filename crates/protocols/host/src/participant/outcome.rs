@@ -141,7 +141,13 @@ impl Participant {
         if rules::DecisionRaisesClock.kept() {
             self.clock.raise(timestamp, step);
         }
+        let place =
+            |placed| (placed, self.placing(&prepared.proposal.part, timestamp, step.state()));
+        let awaited = prepared.placed.as_ref().map(place);
         let changed = Some(self.apply(&prepared.proposal, timestamp, returns, step));
+        if let Some((placed, placing)) = awaited {
+            placed.get_or_init(|| (placing, step.speculative.head()));
+        }
         Some(Resolved { prepared, changed })
     }
 

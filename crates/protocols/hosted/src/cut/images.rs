@@ -94,7 +94,8 @@ impl Images {
             self.count_displaced(step.speculative);
         }
         let state = Box::new(step.speculative.state().clone());
-        self.stages.insert(owner, Stage::Held(state, leader.participant().cut_clocks().into()));
+        let clocks = leader.participant().cut_clocks(&state).into();
+        self.stages.insert(owner, Stage::Held(state, clocks));
         Some(Report::Done)
     }
 
@@ -106,6 +107,9 @@ impl Images {
                 self.use_image(owner, host, Order::SettleWith(out, Vec::new()))
             }
             (Order::SettleWith(out, returns), Stage::Held(state, taken)) => {
+                if let Owner::Snapshot(cut) = owner {
+                    returns.iter().for_each(|(_, it)| self.snapshots.pinned.add_results(cut, it));
+                }
                 let (out, taken) = (BTreeSet::from_iter(out), CutClocks::clone(taken));
                 let image = (std::mem::take(&mut **state), taken.clone());
                 let state = Leader::settle(

@@ -8,7 +8,9 @@
 //! copies together are no larger than the collections that they are part of.
 
 use rustc_hash::FxHashSet;
+use tessel_host::rules;
 use tessel_state::{Displaced, Heap, State, VarSet, Variable};
+use tessel_wire::deferred::Returns;
 use tessel_wire::log::Outcome;
 use tessel_wire::snapshot::CutId;
 use tessel_wire::{Cell, Timestamp, VarId};
@@ -51,18 +53,23 @@ impl Account {
 impl Pinned {
     /// Opens the account of an image of `state`, in which no version is above `clock`.
     pub fn open(&mut self, cut: CutId, state: &State, clock: Timestamp) {
-        // The image may come to include these transactions, which get later versions here.
-        let undecided = state.outcomes().filter_map(|(_, outcome)| match outcome {
-            Outcome::Prepared(proposal) => Some(proposal.part.refs()),
-            _ => None,
-        });
+        // The image may come to include the undecided transactions, which get later versions here. Those
+        // of other hosts may store the results that are recorded here.
+        let mut refs = VarSet::default();
+        for (_, outcome) in state.outcomes() {
+            match outcome {
+                Outcome::Prepared(proposal) => refs.extend(proposal.part.refs()),
+                Outcome::Returned(returns) => refs.extend(refs_in(returns)),
+                Outcome::Committed(_) | Outcome::Arrived(_) | Outcome::Fenced => {}
+            }
+        }
         self.last_number += 1;
         self.accounts.push(Account {
             cut,
             number: self.last_number,
             clock,
             heap: state.heap().clone(),
-            refs: undecided.flatten().collect(),
+            refs,
             value_bytes: 0,
             cells: 0,
             collection_bytes: 0,
@@ -105,6 +112,13 @@ impl Pinned {
     pub fn refs(&self) -> impl Iterator<Item = VarId> {
         let blocks = self.accounts.iter().flat_map(|it| it.refs.blocks(..));
         blocks.flat_map(|(block, bitmap)| block.vars(bitmap))
+    }
+
+    /// Pins the results that an image stores as it is settled. The image that they came from may end first.
+    pub fn add_results(&mut self, cut: CutId, returns: &Returns) {
+        for account in self.accounts.iter_mut().filter(|it| it.cut == cut) {
+            account.refs.extend(refs_in(returns));
+        }
     }
 
     /// Counts memory that one image has taken for itself.
@@ -152,4 +166,9 @@ impl Pinned {
             account.refs.extend(cell.content.refs().iter().copied());
         }
     }
+}
+
+fn refs_in(returns: &Returns) -> impl Iterator<Item = VarId> {
+    let results = returns.results.iter().filter(|_| rules::ImagesKeepResults.kept());
+    results.flat_map(|result| result.value.refs()).copied()
 }

@@ -11,10 +11,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tessel_base::Time;
-use tessel_host::{Owner, rules};
+use tessel_host::{Leader, Owner, rules};
 use tessel_io::Effect;
 use tessel_io::disk::{DiskJob, Litter};
 use tessel_state::{Fetched, SpeculativeState};
+use tessel_wire::backup::Order;
 use tessel_wire::snapshot::{CutId, Failure, Read, Reply};
 use tessel_wire::{HostId, Priority, limits};
 
@@ -182,6 +183,18 @@ impl HostedReplica {
             Some((leader, _)) => Reply::Rest { us: leader.pause().rest(now).as_micros() as u64 },
             None => Reply::Failed(Failure::Unreachable(self.host)),
         }
+    }
+
+    /// Whether an order of a snapshot's cut has to wait until the leader has applied more decisions. If the
+    /// leader has changed, it waits until the cut is given up.
+    pub fn must_wait(&self, cut: CutId, order: &Order) -> bool {
+        let (Order::Settle(out) | Order::SettleWith(out, _)) = order else { return false };
+        let Some(Stage::Held(_, clocks)) = self.images.stages.get(&Owner::Snapshot(cut)) else {
+            return false;
+        };
+        let (term, durable) =
+            (self.leader.as_ref().map(Leader::term), self.replica.speculative().durable());
+        !clocks.are_placed(|id| out.binary_search(&id).is_err(), term, durable)
     }
 
     /// Keeps what the images refer to from a collection that has just begun to examine the host.

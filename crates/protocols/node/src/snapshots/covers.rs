@@ -1,4 +1,4 @@
-//! Renewing the [covers](tessel_host::cover_of) of this node's images, at whichever nodes lead their hosts.
+//! Renewing the [covers](cover_of) of this node's images, at whichever nodes lead their hosts.
 //!
 //! - A cover is counted from when it was asked for, so it ends here before it expires in the log.
 //! - The readers' nodes renew it too, in case this one is cut off from the leader.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tessel_base::Time;
 use tessel_wire::host::{Reply, Request};
-use tessel_wire::snapshot::CutId;
+use tessel_wire::snapshot::{CutId, cover_of};
 use tessel_wire::{Answer, HostId, Priority, Query, RequestId, Term};
 
 use super::post::Post;
@@ -90,6 +90,6 @@ pub fn renew(host: HostId, term: Term, post: &mut Post) -> Option<RequestId> {
     post.gateway.sound_out(host, post.now);
     let leader = post.gateway.sound_leader(host, post.now)?;
     let life_ms = post.gateway.holds().pace.snapshot_lease().as_millis() as u64;
-    let export = Query::Export(tessel_host::cover_of(host, term), life_ms);
+    let export = Query::Export(cover_of(host, term), life_ms);
     Some(post.ask(leader, host, Request::Query(Priority::default(), export.into())))
 }

@@ -37,7 +37,6 @@ use self::readers::Readers;
 use self::reads::Reads;
 use self::scans::Scans;
 use super::Node;
-use crate::rules;
 
 /// A turn answers no further read once its answers have this many bytes.
 const BYTES_PER_TURN: usize = 64 << 10;
@@ -55,6 +54,8 @@ pub struct Snapshots {
     stalled: Vec<Asked>,
     scans: Scans<Asked>,
     covers: Covers,
+    /// The orders that [wait for decisions](tessel_hosted::HostedReplica::must_wait).
+    settling: Vec<(Asker, CutId, Order)>,
     /// The images of replicas that have been discarded, for as long as they have readers.
     detached: Vec<(HostId, Images)>,
 }
@@ -70,7 +71,7 @@ type Asked = (Asker, CutId, Read);
 
 impl Snapshots {
     pub fn new(seed: u64) -> Self {
-        let (parts, out, asked, stalled, covers, detached) = Default::default();
+        let (parts, out, asked, stalled, covers, settling, detached) = Default::default();
         Self {
             ids: Ids::new(seed),
             parts,
@@ -79,6 +80,7 @@ impl Snapshots {
             stalled,
             scans: Scans::new(),
             covers,
+            settling,
             detached,
         }
     }
@@ -189,6 +191,15 @@ impl Node {
         cutter.poll(&mut post);
     }
 
+    /// Carries out the orders whose wait for decisions is over.
+    pub(super) fn settle_images(&mut self, now: Time) {
+        for (asker, cut, order) in std::mem::take(&mut self.snapshots.settling) {
+            if let Some(reply) = self.tell_replica(asker, Message::Order(cut, order), now) {
+                self.snapshot_parts(now).1.reply(asker, reply);
+            }
+        }
+    }
+
     fn poll_covers(&mut self, now: Time) {
         if now >= self.snapshots.covers.next_timer() {
             let mut covers = std::mem::take(&mut self.snapshots.covers);
@@ -210,6 +221,9 @@ impl Node {
         match (message, self.replicas.get_mut(&host)) {
             (Message::Pace | Message::Order(..), None) => return Some(lost(host)),
             (Message::Pace, Some(hosted)) => return Some(hosted.pace(now)),
+            (Message::Order(cut, order), Some(hosted)) if hosted.must_wait(cut, &order) => {
+                self.snapshots.settling.push((asker, cut, order))
+            }
             (Message::Order(cut, order), Some(hosted)) => {
                 if let Order::Hold | Order::HoldAndTell = order {
                     let Some((leader, mut step)) = hosted.as_leader(now) else {
@@ -260,7 +274,7 @@ impl Node {
             bytes += MIN_ANSWER_BYTES + reply.as_ref().map_or(0, Reply::weight);
             let is_covered =
                 self.snapshots.covers.is_renewed_after((asker.host, cut), self.oldest_cover(now))
-                    || !rules::ReferencesNeedCover.kept();
+                    || !tessel_base::rules::ReferencesNeedCover.kept();
             match reply {
                 Some(reply) if !is_covered && reply.has_refs() => {
                     self.snapshot_parts(now).1.reply(asker, lost(asker.host))

@@ -4,19 +4,16 @@
 //!   without writing or retrying needs no confirmation.
 //! - A call has at most two attempts on cuts before it parks or ends. Then it goes back to locks with
 //!   its first priority, so its attempts are still bounded.
-//! - The images keep what the body can reach in them from being reclaimed, but only while their
-//!   replicas lead. So the attempt adopts each reference that it has read, and only then checks that
-//!   the images which gave them still last, under the same leaders.
+//! - The call returns only once its reader [keeps](Reader::keep) each reference that the body has read.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use tessel_base::Time;
+use tessel_wire::limits;
 use tessel_wire::snapshot::Scope;
 use tessel_wire::worker::Request;
-use tessel_wire::{Answer, Query, Timestamp, limits};
 
 use super::{Call, Finish};
 use crate::attempt::Attempt;
@@ -105,11 +102,11 @@ impl Call {
         attempt: &Attempt,
         noted: Option<Stop>,
     ) -> Result<Finish, Error> {
+        let refs = attempt.view.refs().filter(|_| rules::RerunsAdoptFromCuts.kept()).collect();
+        let is_done = noted.is_none() && reader.keep(refs).await.is_ok();
         match noted {
             Some(Stop::Error(error)) => return Err(error),
-            None if self.keep_references(reader, attempt).await == Ok(true) => {
-                return Ok(Finish::Done);
-            }
+            None if is_done => return Ok(Finish::Done),
             _ => self.plan_rerun(attempt, false, false),
         }
         match (&mut self.cuts, reader.missed.get()) {
@@ -120,30 +117,5 @@ impl Call {
             (cuts, _) => *cuts = Cuts::RuledOut,
         }
         Ok(Finish::Rerun)
-    }
-
-    /// Returns whether the references that the attempt has read are now sure to be kept.
-    async fn keep_references(&mut self, reader: &Reader, attempt: &Attempt) -> Result<bool, Error> {
-        let (sources, priority) =
-            (Vec::from_iter(attempt.sources().keys().copied()), self.locks().priority);
-        if sources.is_empty() || !rules::RerunsAdoptFromCuts.kept() {
-            return Ok(true);
-        }
-        let mut owners = BTreeSet::new();
-        for var in attempt.obtained() {
-            self.worker.session().holds.adopt_if_unconfirmed(var);
-            owners.insert(var.host);
-        }
-        for host in owners {
-            self.worker.enrol_adopted(host, priority, 1).await?;
-        }
-        let nothing = Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER };
-        let queries = sources.iter().map(|&host| (host, nothing.clone())).collect();
-        let answers = self.worker.query(priority, 1, queries, Vec::new()).await?;
-        try_join_all(sources.iter().map(|&host| reader.check(host))).await?;
-        Ok(sources.iter().zip(answers).all(|(&host, answer)| {
-            let cut_in = reader.image(host).map(|image| image.term);
-            matches!(answer, Answer::Holds { term, .. } if cut_in == Ok(term))
-        }))
     }
 }
