@@ -125,9 +125,13 @@ impl Demand {
         use crate::feed::Want;
         let (name, done) = match &request.want {
             Want::Status(stamps) => return at_most(stamps.len(), limits::CONSUMERS, "consumers"),
-            Want::Subscribe(name, _) | Want::Unsubscribe(name) => (name, Timestamp::NEVER),
+            Want::Give(None) => return Ok(()),
+            Want::Subscribe(name, _)
+            | Want::Unsubscribe(name)
+            | Want::Give(Some(name))
+            | Want::Check(name, _) => (name, Timestamp::NEVER),
             Want::Keep(name, done) => (name, *done),
-            Want::Read { name, done, vars, .. } => {
+            Want::Read { name, done, vars, .. } | Want::ReadOn { name, done, vars, .. } => {
                 self.keys += vars.as_ref().map_or(0, Vec::len);
                 (name, *done)
             }

@@ -8,10 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::inspect::Outline;
-use crate::{Cell, Content, HostId, Key, Timestamp, Value, VarId, WallTime, limits};
+use crate::log::Mutation;
+use crate::{
+    Cell, Content, Format, HostId, HostTime, Key, Timestamp, Value, VarId, WallTime, frame, limits,
+};
 
-/// Why a cluster of format 0.2 has no feed.
-pub const OLD_FORMAT: &str = "a feed needs format 0.3; `tessel upgrade finalise` ends the upgrade";
+/// Why a cluster refuses a [`Want`] of a later format than its own.
+pub const OLD_FORMAT: &str =
+    "this request about the feed needs a later format; `tessel upgrade finalise` ends the upgrade";
 
 /// Fails unless a consumer may have this name, which is shown in metrics and tables.
 pub fn check_name(name: &str) -> Result<(), String> {
@@ -84,6 +88,9 @@ pub enum Lapse {
     Passed(HostId),
     #[error("a host has lost its part of a transaction")]
     Torn,
+    /// Since format 0.4.
+    #[error("host {0} has not given it this position, or has since gone back to an earlier state")]
+    NeverGiven(HostId),
 }
 
 /// What a host's clocks showed when it accepted a part.
@@ -148,9 +155,10 @@ pub enum Change {
         value: Value,
         is_put: bool,
     },
-    /// A variable was reclaimed. One that was dormant is not read back for its form, and is called a `Var`.
+    /// A variable was reclaimed. Without [`Edit::DormantForms`], one that was dormant is called a `Var`.
     Free(VarId, Form),
     /// Any other [mutation of a variable](crate::log::Mutation::variable), such as its creation, encoded.
+    /// At a host's root it may be a [reading of the host's clocks for timers](Self::of_time).
     Other(VarId, Bytes),
     /// No change, but what a cell of a record table held that the transaction relied on. A count's index
     /// is a hash, so only its record can say whose count it is.
@@ -158,6 +166,20 @@ pub enum Change {
 }
 
 impl Change {
+    /// No change, but what a host's clocks for delays and leases showed at the transaction's time.
+    pub fn of_time(host: HostId, time: HostTime) -> Self {
+        Self::Other(VarId::root(host), frame::encode(&Mutation::Time(time)).into())
+    }
+
+    /// The inverse of [`Self::of_time`].
+    pub fn time(&self) -> Option<HostTime> {
+        let Self::Other(var, encoded) = self else { return None };
+        match var.is_inborn().then(|| frame::decode(encoded))? {
+            Ok(Mutation::Time(time)) => Some(time),
+            _ => None,
+        }
+    }
+
     pub fn var(&self) -> VarId {
         match *self {
             Self::Cell { key, .. } | Self::Item { key, .. } | Self::Context(key, _) => key.var,
@@ -218,8 +240,15 @@ pub enum Edit {
     /// Drops the entries before the one with this number.
     Trim(u64),
     Consumer(Box<(String, Option<Consumer>)>),
-    /// Adds entries. Only a snapshot has this.
+    /// Adds entries that follow from no mutation of a variable.
     Entries(Vec<Entry>),
+    /// This consumer may have been given any position up to this stamp. This and the rest are since
+    /// format 0.4.
+    Given(Box<(String, Timestamp)>),
+    /// The position of the cut with this stamp has been given out.
+    Cut(Timestamp),
+    /// The dormant variables that the next part frees are recorded with their own forms.
+    DormantForms,
 }
 
 /// A [query](crate::Query::Feed) about the feed. It first raises the host's clock to `at`.
@@ -242,6 +271,29 @@ pub enum Want {
     Read { name: String, done: Timestamp, from: Option<u64>, vars: Option<Vec<VarId>> },
     /// Gets `Status`, with the lag behind each of these stamps.
     Status(Vec<Timestamp>),
+    /// Records that the stamp `at` is given out, as the start of this consumer or else as a cut's
+    /// position. Gets `Done`. This and the rest are since format 0.4.
+    Give(Option<String>),
+    /// Gets `Done` if the consumer may go on from this stamp, and otherwise `Lapsed`.
+    Check(String, Timestamp),
+    /// As `Read`, after a `Check` of the stamp that the consumer has `reached`.
+    ReadOn {
+        name: String,
+        done: Timestamp,
+        from: Option<u64>,
+        vars: Option<Vec<VarId>>,
+        reached: Timestamp,
+    },
+}
+
+impl Want {
+    /// The format that a cluster must use before it is asked this.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::Give(_) | Self::Check(..) | Self::ReadOn { .. } => Format::V0_4,
+            _ => Format::V0_3,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::rc::Rc;
 
-use tessel_state::{State, Variable};
+use tessel_state::{Replayer, State, Variable};
 use tessel_wire::feed::{Change, Form, Lapse, Position, Terms, Transaction};
 use tessel_wire::jobs::{Job, Stage, TALLY, dead_letters_of};
 use tessel_wire::log::Mutation;
@@ -177,6 +177,7 @@ impl Record {
         let freed = BTreeSet::from_iter(
             changes.filter(|it| matches!(it, Change::Free(..))).map(Change::var),
         );
+        let mut replayer = Replayer::default();
         for backup in backups.clone() {
             let [from, to] =
                 [replayed.stamp, backup.stamp.max(replayed.stamp)].map(Position::after);
@@ -186,7 +187,9 @@ impl Record {
                 }
                 let mut changes = transaction.changes.clone();
                 replayed.hosts.values().for_each(|state| state.locate_letters(&mut changes));
-                changes.iter().try_for_each(|it| apply(&mut replayed.hosts, it, *position))?;
+                changes
+                    .iter()
+                    .try_for_each(|it| apply(&mut replayer, &mut replayed.hosts, it, *position))?;
             }
             replayed.stamp = to.stamp;
             let all = replayed.hosts.values().chain(backup.hosts.values());
@@ -295,7 +298,7 @@ fn comparable(index: u64, content: &Content) -> Result<Content, Value> {
     Ok(Content::Value(Job { place: Default::default(), ..job }.to_value()))
 }
 
-fn apply(hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {
+fn apply(replayer: &mut Replayer, hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {
     let host = change.var().host;
     hosts.entry(host).or_insert_with(|| State::founding(host));
     let state = &hosts[&host];
@@ -331,7 +334,7 @@ fn apply(hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {
         ));
     }
     let state = hosts.get_mut(&host).expect("it was added above");
-    state.replay(change.clone()).expect("a host has encoded it");
+    replayer.apply(state, change.clone()).expect("a host has encoded it");
     Ok(())
 }
 

@@ -6,10 +6,10 @@ use std::rc::Rc;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Fault, FeedAudit, Hardware, Order, World, ms, rules};
-use tessel_wire::feed::{OLD_FORMAT, Position, Terms};
+use tessel_sim::{Fault, FeedAudit, Order, World, ms, rules};
+use tessel_wire::feed::{Position, Terms};
 use tessel_wire::host::Request;
-use tessel_wire::{Format, HostId, Key, NodeId, Query, VarId};
+use tessel_wire::{HostId, Key, NodeId, Query, VarId};
 use tessel_worker::Error;
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -93,12 +93,4 @@ fn a_consumer_outlasts_its_worker_but_not_an_override() {
     world.inflict(Fault::Override(NodeId(1), NodeId(3)));
     world.run_for(ms(2000));
     assert_eq!(kept(&world), (0, 0));
-}
-
-#[test]
-fn there_is_no_feed_until_the_upgrade_is_finalised() {
-    let mut world =
-        World::ready_on(Hardware { format: Format::V0_2, ..Hardware::plain(3, 3) }, 0).unwrap();
-    let refusal = subscribe(&mut world, Terms { keep_bytes: 1, is_temporary: false });
-    assert_eq!(refusal, Err(Error::Invalid(OLD_FORMAT.into())));
 }

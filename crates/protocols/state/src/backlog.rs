@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use imbl::Vector;
+use imbl::{OrdSet, Vector};
 use rustc_hash::FxHashMap;
 use tessel_wire::feed::{Acceptance, Change, Consumer, Edit, Entry, Form, Header};
 use tessel_wire::log::Mutation;
@@ -17,15 +17,23 @@ use super::{State, Undo};
 
 /// A snapshot starts another mutation once one has entries of this weight.
 const SLICE_BYTES: usize = 256 << 10;
+/// Only this many of the latest cuts' positions are remembered.
+const CUTS_KEPT: usize = 1 << 16;
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Backlog {
     consumers: BTreeMap<String, Consumer>,
+    /// The highest stamp that each consumer may have been given.
+    given: BTreeMap<String, Timestamp>,
+    /// The stamps of the cuts whose positions have been given out, and that some consumer has yet to pass.
+    cuts: OrdSet<Timestamp>,
     /// Whether some consumer has not lapsed.
     is_recording: bool,
     /// Whether a part has begun and not ended. That is never so between two entries of the log.
     is_in_part: bool,
+    /// See [`Edit::DormantForms`]. It too is never so between two entries.
+    has_dormant_forms: bool,
     accepted: FxHashMap<u64, Acceptance>,
     entries: Vector<Entry>,
     /// The number of the first entry.
@@ -37,6 +45,16 @@ impl Backlog {
     /// The consumers by name, with those that have lapsed.
     pub fn consumers(&self) -> &BTreeMap<String, Consumer> {
         &self.consumers
+    }
+
+    /// The highest stamp that each consumer may have been given. Format 0.3 did not record that.
+    pub fn given(&self) -> &BTreeMap<String, Timestamp> {
+        &self.given
+    }
+
+    /// Whether the position of a cut with this stamp has been given out.
+    pub fn has_cut(&self, stamp: Timestamp) -> bool {
+        self.cuts.contains(&stamp)
     }
 
     /// Whether any consumer wants the host's changes.
@@ -106,6 +124,8 @@ impl Backlog {
             (!slice.is_empty()).then_some(Edit::Entries(slice))
         });
         (self.consumers.into_iter().map(|(name, it)| Edit::Consumer((name, Some(it)).into())))
+            .chain(self.given.into_iter().map(|it| Edit::Given(it.into())))
+            .chain(self.cuts.into_iter().map(Edit::Cut))
             .chain(accepted.map(|(tie, it)| Edit::Accepted(tie, Some(it))))
             .chain((self.first > 0).then_some(Edit::Trim(self.first)))
             .chain(slices)
@@ -134,11 +154,18 @@ impl Backlog {
     }
 
     fn set_consumer(&mut self, name: String, consumer: Option<Consumer>) {
+        if consumer.is_none() {
+            self.given.remove(&name);
+        }
         match consumer {
             Some(consumer) => self.consumers.insert(name, consumer),
             None => self.consumers.remove(&name),
         };
-        self.is_recording = self.consumers.values().any(|it| it.lapse.is_none());
+        let last = self.consumers.values().filter(|it| it.lapse.is_none()).map(|it| it.done).min();
+        self.is_recording = last.is_some();
+        while self.cuts.get_min().is_some_and(|&cut| last.is_none_or(|done| cut <= done)) {
+            self.cuts.remove_min();
+        }
         if !self.is_recording {
             self.accepted = FxHashMap::default();
         }
@@ -168,12 +195,26 @@ impl State {
                     self.backlog.push(Entry::Change(Change::Context(key, content)));
                 }
             }
-            Edit::End => self.backlog.is_in_part = false,
+            Edit::DormantForms => self.backlog.has_dormant_forms = true,
+            Edit::End => (self.backlog.is_in_part, self.backlog.has_dormant_forms) = (false, false),
             Edit::Closed(mark) => self.backlog.push(Entry::Closed(mark)),
             Edit::Entries(entries) => entries.into_iter().for_each(|it| self.backlog.push(it)),
             Edit::Trim(first) => {
                 let old = self.backlog.clone();
                 self.backlog.trim(first);
+                return Undo::Backlog(old.into());
+            }
+            Edit::Given(given) => {
+                let old = self.backlog.clone();
+                self.backlog.given.insert(given.0, given.1);
+                return Undo::Backlog(old.into());
+            }
+            Edit::Cut(stamp) => {
+                let old = self.backlog.clone();
+                self.backlog.cuts.insert(stamp);
+                if self.backlog.cuts.len() > CUTS_KEPT {
+                    self.backlog.cuts.remove_min();
+                }
                 return Undo::Backlog(old.into());
             }
             Edit::Consumer(consumer) => {
@@ -191,7 +232,10 @@ impl State {
         if let Mutation::Free(vars) = mutation {
             for &var in vars {
                 let form = self.variable(var).map(|it| it.outline().into());
-                if let Some(form) = form.or(self.variables.is_dormant(var).then_some(Form::Var)) {
+                let dormant = self.variables.dormant_form(var);
+                let dormant =
+                    dormant.map(|it| if self.backlog.has_dormant_forms { it } else { Form::Var });
+                if let Some(form) = form.or(dormant) {
                     self.backlog.push(Entry::Change(Change::Free(var, form)));
                 }
             }
@@ -279,6 +323,24 @@ mod tests {
         let mut rebuilt = State::default();
         before.clone().into_mutations().for_each(|mutation| rebuilt.apply(mutation));
         assert_eq!([leader.state().backlog(), rebuilt.backlog()], [before.backlog(); 2]);
+    }
+
+    #[test]
+    fn a_dormant_variable_is_reclaimed_with_its_own_form() {
+        let header = Header {
+            tie: 1,
+            participants: 1,
+            accepted: Acceptance::default(),
+            applied: Timestamp(2),
+        };
+        let mut leader = recording();
+        leader.mutation(Mutation::Sleep(vec![VAR]));
+        [Edit::DormantForms, Edit::Begin(header)]
+            .into_iter()
+            .for_each(|it| leader.mutation(Mutation::Feed(it)));
+        leader.mutation(Mutation::Free(vec![VAR]));
+        let freed = Entry::Change(Change::Free(VAR, Form::CounterArray { len: 100 }));
+        assert_eq!(leader.state().backlog().entries_from(0).last(), Some(&freed));
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! A **bundle**: variables that went dormant (were spilled to disk) together.
 //!
 //! A bundle never changes, and every clone of a state shares it. It starts out in memory, and the
-//! driver moves it to disk in its own time. Only the references that it contains stay in memory, so
+//! driver moves it to disk in its own time. Only its forms and the references in it stay in memory, so
 //! that a collection never reads the disk.
 
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+use tessel_wire::feed::Form;
 use tessel_wire::log::Mutation;
 use tessel_wire::{VarId, frame};
 
@@ -19,7 +20,7 @@ const NAMELESS: VarId = VarId::root(tessel_wire::HostId::DIRECTORY);
 pub struct Bundle {
     /// A large variable takes long to scan, so this is usually left to the thread that spills it.
     listed: OnceLock<Listed>,
-    len: usize,
+    forms: Box<[Form]>,
     weight: usize,
     body: Mutex<Body>,
 }
@@ -44,9 +45,10 @@ pub trait Spilled: Send + Sync {
 
 impl Bundle {
     pub(super) fn new(variables: Vec<Variable>) -> Arc<Self> {
-        let (len, weight) = (variables.len(), variables.iter().map(|it| it.weight()).sum());
+        let forms = variables.iter().map(|it| it.outline().into()).collect();
+        let weight = variables.iter().map(|it| it.weight()).sum();
         let body = Mutex::new(Body::Memory(variables.into()));
-        Arc::new(Self { listed: OnceLock::new(), len, weight, body })
+        Arc::new(Self { listed: OnceLock::new(), forms, weight, body })
     }
 
     /// Hands `write` a record for each variable, and from then on reads them from what it returns.
@@ -99,7 +101,11 @@ impl Bundle {
     }
 
     pub(super) fn mean_weight(&self) -> usize {
-        self.weight / self.len
+        self.weight / self.forms.len()
+    }
+
+    pub(super) fn form(&self, slot: usize) -> Form {
+        self.forms[slot]
     }
 
     fn body(&self) -> MutexGuard<'_, Body> {
@@ -109,7 +115,7 @@ impl Bundle {
 
 impl fmt::Debug for Bundle {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "a bundle of {}", self.len)
+        write!(f, "a bundle of {}", self.forms.len())
     }
 }
 

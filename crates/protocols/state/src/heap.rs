@@ -105,6 +105,11 @@ impl Heap {
         self.dormant.contains_key(&var)
     }
 
+    /// The form of a variable, if it is dormant.
+    pub(super) fn dormant_form(&self, var: VarId) -> Option<tessel_wire::feed::Form> {
+        self.dormant.get(&var).map(|it| it.bundle.form(it.slot))
+    }
+
     /// How many variables are in memory. An array, bag, queue or table counts as one.
     pub fn live_count(&self) -> usize {
         self.live.len()

@@ -36,6 +36,7 @@ pub use jobs::{QueueView, Surroundings};
 use living::Live;
 pub use purged_keys::PurgedKeys;
 pub use references::References;
+pub use replay::Replayer;
 use rustc_hash::FxBuildHasher;
 pub use set::VarSet;
 pub use speculative::{Changed, FULL_BATCH_BYTES, Position, SpeculativeState};

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::feed::{self as wire, Form};
 use tessel_wire::jobs::{Job, JobKey, State};
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterId, Content, Delivery, Freeze, Key, Shape, Value, VarId, frame};
+use tessel_wire::{ClusterId, Content, Delivery, Freeze, Key, Shape, Value, VarId, expiry, frame};
 use tessel_worker::field_count;
 
 use super::Position;
@@ -215,6 +215,9 @@ impl Decoder<'_> {
             }
             return;
         };
+        if has_same_entries(old, new) {
+            return;
+        }
         let [mut old, new] =
             [(0, old), (1, new)].map(|(nth, it)| self.records.entries(cell.var, it, nth));
         let is_consumer = |key: &Dynamic| {
@@ -284,6 +287,11 @@ impl Records {
                         (&Content::Count(old), &Content::Count(new)) => {
                             _ = records.counts.insert(key, [old, new])
                         }
+                        (Content::Value(old), Content::Value(new))
+                            if has_same_entries(old, new) =>
+                        {
+                            _ = unchanged.insert(key, new)
+                        }
                         _ => _ = unchanged.remove(&key),
                     }
                 }
@@ -312,6 +320,12 @@ impl Records {
         }
         entries
     }
+}
+
+/// Whether two cells of a table differ at most in when their entry expires.
+fn has_same_entries(a: &Value, b: &Value) -> bool {
+    (expiry::of(a).is_some() || expiry::of(b).is_some())
+        && expiry::with(a, None).is_some_and(|a| Some(a) == expiry::with(b, None))
 }
 
 /// Whether two values are stored alike. `==` would tell a NaN from itself, and not 0.0 from -0.0.

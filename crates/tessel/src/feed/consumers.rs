@@ -10,7 +10,7 @@ use tessel_wire::{ClusterId, Value};
 use tessel_worker::Standing;
 
 use super::Position;
-use super::selection::Digest;
+use super::selection::{Digest, Digests, Selection};
 use crate::{Attempt, Error, Result, TVar, Tessel, Tx};
 
 /// The name of a consumer's variable is this, and then the consumer's own.
@@ -35,6 +35,10 @@ pub enum Loss {
         "a collection that it follows has been spread anew; drop it, and start again from a snapshot"
     )]
     Respread,
+    #[error(
+        "it was made to follow other variables; open it with those, or drop it and start again from a snapshot"
+    )]
+    OtherVariables,
 }
 
 /// How a consumer is doing. See [`Tessel::feeds`].
@@ -69,10 +73,9 @@ struct Saved {
 
 impl Saved {
     /// The saved position, and the one to read on from.
-    fn range(self, cluster: ClusterId, selection: Digest) -> Result<[wire::Position; 2]> {
+    fn range(self, cluster: ClusterId) -> Result<[wire::Position; 2]> {
         let saved = self.tessel_feed_position;
-        let start = if selection == self.selection { self.quiet_until.max(saved) } else { saved };
-        Ok([saved.within(cluster)?, start.within(cluster)?])
+        Ok([saved.within(cluster)?, self.quiet_until.max(saved).within(cluster)?])
     }
 }
 
@@ -87,7 +90,6 @@ pub(super) fn is_saved_position(value: &Value) -> bool {
 pub(super) struct Bookmark {
     var: TVar<Saved>,
     opening: u32,
-    selection: Digest,
 }
 
 impl Bookmark {
@@ -96,17 +98,21 @@ impl Bookmark {
         tessel: &Tessel,
         name: &str,
         terms: Terms,
-        selection: Digest,
+        selection: &Selection,
     ) -> Result<(Self, [wire::Position; 2])> {
-        let (path, mut start) = (path_of(name)?, None);
-        loop {
+        let (path, digests) = (path_of(name)?, selection.digests());
+        let take = |start| {
             let path = path.clone();
-            let take = async move |tx: &Tx| Self::take(tx, &path, start, selection).await;
-            if let Some(opened) = tessel.atomically(take).await? {
-                return Ok(opened);
-            }
-            let at = tessel.link().worker.subscribe(name, terms).await.map_err(Error::from_core)?;
-            start = Some(Position::new(tessel.cluster(), at));
+            tessel.atomically(async move |tx: &Tx| Self::take(tx, &path, start, digests).await)
+        };
+        if let Some(opened) = take(None).await? {
+            return Ok(opened);
+        }
+        let start =
+            Position::new(tessel.cluster(), subscribe(tessel, name, terms, selection).await?);
+        match take(Some(start)).await {
+            Ok(opened) => Ok(opened.expect("it makes a consumer that is missing")),
+            Err(error) => Err(withdraw(tessel, name, error).await),
         }
     }
 
@@ -114,7 +120,7 @@ impl Bookmark {
         tx: &Tx,
         path: &str,
         start: Option<Position>,
-        selection: Digest,
+        digests: Digests,
     ) -> Attempt<Option<(Self, [wire::Position; 2])>> {
         let var = match (find(tx, path).await?, start) {
             (Some(var), _) => var,
@@ -123,18 +129,17 @@ impl Bookmark {
                 let var = tx.var(Saved {
                     tessel_feed_position: at,
                     quiet_until: at,
-                    selection,
+                    selection: digests.own,
                     openings: 0,
                 })?;
                 tx.register(path, &var).await.map(|()| var)?
             }
         };
         let saved = reopen(tx, &var).await?;
-        let range = saved.range(tx.welcome.cluster, selection)?;
-        if selection.is_respread(saved.selection) {
-            return Err(Error::FeedLost(Loss::Respread).into());
-        }
-        Ok(Some((Self { var, opening: saved.openings, selection }, range)))
+        let range = saved.range(tx.welcome.cluster)?;
+        digests.check(saved.selection).map_err(Error::FeedLost)?;
+        var.write(tx, Saved { selection: digests.own, ..saved })?;
+        Ok(Some((Self { var, opening: saved.openings }, range)))
     }
 
     pub async fn save(&self, tessel: &Tessel, position: Position) -> Result<[wire::Position; 2]> {
@@ -145,7 +150,7 @@ impl Bookmark {
     pub async fn save_in(&self, tx: &Tx, position: Position) -> Attempt<[wire::Position; 2]> {
         let old = self.read(tx).await?;
         let new = Saved { tessel_feed_position: position, ..old };
-        let range = new.range(tx.welcome.cluster, self.selection)?;
+        let range = new.range(tx.welcome.cluster)?;
         if position < old.tessel_feed_position {
             return Err(Error::FeedLost(Loss::Saved(old.tessel_feed_position)).into());
         }
@@ -159,15 +164,15 @@ impl Bookmark {
         tessel: &Tessel,
         [from, to]: [wire::Position; 2],
     ) -> Result<wire::Position> {
-        let (bookmark, cluster, selection) = (self.clone(), tessel.cluster(), self.selection);
+        let (bookmark, cluster) = (self.clone(), tessel.cluster());
         let skip = async move |tx: &Tx| {
             let saved = bookmark.read(tx).await?;
-            let [position, start] = saved.range(cluster, selection)?;
+            let [position, start] = saved.range(cluster)?;
             if position < from || to <= start {
                 return Ok(start);
             }
             let quiet_until = Position::new(cluster, to);
-            bookmark.var.write(tx, Saved { quiet_until, selection, ..saved }).map(|()| to)
+            bookmark.var.write(tx, Saved { quiet_until, ..saved }).map(|()| to)
         };
         tessel.atomically(skip).await
     }
@@ -181,17 +186,47 @@ impl Bookmark {
     }
 }
 
+/// Has the hosts keep their changes for a new consumer, and returns where it starts.
+pub(super) async fn subscribe(
+    tessel: &Tessel,
+    name: &str,
+    terms: Terms,
+    selection: &Selection,
+) -> Result<wire::Position> {
+    let subscribe = async {
+        let start = tessel.link().worker.subscribe(name, terms).await.map_err(Error::from_core)?;
+        // The feed would not show a spread that has ended since the parts were read.
+        selection.check_parts(tessel).await.map(|()| start)
+    };
+    match subscribe.await {
+        Err(error) => Err(withdraw(tessel, name, error).await),
+        start => start,
+    }
+}
+
+/// Has the hosts forget a consumer that `error` kept from being made, unless another opener has made it.
+async fn withdraw(tessel: &Tessel, name: &str, error: Error) -> Error {
+    let path = format!("{PREFIX}{name}");
+    let is_made = async move |tx: &Tx| Ok(find(tx, &path).await?.is_some());
+    if let Ok(false) = tessel.atomically(is_made).await {
+        _ = tessel.link().worker.unsubscribe(name).await;
+    }
+    error
+}
+
 impl Tessel {
     /// Ends a consumer, if there is one with this name, so that the hosts keep nothing more for it.
     pub async fn drop_feed(&self, name: &str) -> Result<()> {
         let path = path_of(name)?;
-        self.link().worker.unsubscribe(name).await.map_err(Error::from_core)?;
+        // If some host is down, this fails before anything has changed.
+        self.link().worker.standings(&[]).await.map_err(Error::from_core)?;
         let unregister = async move |tx: &Tx| {
             let Some(var) = find(tx, &path).await? else { return Ok(()) };
             reopen(tx, &var).await?;
             tx.unregister(&path).await.map(drop)
         };
-        self.atomically(unregister).await
+        self.atomically(unregister).await?;
+        self.link().worker.unsubscribe(name).await.map_err(Error::from_core)
     }
 
     /// Every consumer of the feed, in the order of their names.

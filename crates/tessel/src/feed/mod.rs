@@ -109,6 +109,9 @@ impl Tessel {
     /// Opens the consumer with this name, to follow the changes `of` some variables and collections, or
     /// of everything if there are none. A new consumer starts now, and any other at its saved position.
     ///
+    /// A consumer follows the same variables for as long as it exists. To open it with others fails with
+    /// [`Error::FeedLost`], and leaves it as it was.
+    ///
     /// Whoever had the consumer open before can save no more, and soon gets [`Error::FeedLost`].
     pub async fn feed(&self, name: &str, of: impl IntoIterator<Item = AnyHandle>) -> Result<Feed> {
         let (name, of) = (Some(name.to_owned()), of.into_iter().collect());
@@ -122,14 +125,13 @@ impl Tessel {
         let terms = Terms { keep_bytes, is_temporary: options.name.is_none() };
         let (name, bookmark, [saved, start]) = match options.name {
             Some(name) => {
-                let (bookmark, range) =
-                    Bookmark::open(self, &name, terms, selection.digest()).await?;
+                let (bookmark, range) = Bookmark::open(self, &name, terms, &selection).await?;
                 (name, Some(bookmark), range)
             }
             None => {
                 let name = format!("temporary-{:016x}", crate::link::random());
-                let start = self.link().worker.subscribe(&name, terms).await;
-                (name, None, [start.map_err(Error::from_core)?; 2])
+                let start = consumers::subscribe(self, &name, terms, &selection).await?;
+                (name, None, [start; 2])
             }
         };
         let reader = Reader::new(self.link().worker.follow(&name, selection.vars(), start), saved);
@@ -182,10 +184,18 @@ impl Feed {
         reader.ready.is_empty().then(|| reader.follower.complete_until().into())
     }
 
+    /// The latest time that any host's clock shows.
+    #[doc(hidden)]
+    pub async fn latest_wall_time(&self) -> Result<tessel_wire::WallTime> {
+        self.0.tessel.link().worker.latest_wall_time().await.map_err(Error::from_core)
+    }
+
     /// Records that the consumer is done with everything up to `position`. It resumes there when it is
     /// next opened. A saved position never goes back.
     pub async fn save(&self, position: Position) -> Result<()> {
-        self.bookmark()?.save(&self.0.tessel, position).await.map(drop)
+        let bookmark = self.bookmark()?;
+        self.check_given(position).await?;
+        bookmark.save(&self.0.tessel, position).await.map(drop)
     }
 
     /// As [`save`](Self::save), as part of a transaction. So what the transaction does about the changes
@@ -197,11 +207,13 @@ impl Feed {
     }
 
     /// Saves `position`, and goes on from there. Use it with a snapshot's position, or with one that is
-    /// kept in another database, beside the changes that it covers.
+    /// kept in another database, beside the changes that it covers. A position that the cluster has not
+    /// given, or has lost, fails with [`Error::FeedLost`].
     pub async fn seek(&self, position: Position) -> Result<()> {
         let (Shared { tessel, name, selection, .. }, mut reader) =
             (&*self.0, self.0.reader.lock().await);
         selection.check_parts(tessel).await?;
+        self.check_given(position).await?;
         let [saved, start] = match &self.0.bookmark {
             Some(bookmark) => bookmark.save(tessel, position).await?,
             None => [position.within(tessel.cluster())?; 2],
@@ -225,6 +237,15 @@ impl Feed {
                 .await
                 .map_err(Error::from_core),
         }
+    }
+
+    async fn check_given(&self, position: Position) -> Result<()> {
+        let Shared { tessel, name, .. } = &*self.0;
+        let at = position.within(tessel.cluster())?;
+        if position <= self.position() {
+            return Ok(());
+        }
+        tessel.link().worker.check_position(name, at).await.map_err(Error::from_core)
     }
 
     fn bookmark(&self) -> Result<&Bookmark> {

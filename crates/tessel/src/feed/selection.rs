@@ -30,6 +30,8 @@ pub(super) struct Selection {
     roles: BTreeMap<VarId, Vec<(Id, Role)>>,
     /// The variables that list the parts of the chosen collections.
     lists: BTreeSet<VarId>,
+    /// For each copy that is followed, its variable's first copy, which release 0.3 followed instead.
+    first_copies: BTreeMap<VarId, VarId>,
     pub has_everything: bool,
 }
 
@@ -37,7 +39,15 @@ impl Selection {
     pub async fn of(tessel: &Tessel, handles: Vec<AnyHandle>, everything: bool) -> Result<Self> {
         let handles = BTreeMap::from_iter(handles.into_iter().map(|it| (it.id(), it)));
         let mut roles = BTreeMap::<_, Vec<_>>::new();
+        let mut first_copies = BTreeMap::new();
         for (id, handle) in handles.clone() {
+            if id.kind == Kind::Copied {
+                let [own, first] =
+                    tessel.atomically(async move |tx| copies_of(tx, &handle).await).await?;
+                roles.entry(own).or_default().push((id, Role::Cell(0)));
+                first_copies.insert(own, first);
+                continue;
+            }
             for (var, role) in
                 tessel.atomically(async move |tx| stored_in(tx, &handle).await).await?
             {
@@ -45,7 +55,8 @@ impl Selection {
             }
         }
         let lists = handles.keys().filter(|id| can_be_respread(id.kind)).map(|id| id.var).collect();
-        Ok(Self { has_everything: everything || handles.is_empty(), handles, roles, lists })
+        let has_everything = everything || handles.is_empty();
+        Ok(Self { has_everything, handles, roles, lists, first_copies })
     }
 
     /// The variables to ask the hosts for, or `None` for all.
@@ -77,11 +88,19 @@ impl Selection {
         self.roles.get(&var).map_or(&[], Vec::as_slice)
     }
 
-    pub fn digest(&self) -> Digest {
+    pub fn digests(&self) -> Digests {
         let ids = self.handles.keys().filter(|_| !self.has_everything);
         let chosen = ids.fold(0, |seed, id| XxHash64::oneshot(seed, id.to_string().as_bytes()));
-        let stored = XxHash64::oneshot(0, &frame::encode(&self.vars()));
-        Digest { chosen: chosen as u32, stored: stored as u32 }
+        let digest = |vars: Option<BTreeSet<VarId>>| Digest {
+            chosen: chosen as u32,
+            stored: XxHash64::oneshot(0, &frame::encode(&vars)) as u32,
+        };
+        let first_copy = |var| self.first_copies.get(&var).copied().unwrap_or(var);
+        Digests {
+            own: digest(self.vars()),
+            of_0_3: digest(self.vars().map(|vars| vars.into_iter().map(first_copy).collect())),
+            has_parts: !self.lists.is_empty(),
+        }
     }
 }
 
@@ -92,10 +111,23 @@ pub(super) struct Digest {
     stored: u32,
 }
 
-impl Digest {
-    /// Whether it is of the same collections as an `earlier` one, but of other parts.
-    pub fn is_respread(self, earlier: Self) -> bool {
-        self.chosen == earlier.chosen && self.stored != earlier.stored
+/// What a selection is compared by, with the one that a consumer was made for.
+#[derive(Clone, Copy)]
+pub(super) struct Digests {
+    pub own: Digest,
+    of_0_3: Digest,
+    has_parts: bool,
+}
+
+impl Digests {
+    pub fn check(self, saved: Digest) -> Result<(), Loss> {
+        if saved.chosen != self.own.chosen {
+            Err(Loss::OtherVariables)
+        } else if self.has_parts && ![self.own, self.of_0_3].contains(&saved) {
+            Err(Loss::Respread)
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -109,13 +141,6 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
     let id = tx.admit(handle)?;
     Ok(match id.kind {
         Kind::Var | Kind::Counter | Kind::MVar | Kind::Sem => vec![(id.var, Role::Cell(id.extent))],
-        Kind::Copied => {
-            let copies = Copies::listed_in(&tx.core.read(id.var.head()).await?);
-            vec![(
-                copies.ok_or(Error::Mislabelled(id.var.head()))?.all()[0].value.var,
-                Role::Cell(0),
-            )]
-        }
         Kind::WorkQueue => vec![(WorkQueue { root: id.var, max_tries: 1 }.ready(), Role::WHOLE)],
         Kind::Chan => {
             let why = format!("a feed cannot follow the channel {id}; read a `dup` of it instead");
@@ -125,6 +150,15 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
         kind if can_be_respread(kind) => parts_of(tx, handle).await?,
         _ => vec![(id.var, Role::WHOLE)],
     })
+}
+
+/// The values of two of a variable's copies: the one beside its root, which it has always had, and the first.
+async fn copies_of(tx: &Tx, copied: &AnyHandle) -> Attempt<[VarId; 2]> {
+    let root = tx.admit(copied)?.var.head();
+    let copies = Copies::listed_in(&tx.core.read(root).await?).ok_or(Error::Mislabelled(root))?;
+    let (first, mut all) = (&copies.all()[0], copies.all().iter());
+    Ok([all.find(|it| it.value.host() == root.host()).unwrap_or(first), first]
+        .map(|it| it.value.var))
 }
 
 /// It reads the list, since the one that the connection remembers may be out of date.

@@ -192,3 +192,56 @@ async fn a_job_is_an_entry_from_its_claim_to_its_end() {
     assert!(all.iter().all(|it| it.key == all[0].key));
     assert_eq!(all[2].value.to_string(), r#"{"job": 7, "state": "leased", "tries": 1}"#);
 }
+
+#[tokio::test]
+async fn a_count_that_changes_as_its_record_is_renewed_is_told_as_a_field() {
+    let (tessel, _folder) = alone().await;
+    let records = tessel.record_map::<u8, BTreeMap<String, i64>>(&["a", "b"]).await.unwrap();
+    let record = BTreeMap::from([("a".to_owned(), 1), ("b".to_owned(), 2)]);
+    tessel.atomically(async |tx| records.insert(tx, 1, &record).await).await.unwrap();
+    let feed = tessel.feed("it", [records.clone().erase()]).await.unwrap();
+    let renew = async |tx: &Tx| {
+        records.add(tx, 1, "a", 1).await?;
+        records.expire(tx, 1, Duration::from_secs(3600)).await
+    };
+    tessel.atomically(renew).await.unwrap();
+    assert_eq!(told(&drain(&tessel, &feed).await), ["record-map set 1a 2"]);
+}
+
+#[tokio::test]
+async fn other_variables_and_a_position_that_was_never_given_are_refused_and_lose_nothing() {
+    let (tessel, _folder) = alone().await;
+    let (x, y) = (tessel.var(0).await.unwrap(), tessel.var(0).await.unwrap());
+    let feed = tessel.feed("it", [x.erase()]).await.unwrap();
+    set(&tessel, &x, 1).await;
+    let other = tessel.feed("it", [y.erase()]).await;
+    assert!(matches!(other, Err(Error::FeedLost(Loss::OtherVariables))));
+    let future =
+        format!("{}-{:016x}-{:016x}-00000000", tessel.cluster(), 1_u64 << 50, 0).parse().unwrap();
+    for refusal in [feed.seek(future).await, feed.save(future).await] {
+        assert!(matches!(refusal, Err(Error::FeedLost(Loss::Lapsed(_)))));
+    }
+    assert_eq!(told(&drain(&tessel, &feed).await), ["var set nil 1"]);
+    feed.save(feed.position()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_consumer_of_a_copied_variable_goes_on_once_a_lower_host_has_a_copy() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let (low, high) = (cluster.worker(0).await, cluster.worker(2).await);
+    let setting = high.atomically(async |tx| tx.copied(&[tessel::HostId(2)], 5)).await.unwrap();
+    high.feed("it", [setting.erase()]).await.unwrap();
+    let (same, total) = (tessel::binding::adopt(&low, setting.id()), low.var(0).await.unwrap());
+    let same: tessel::TCopied<i32> = same.cast().unwrap();
+    eventually(async || {
+        let copy = async |tx: &Tx| total.write(tx, total.read(tx).await? + same.read(tx).await?);
+        low.atomically(copy).await.unwrap();
+        let root = high.atomically(async |tx| tessel::binding::read(tx, setting.id().key()).await);
+        root.await.unwrap().refs()[0].host == total.host()
+    })
+    .await;
+    high.atomically(async |tx| setting.write(tx, 7).await).await.unwrap();
+    let feed = high.feed("it", [setting.erase()]).await.unwrap();
+    assert_eq!(told(&drain(&high, &feed).await), ["copied set nil 7"]);
+}

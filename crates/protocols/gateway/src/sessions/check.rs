@@ -119,8 +119,8 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
 fn check_shapes(request: &Request, format: Format) -> Verdict {
     if let Request::Query { queries, .. } | Request::Park(Park { prefetch: queries, .. }) = request
     {
-        let is_feed = |(_, query): &(HostId, Query)| matches!(query, Query::Feed(_));
-        return require(format >= Format::V0_3 || !queries.iter().any(is_feed), feed::OLD_FORMAT);
+        let is_early = |(_, query): &(HostId, Query)| matches!(query, Query::Feed(it) if it.want.format() > format);
+        return require(!queries.iter().any(is_early), feed::OLD_FORMAT);
     }
     let Request::Commit { parts, .. } = request else { return Ok(()) };
     let has_records = |(_, part): &(HostId, Part)| {

@@ -8,7 +8,7 @@
 use tessel_wire::feed::{Acceptance, Edit, Header};
 use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{Answer, Key, Timestamp, TxId, Write, feed};
+use tessel_wire::{Answer, Format, Key, Timestamp, TxId, Write, feed};
 
 use super::{Participant, firing};
 use crate::request::Asker;
@@ -60,10 +60,13 @@ impl Participant {
     }
 
     /// Logs mutations of variables that the leader makes by itself, and that are no part of any proposal.
-    pub(super) fn change_alone(&mut self, mutation: Mutation, step: &mut Step) {
+    pub(crate) fn change_alone(&mut self, mutation: Mutation, step: &mut Step) {
         if step.state().backlog().is_recording() {
             let applied = self.clock.next(Timestamp::NEVER, step.now);
             self.clock.raise(applied, step);
+            if matches!(mutation, Mutation::Free(_)) && self.timer_clocks.format() >= Format::V0_4 {
+                step.edit_backlog(Edit::DormantForms);
+            }
             let (tie, accepted) = (self.host.0.into(), self.acceptance(applied));
             step.edit_backlog(Edit::Begin(Header { tie, participants: 1, accepted, applied }));
         }
@@ -74,6 +77,11 @@ impl Participant {
     /// Gives every part that is accepted from now on a reading above `timestamp`.
     pub fn raise_clock(&mut self, timestamp: Timestamp, step: &mut Step) {
         self.clock.raise(timestamp, step);
+    }
+
+    /// A timestamp above every one that an earlier leader showed, and below all of this leader's.
+    pub(crate) fn first_of_term(&self) -> Timestamp {
+        self.clock.first()
     }
 
     /// Lets the clock of an idle host catch up with the cluster's time.

@@ -13,6 +13,7 @@
 //! - A consumer starts above the clock that each host had as it began to record. A part that was not
 //!   recorded had been applied by then, and so belongs to a transaction before that start.
 //! - A cut has exactly the transactions whose stamps are at most its own (`hosted/cut/mod.rs`).
+//! - A consumer goes on only from a position that every host has given (`host/src/feed/given.rs`).
 
 mod joiner;
 
@@ -40,6 +41,8 @@ pub struct Follower {
     /// The variables whose changes are wanted, or `None` for all.
     vars: Option<BTreeSet<VarId>>,
     sources: BTreeMap<HostId, Source>,
+    /// The format that the cluster used at the first poll.
+    format: Format,
     joiner: Joiner,
     position: Position,
     /// The highest clock that any host has shown.
@@ -71,31 +74,53 @@ impl Worker {
     /// Has every host keep its changes for a consumer. Returns the position from which that can follow,
     /// which is before every transaction that begins after this call. It is safe to repeat.
     pub async fn subscribe(&self, name: &str, terms: Terms) -> Result<Position, Error> {
-        let (mut hosts, want) = (self.feed_hosts().await?, Want::Subscribe(name.into(), terms));
+        let ((mut hosts, format), want) =
+            (self.feed_hosts().await?, Want::Subscribe(name.into(), terms));
         hosts.extend(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want.clone()).await?.hosts);
         let replies = self.ask_all(&hosts, Timestamp::NEVER, want).await?;
         let start = replies.iter().map(|reply| reply.clock).max().unwrap_or_default();
-        self.ask_all(&hosts, start, Want::Status(Vec::new())).await?;
+        self.ask_all(&hosts, start, giving(Some(name.into()), format)).await?;
         Ok(Position::after(start))
+    }
+
+    /// Fails unless every host has given this position, so that the consumer can go on from it.
+    pub async fn check_position(&self, name: &str, position: Position) -> Result<(), Error> {
+        let (hosts, format) = self.feed_hosts().await?;
+        let want = match format >= Format::V0_4 {
+            true => Want::Check(name.into(), position.stamp),
+            false => Want::Status(Vec::new()),
+        };
+        let replies = self.ask_all(&hosts, Timestamp::NEVER, want).await?;
+        match hosts.into_iter().zip(replies).find(|(_, reply)| reply.clock < position.stamp) {
+            Some((host, _)) => Err(Error::Feed(Lapse::NeverGiven(host))),
+            None => Ok(()),
+        }
+    }
+
+    /// The latest time that any host's wall clock shows.
+    pub async fn latest_wall_time(&self) -> Result<WallTime, Error> {
+        let (hosts, _) = self.feed_hosts().await?;
+        let replies = self.ask_all(&hosts, Timestamp::NEVER, Want::Status(Vec::new())).await?;
+        Ok(replies.iter().map(|reply| reply.wall).max().unwrap_or_default())
     }
 
     /// Has every host forget a consumer, if it knows it.
     pub async fn unsubscribe(&self, name: &str) -> Result<(), Error> {
-        let (mut hosts, want) = (self.feed_hosts().await?, Want::Unsubscribe(name.into()));
+        let (mut hosts, want) = (self.feed_hosts().await?.0, Want::Unsubscribe(name.into()));
         hosts.extend(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want.clone()).await?.hosts);
         self.ask_all(&hosts, Timestamp::NEVER, want).await.map(drop)
     }
 
     /// The consumers, as the directory knows them.
     pub async fn consumers(&self) -> Result<Vec<(String, feed::Consumer)>, Error> {
-        self.feed_hosts().await?;
+        crate::call::refuse_nesting()?;
         let want = Want::Status(Vec::new());
         Ok(status_in(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want).await?)?.consumers)
     }
 
     /// How far each of these consumers is behind, if it is done with the given stamp.
     pub async fn standings(&self, of: &[(String, Timestamp)]) -> Result<Vec<Standing>, Error> {
-        let (hosts, want) = (self.feed_hosts().await?, of.iter().map(|it| it.1).collect());
+        let (hosts, want) = (self.feed_hosts().await?.0, of.iter().map(|it| it.1).collect());
         let replies = self.ask_all(&hosts, Timestamp::NEVER, Want::Status(want)).await?;
         let mut standings = vec![Standing::default(); of.len()];
         for (host, reply) in hosts.into_iter().zip(replies) {
@@ -119,8 +144,10 @@ impl Worker {
         stamp: Timestamp,
         has: impl Fn(HostId) -> bool,
     ) -> Result<Position, Error> {
-        let status = || Want::Status(Vec::new());
-        for host in self.ask_feed(HostId::DIRECTORY, stamp, status()).await?.hosts {
+        let (mut hosts, format) = self.map_for_feed().await?;
+        let (give, status) = (giving(None, format), || Want::Status(Vec::new()));
+        for host in self.ask_feed(HostId::DIRECTORY, stamp, give.clone()).await?.hosts {
+            hosts.insert(host);
             if host != HostId::DIRECTORY
                 && !has(host)
                 && status_in(self.ask_feed(host, stamp, status()).await?)?.born < stamp
@@ -128,6 +155,8 @@ impl Worker {
                 return Err(Error::Snapshot(Failure::Joined(host)));
             }
         }
+        hosts.retain(|&host| has(host));
+        self.ask_all(&hosts, stamp, give).await?;
         Ok(Position::after(stamp))
     }
 
@@ -143,6 +172,7 @@ impl Worker {
             name: name.into(),
             vars,
             sources: BTreeMap::new(),
+            format: Format::OLDEST,
             joiner: Joiner::new(position),
             position,
             clock: position.stamp,
@@ -151,15 +181,16 @@ impl Worker {
         }
     }
 
-    /// The hosts in this node's map. A node that does not know format 0.3 would hang up at a query
-    /// about the feed, so this comes before any.
-    async fn feed_hosts(&self) -> Result<BTreeSet<HostId>, Error> {
+    /// As [`Self::map_for_feed`], for a request that no transaction's body may make.
+    async fn feed_hosts(&self) -> Result<(BTreeSet<HostId>, Format), Error> {
         crate::call::refuse_nesting()?;
+        self.map_for_feed().await
+    }
+
+    /// The hosts in this node's map, and the format that is in use.
+    async fn map_for_feed(&self) -> Result<(BTreeSet<HostId>, Format), Error> {
         let Response::Map(map) = self.request(Request::Map).await? else { return Err(inapt()) };
-        if map.formats.in_use < Format::V0_3 {
-            return Err(Error::Invalid(feed::OLD_FORMAT.into()));
-        }
-        Ok(map.hosts.keys().copied().collect())
+        Ok((map.hosts.keys().copied().collect(), map.formats.in_use))
     }
 
     async fn ask_all(
@@ -185,6 +216,11 @@ impl Worker {
     }
 }
 
+/// The request that goes with a position that is about to be given out. It raises the host's clock to that.
+fn giving(consumer: Option<String>, format: Format) -> Want {
+    if format >= Format::V0_4 { Want::Give(consumer) } else { Want::Status(Vec::new()) }
+}
+
 fn status_in(reply: Reply) -> Result<Status, Error> {
     if let Found::Status(status) = reply.found { Ok(status) } else { Err(inapt()) }
 }
@@ -195,7 +231,8 @@ impl Follower {
         self.position
     }
 
-    /// Every transaction from before this time has been returned, by the hosts' wall clocks.
+    /// Every transaction from before this time has been returned, by the hosts' wall clocks. It goes
+    /// back if they do.
     pub fn complete_until(&self) -> WallTime {
         self.complete_until
     }
@@ -211,7 +248,8 @@ impl Follower {
     pub async fn poll(&mut self, saved: Position) -> Result<Vec<Transaction>, Error> {
         crate::call::refuse_nesting()?;
         if self.sources.is_empty() {
-            let hosts = self.worker.feed_hosts().await?;
+            let hosts;
+            (hosts, self.format) = self.worker.feed_hosts().await?;
             self.sources.extend(hosts.into_iter().map(|host| (host, Source::default())));
         }
         let (done, mark) = (saved.min(self.position).done(), self.mark());
@@ -231,7 +269,7 @@ impl Follower {
         self.position = self.position.max(Position::after(mark));
         self.sources.values_mut().for_each(|it| it.waiting.retain(|page| page.0 > mark));
         if let Some((time, _)) = self.checkpoint.take_if(|(_, stamp)| *stamp <= mark) {
-            self.complete_until = self.complete_until.max(time);
+            self.complete_until = time;
         }
         Ok(ready)
     }
@@ -250,7 +288,12 @@ impl Follower {
         let own = |vars: &BTreeSet<VarId>| {
             vars.range(VarId::root(host)..).take_while(|it| it.host == host).copied().collect()
         };
-        Want::Read { name, done, from: source.next, vars: self.vars.as_ref().map(own) }
+        let (from, vars) = (source.next, self.vars.as_ref().map(own));
+        let reached = source.stream.mark.max(self.position.stamp);
+        match self.format >= Format::V0_4 {
+            true => Want::ReadOn { name, done, from, vars, reached },
+            false => Want::Read { name, done, from, vars },
+        }
     }
 
     fn take_in(&mut self, host: HostId, reply: Reply) {

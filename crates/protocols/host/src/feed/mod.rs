@@ -7,6 +7,9 @@
 //!   gives it the consumers, and a clock above every closed mark that the directory gave without
 //!   listing the host. So no consumer can have passed the new host's first change.
 
+mod given;
+mod timer_readings;
+
 use std::collections::BTreeMap;
 
 use tessel_base::Time;
@@ -42,6 +45,7 @@ pub struct Feed {
     expiries: BTreeMap<String, Time>,
     /// At the directory, the hosts in the map that has this version.
     listed: (Timestamp, Vec<HostId>),
+    timer_readings: timer_readings::Recorded,
     due: Option<Time>,
 }
 
@@ -96,7 +100,8 @@ impl Leader {
             }
             self.participant.raise_clock(directory.clock, step);
             for (name, consumer) in consumers {
-                self.set_consumer(name, Some(consumer), step);
+                self.set_consumer(name.clone(), Some(consumer), step);
+                self.give(&name, Format::OLDEST, step);
             }
             step.speculative.mutation(Mutation::Born(Some(directory.clock)));
         } else if self.needs_introduction(step.state()) {
@@ -108,12 +113,26 @@ impl Leader {
         if self.is_newborn(step.state()) {
             return self.reply(asker, Reply::Busy);
         }
-        self.participant.raise_clock(request.at, step);
+        // A position that is refused must not move the clock.
+        let is_given = self.has_given(&request.want, step.state().backlog());
+        if is_given {
+            self.participant.raise_clock(request.at, step);
+        }
         if !matches!(request.want, Want::Status(_)) {
             self.participant.catch_up_clock(step);
         }
         let (clock, wall) = (self.participant.last_timestamp(), self.clocks().readings().wall);
         let found = match &request.want {
+            _ if !is_given => Found::Lapsed(Lapse::NeverGiven(self.participant.host())),
+            Want::Check(..) => Found::Done,
+            Want::Give(Some(name)) => {
+                self.give(name, request.want.format(), step);
+                Found::Done
+            }
+            Want::Give(None) => {
+                self.give_cut(request.at, step);
+                Found::Done
+            }
             Want::Subscribe(name, terms) => self.subscribe(name, *terms, clock, step),
             Want::Unsubscribe(name) => {
                 self.set_consumer(name.clone(), None, step);
@@ -122,10 +141,15 @@ impl Leader {
             Want::Keep(name, done) => {
                 self.keep(name, *done, step).map_or(Found::Done, Found::Lapsed)
             }
-            Want::Read { name, done, from, vars } => match self.keep(name, *done, step) {
-                Some(lapse) => Found::Lapsed(lapse),
-                None => self.page(*done, *from, vars.as_deref(), step),
-            },
+            Want::Read { name, done, from, vars } | Want::ReadOn { name, done, from, vars, .. } => {
+                match self.keep(name, *done, step) {
+                    Some(lapse) => Found::Lapsed(lapse),
+                    None => {
+                        self.give(name, request.want.format(), step);
+                        self.page(*done, *from, vars.as_deref(), step)
+                    }
+                }
+            }
             Want::Status(stamps) => {
                 let backlog = step.state().backlog();
                 Found::Status(Status {
@@ -237,6 +261,7 @@ impl Leader {
         let backlog = step.state().backlog();
         if backlog.bytes() > 0 || !backlog.consumers().is_empty() {
             self.expire_consumers(step);
+            self.record_timer_clocks(step);
             self.bound_backlog(step);
         }
     }

@@ -1,0 +1,58 @@
+//! Which positions a host has given out.
+//!
+//! A host that is put back from a copy of its folder gives its later stamps again, to other transactions.
+//! A consumer that went on from a position of the lost history would skip those.
+//!
+//! - A host logs how far a consumer may have read, and each cut whose position is asked for, before it
+//!   answers. So a host that has gone back has also lost the record of every position that it has lost.
+//! - A consumer goes on only from a position that every host has a record of.
+
+use tessel_state::Backlog;
+use tessel_wire::feed::{Edit, Want};
+use tessel_wire::{Format, Timestamp};
+
+use crate::{Leader, Step};
+
+impl Leader {
+    /// Whether the position that a request goes on from, if any, belongs to this host's history.
+    pub(super) fn has_given(&self, want: &Want, backlog: &Backlog) -> bool {
+        let (Want::Check(name, stamp) | Want::ReadOn { name, reached: stamp, .. }) = want else {
+            return true;
+        };
+        let Some(consumer) = backlog.consumers().get(name).filter(|it| it.lapse.is_none()) else {
+            // Its next read says why it cannot go on.
+            return true;
+        };
+        let highest = match backlog.given().get(name) {
+            // The consumer has read nothing since the cluster had format 0.3.
+            None => self.participant.last_timestamp(),
+            // A history forks only where a term begins, so the others' positions are good for it too.
+            Some(&own) if own >= self.participant.first_of_term() => {
+                backlog.given().values().copied().fold(own, Ord::max)
+            }
+            Some(&own) => own,
+        };
+        *stamp <= highest.max(consumer.done) || backlog.has_cut(*stamp)
+    }
+
+    /// Logs that a consumer may be given any position up to the clock.
+    /// The cluster is known to use the format of the request, even if this node has yet to hear so.
+    pub(super) fn give(&mut self, name: &str, of_request: Format, step: &mut Step) {
+        let (backlog, clock) = (step.state().backlog(), self.participant.last_timestamp());
+        if of_request.max(self.participant.timer_clocks.format()) >= Format::V0_4
+            && backlog.consumers().contains_key(name)
+            && backlog.given().get(name) != Some(&clock)
+        {
+            step.edit_backlog(Edit::Given((name.into(), clock).into()));
+        }
+    }
+
+    /// Logs that any consumer may be given the position of the cut with this stamp.
+    pub(super) fn give_cut(&mut self, stamp: Timestamp, step: &mut Step) {
+        // The cut may be the base of a continuous backup.
+        self.feed.timer_readings = Default::default();
+        if step.state().backlog().is_recording() && !step.state().backlog().has_cut(stamp) {
+            step.edit_backlog(Edit::Cut(stamp));
+        }
+    }
+}
