@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tessel_wire::feed::{Position, Transaction};
-use tessel_wire::{ClusterId, Format, WallTime, frame};
+use tessel_wire::{ClusterId, Format, Timestamp, WallTime, frame};
 
 use crate::error::{Doing, Result, StoreError};
 use crate::file::{self, OwnedDir, Owner, Reader, Writer};
@@ -46,6 +46,18 @@ pub struct Chunk {
     pub transactions: Vec<Transaction>,
     /// How far the file goes with them.
     pub end: Moment,
+}
+
+impl Chunk {
+    /// The first chunk after a base whose time is by the hosts' clocks. Release 0.3 used the follower's
+    /// clock, and finds nothing in this chunk.
+    pub const DATED_BY_HOSTS: Self = Self {
+        transactions: Vec::new(),
+        end: Moment {
+            position: Position { stamp: Timestamp::NEVER, tie: 0, place: 0 },
+            time: WallTime(0),
+        },
+    };
 }
 
 /// What the file `head` holds.

@@ -4,7 +4,7 @@
 //! - A base is written on a thread of its own, so that a large one does not leave the feed unread.
 
 use std::path::Path;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -55,6 +55,8 @@ struct Run {
     file_bytes: u64,
     end: Moment,
     flushed: Instant,
+    /// How many more checkpoints to write at once. Two after a transaction show whether its time can be right.
+    checkpoints_due: u8,
 }
 
 pub fn follow(path: &Path, client: &Client, limits: Limits) -> Result<()> {
@@ -147,8 +149,8 @@ impl<'a> Follower<'a> {
         let catch_up = async {
             // The hosts may have been asked for the first of these two moments before the signal.
             for _ in 0..2 {
-                let known = run.feed.complete_until().await.max(Some(run.end.time.into()));
-                while run.feed.complete_until().await <= known {
+                let known = Some(run.end.time.into());
+                while [known, None, Some(UNIX_EPOCH)].contains(&run.feed.complete_until().await) {
                     run.read().await?;
                 }
             }
@@ -177,11 +179,11 @@ impl<'a> Follower<'a> {
             .await?;
         let (writer, end) = match self.head.end {
             Some(end) => (self.begin_file(Start { after: end.position, base: None })?, end),
-            None => self.begin_base(None).await?,
+            None => self.begin_base(&feed, None).await?,
         };
         self.set_end(end)?;
         feed.seek(Position::new(self.head.cluster, end.position)).await?;
-        Ok(Run { feed, writer, file_bytes: 0, end, flushed: Instant::now() })
+        Ok(Run { feed, writer, file_bytes: 0, end, flushed: Instant::now(), checkpoints_due: 0 })
     }
 
     /// It is safe to drop.
@@ -198,7 +200,7 @@ impl<'a> Follower<'a> {
         if self.base.is_none()
             && self.since_base.is_none_or(|it| it >= self.limits.base_every_bytes)
         {
-            (run.writer, run.file_bytes) = (self.begin_base(Some(run.end)).await?.0, 0);
+            (run.writer, run.file_bytes) = (self.begin_base(&run.feed, Some(run.end)).await?.0, 0);
         } else if run.file_bytes >= FILE_BYTES {
             (run.writer, run.file_bytes) =
                 (self.begin_file(Start { after: run.end.position, base: None })?, 0);
@@ -207,7 +209,7 @@ impl<'a> Follower<'a> {
     }
 
     async fn flush(&mut self, run: &mut Run) -> Result<()> {
-        run.file_bytes += run.writer.append(&Chunk { transactions: Vec::new(), end: run.end })?;
+        run.note_end()?;
         run.writer.flush()?;
         run.flushed = Instant::now();
         self.set_end(run.end)?;
@@ -227,19 +229,25 @@ impl<'a> Follower<'a> {
 
     /// Cuts a base, and starts to write it. Returns its moment, and a file for the changes after `end`, or
     /// else after that moment.
-    async fn begin_base(&mut self, end: Option<Moment>) -> Result<(ChangeWriter, Moment)> {
+    async fn begin_base(
+        &mut self,
+        feed: &Feed,
+        end: Option<Moment>,
+    ) -> Result<(ChangeWriter, Moment)> {
         let client = self.client.clone();
         let (mut cut, mut contents) =
             spawn_blocking(move || cut(&client)).await?.map_err(no_base)?;
-        let time = WallTime::from(SystemTime::now());
+        let time = feed.latest_wall_time().await?.max(end.unwrap_or_default().time);
         contents.taken_at = time.0 / 1_000_000;
         let stamp = cut.stamp.context(tessel_wire::feed::OLD_FORMAT).map_err(no_base)?;
         let base = Moment {
             position: binding::position_of_cut(self.tessel, stamp, &contents.hosts).await?,
             time,
         };
-        let writer =
+        let mut writer =
             self.begin_file(Start { after: end.unwrap_or(base).position, base: Some(base) })?;
+        writer.append(&Chunk::DATED_BY_HOSTS)?;
+        writer.flush()?;
         let path = self.folder.base(self.number);
         let write = move || archive::write(&path, cut.format, &contents, cut.parts()).map(|_| time);
         (self.base, self.since_base) = (Some(spawn_blocking(write)), Some(0));
@@ -276,11 +284,23 @@ impl Run {
         let mut bytes = 0;
         if !transactions.is_empty() {
             bytes = self.writer.append(&Chunk { transactions, end: self.end })?;
-            self.file_bytes += bytes;
+            (self.file_bytes, self.checkpoints_due) = (self.file_bytes + bytes, 2);
         }
         let time = self.feed.complete_until().await.map(WallTime::from);
-        self.end.time = self.end.time.max(time.unwrap_or_default());
+        if let Some(time) = time.filter(|it| ![WallTime(0), self.end.time].contains(it)) {
+            self.end.time = time;
+            if self.checkpoints_due > 0 {
+                self.checkpoints_due -= 1;
+                self.note_end()?;
+            }
+        }
         Ok(bytes)
+    }
+
+    fn note_end(&mut self) -> Result<()> {
+        self.file_bytes +=
+            self.writer.append(&Chunk { transactions: Vec::new(), end: self.end })?;
+        Ok(())
     }
 }
 

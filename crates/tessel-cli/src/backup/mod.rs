@@ -1,10 +1,14 @@
 //! `tessel backup`, `dump` and `restore`.
 
+mod chain;
 mod dump;
 mod follow;
 mod leaders;
+mod needs;
 mod replay;
 mod source;
+mod time_left;
+mod timeline;
 mod transplant;
 
 use std::path::{Path, PathBuf};
@@ -18,9 +22,10 @@ use serde_json::json;
 use tessel_server::Restoring;
 use tessel_store::StoreError;
 use tessel_store::archive::{self, Archive, Contents};
-use tessel_wire::{ClusterMap, HostId, WallTime};
+use tessel_wire::{ClusterMap, Format, HostId, WallTime};
 
 use self::leaders::{Cut, is_forbidden};
+use self::needs::Needs;
 use self::source::Source;
 use self::transplant::{Ids, Transplant};
 use crate::client::{Client, seconds};
@@ -86,7 +91,8 @@ impl Backup {
 pub struct Dump {
     /// A file that `tessel backup` wrote [default: the running cluster]
     backup: Option<PathBuf>,
-    /// Write each delay and lease as the date on which it would end. Release 0.2 restores only those
+    /// Write a dump for release 0.2, with each delay and lease as the date on which it would end.
+    /// It fails if there is data that 0.2 cannot hold
     #[arg(long)]
     dates: bool,
     #[command(flatten)]
@@ -102,7 +108,8 @@ impl Dump {
         let mut archive = Archive::open(file)?;
         let contents = archive.contents.clone();
         let parts = iter::from_fn(|| archive.next_part().map_err(Into::into).transpose());
-        dump::write(&contents, parts, self.dates, io::stdout().lock())
+        let stop = |(host, part)| (host, time_left::stop_old_timers(part, contents.taken_at));
+        dump::write(&contents, parts.map(|part| part.map(stop)), self.dates, io::stdout().lock())
     }
 }
 
@@ -200,13 +207,20 @@ fn found(
     let mut restoring = Restoring::begin(addresses, patience).context(UNCHANGED)?;
     let (needed, known) = (source.format(), restoring.map().formats.in_use);
     ensure!(
+        known >= Format::OLDEST,
+        "{UNCHANGED}, since some of the nodes know no format after {known}, and this build restores \
+         only to {} or later",
+        Format::OLDEST
+    );
+    ensure!(
         needed <= known,
         "{UNCHANGED}, since {} is in format {needed}, and some of the nodes know none after {known}",
         file.display()
     );
     let mut transplant = Transplant::new(restoring.map().clone());
-    let mut ids = Ids::default();
+    let (mut ids, mut needs) = (Ids::default(), Needs::within(known));
     while let Some(mutations) = source.next_part().context(UNCHANGED)? {
+        mutations.iter().try_for_each(|it| needs.check(it)).context(UNCHANGED)?;
         ids.check(&mutations, |host| transplant.host(host)).context(UNCHANGED)?;
         transplant.check_keys(source.origin().0, &mutations).context(UNCHANGED)?;
         for (host, mutations) in transplant.mutations(mutations) {

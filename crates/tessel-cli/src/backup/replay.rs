@@ -1,26 +1,25 @@
 //! Working out a cluster's state at some moment, from the folder of a continuous backup.
 //!
-//! The state is that of a base, with the transactions that follow it in the feed, up to the first that
-//! committed after the moment. Every prefix of the feed is a consistent state, so wrong clocks can make
-//! this an earlier or later state, but never a torn one.
+//! The state is that of a base, with those of the [following transactions](super::chain) that
+//! [belong to the moment](super::timeline).
 
 use std::path::Path;
-use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
-use tessel_state::State;
+use anyhow::{Context, Result, anyhow, bail};
+use tessel_state::{Replayer, State};
 use tessel_store::archive::Archive;
-use tessel_store::changes::{ChangeFolder, Moment};
+use tessel_store::changes::ChangeFolder;
 use tessel_wire::feed::Transaction;
-use tessel_wire::jobs::Job;
 use tessel_wire::log::Mutation;
-use tessel_wire::{
-    Cell, ClusterId, Content, Delivery, Format, Schedule, Shape, Value, WallTime, expiry, frame,
-};
+use tessel_wire::{ClusterId, Format, WallTime, frame};
 
+use super::chain::{Chain, Event};
+use super::time_left::{HostClocks, reschedule};
+use super::timeline::Timeline;
 use crate::moment::print;
 
 const PART_BYTES: usize = 128 << 10;
+const CHANGED: &str = "the folder changed while it was being read";
 
 /// One state of a cluster, to be read as a backup is.
 pub struct Replayed {
@@ -30,40 +29,44 @@ pub struct Replayed {
     mutations: Box<dyn Iterator<Item = Mutation>>,
 }
 
-struct Replay {
-    cluster: ClusterId,
+struct Replay<'a> {
+    folder: &'a ChangeFolder,
+    /// The files from the base's on.
+    numbers: &'a [u32],
     format: Format,
     /// The variables of all the hosts.
     state: State,
     began: WallTime,
-    /// The last transaction that was applied, and the last moment that is known to be restorable.
-    reached: Moment,
+    clocks: HostClocks,
 }
 
 impl Replayed {
     /// The state at a moment, or else the latest one.
     pub fn open(path: &Path, at: Option<WallTime>) -> Result<Self> {
         let folder = ChangeFolder(path.into());
-        let (numbers, mut problem, mut next_base) = (folder.numbers()?, None, None);
-        for (nth, &number) in numbers.iter().enumerate().rev() {
-            let loaded = match folder.open(number).map(|it| (it.cluster, it.start.base)) {
-                Ok((_, None)) => continue,
-                Ok((_, Some(base))) if at.is_some_and(|at| at < base.time) => {
-                    next_base = folder.base(number).exists().then_some(base.time).or(next_base);
-                    continue;
-                }
-                Ok((cluster, Some(base))) => Replay::load(&folder.base(number), cluster, base),
-                Err(why) => Err(why.into()),
-            };
-            // An earlier base may lead to the same moment.
-            let Ok(mut replay) = loaded.map_err(|why| problem = Some(why)) else { continue };
-            let Err(why) = replay.advance(&folder, &numbers[nth..], at) else {
-                return Ok(replay.finish(at));
-            };
-            let later = next_base.map(|time| format!(", before a new base from {}", print(time)));
-            let (last, later) = (print(replay.reached.time), later.unwrap_or_default());
-            bail!("{why}; the last moment that can be restored{later} is {last}");
+        let (numbers, mut problem, mut later_bases) = (folder.numbers()?, None, Vec::new());
+        let first_of = |later: &[(usize, WallTime)]| {
+            let is_whole = |it: &&(usize, _)| Replay::load(&folder, &numbers[it.0..], it.1).is_ok();
+            later.iter().rev().find(is_whole).map(|it| it.1)
+        };
+        for nth in (0..numbers.len()).rev() {
+            let loaded =
+                match Chain::open(&folder, &numbers[nth..]).map(|it| it.map(Chain::time_of_base)) {
+                    Ok(None) => continue,
+                    Ok(Some(began)) if at.is_some_and(|at| at < began) => {
+                        later_bases.push((nth, began));
+                        continue;
+                    }
+                    Ok(Some(began)) => Replay::load(&folder, &numbers[nth..], began),
+                    Err(why) => Err(why),
+                };
+            match loaded {
+                Ok(replay) => return replay.advance(at, || first_of(&later_bases)),
+                // An earlier base may lead to the same moment.
+                Err(why) => problem = Some(why),
+            }
         }
+        let next_base = first_of(&later_bases);
         match (problem, next_base.map(print)) {
             (Some(why), None) => bail!("{why}; no moment can be restored"),
             (Some(why), Some(first)) => {
@@ -71,7 +74,7 @@ impl Replayed {
             }
             (None, Some(first)) => bail!("the first moment that can be restored is {first}"),
             (None, None) => bail!(
-                "{} has no base from `tessel backup --follow`, so no moment can be restored",
+                "{} has no whole base from `tessel backup --follow`, so no moment can be restored",
                 path.display()
             ),
         }
@@ -89,9 +92,11 @@ impl Replayed {
     }
 }
 
-impl Replay {
-    fn load(path: &Path, cluster: ClusterId, base: Moment) -> Result<Self> {
-        let (mut archive, mut state) = (Archive::open(path)?, State::default());
+impl<'a> Replay<'a> {
+    fn load(folder: &'a ChangeFolder, numbers: &'a [u32], began: WallTime) -> Result<Self> {
+        let (path, Chain { cluster, base, .. }) =
+            (folder.base(numbers[0]), chain_of(folder, numbers)?);
+        let (mut archive, mut state) = (Archive::open(&path)?, State::default());
         if (archive.contents.cluster, archive.contents.taken_at)
             != (cluster, base.time.0 / 1_000_000)
         {
@@ -105,125 +110,104 @@ impl Replay {
                 }
             }
         }
-        Ok(Self { cluster, format: archive.format(), state, began: base.time, reached: base })
+        let clocks = HostClocks::new(began, &archive.contents.hosts);
+        Ok(Self { folder, numbers, format: archive.format(), state, began, clocks })
     }
 
-    /// Applies the changes in these files up to a moment, or else all that the folder should have.
+    /// Goes on to a moment, or else as far as the folder should go. `next_base` finds the time of a later base.
     fn advance(
-        &mut self,
-        folder: &ChangeFolder,
-        numbers: &[u32],
+        mut self,
         at: Option<WallTime>,
-    ) -> Result<()> {
-        // A file that a crash has cut short is no problem, if the next one makes up for it.
-        let mut problem = None;
-        for &number in numbers {
-            let before = self.reached.position;
-            match self.read_file(folder, number, at) {
-                Ok(true) => return Ok(()),
-                Ok(false) if self.reached.position > before => problem = None,
-                Ok(false) => {}
-                Err(why) if self.reached.position > before => problem = Some(why),
-                Err(why) => problem = problem.or(Some(why)),
+        next_base: impl Fn() -> Option<WallTime>,
+    ) -> Result<Replayed> {
+        let mut chain = chain_of(self.folder, self.numbers)?;
+        let (timeline, last_commit) = self.survey(&mut chain, at);
+        let reached = chain.reached.time.max(self.began);
+        let reaches = match at {
+            Some(at) if at <= reached => Ok(()),
+            Some(at) => {
+                chain.check_end().and(Err(anyhow!("the backup does not reach {}", print(at))))
             }
-            if !numbers.contains(&(number + 1)) && Some(&number) != numbers.last() {
-                problem = problem.or(folder.open(number + 1).err().map(Into::into));
-            }
+            None => chain.check_end(),
+        };
+        if let Err(why) = reaches {
+            let later = next_base().map(|time| format!(", before a new base from {}", print(time)));
+            let (last, later) = (print(reached), later.unwrap_or_default());
+            bail!("{why}; the last moment that can be restored{later} is {last}");
         }
-        match (at, folder.head()) {
-            (Some(at), _) if at <= self.reached.time => Ok(()),
-            (_, Ok(head)) if head.end.is_some_and(|end| end.position > self.reached.position) => {
-                Err(problem.unwrap_or_else(|| {
-                    anyhow!("the newest changes in {} are missing", folder.0.display())
-                }))
-            }
-            (_, Err(why)) => Err(problem.unwrap_or(why.into())),
-            (Some(at), Ok(_)) => bail!("the backup does not reach {}", print(at)),
-            (None, Ok(_)) => Ok(()),
-        }
+        let choose = |at| timeline.choose(at).map_err(|_| self.in_doubt(&timeline, at, reached));
+        self.apply(at.map_or_else(|| Ok(timeline.all()), choose)?)?;
+
+        let Self { format, state, clocks, .. } = self;
+        let (time, stopped) = (at.unwrap_or(reached), at.unwrap_or(reached.max(last_commit)));
+        let mutations = state.into_mutations().filter(Mutation::is_backed_up);
+        let mutations = reschedule(mutations, move |it, cell| clocks.rest_of(it, cell, stopped));
+        Ok(Replayed { cluster: chain.cluster, format, time, mutations: Box::new(mutations.fuse()) })
     }
 
-    /// Returns whether it has come to a transaction from after the moment.
-    fn read_file(
-        &mut self,
-        folder: &ChangeFolder,
-        number: u32,
-        at: Option<WallTime>,
-    ) -> Result<bool> {
-        let mut file = folder.open(number)?;
-        if file.cluster != self.cluster || file.start.after > self.reached.position {
-            return Err(folder.gap_before(number).into());
-        }
-        while let Some(chunk) = file.next_chunk()? {
-            for transaction in chunk.transactions {
-                if transaction.position <= self.reached.position {
-                    continue;
-                } else if at.is_some_and(|at| at < transaction.time) {
-                    return Ok(true);
+    /// Reads the times in a chain, as far as they bear on the moment. Also returns that of any transaction
+    /// that the chain ends with.
+    fn survey(&mut self, chain: &mut Chain, at: Option<WallTime>) -> (Timeline, WallTime) {
+        let (mut timeline, mut last_commit) = (Timeline::default(), WallTime(0));
+        while let Some(event) = chain.next() {
+            match event {
+                Event::Transaction(transaction) => {
+                    self.clocks.add_transaction(&transaction);
+                    last_commit = transaction.time;
+                    if has_data(&transaction) {
+                        timeline.add_transaction(&transaction);
+                    }
                 }
-                self.apply(transaction)?;
-            }
-            self.reached.position = self.reached.position.max(chunk.end.position);
-            self.reached.time = self.reached.time.max(chunk.end.time);
-        }
-        Ok(false)
-    }
-
-    fn apply(&mut self, Transaction { position, time, mut changes }: Transaction) -> Result<()> {
-        let just_before = WallTime(time.0.saturating_sub(1));
-        self.reached = Moment { position, time: self.reached.time.max(just_before) };
-        self.state.locate_letters(&mut changes);
-        Ok(changes.into_iter().try_for_each(|change| self.state.replay(change))?)
-    }
-
-    fn finish(self, at: Option<WallTime>) -> Replayed {
-        let Self { cluster, format, state, began, reached, .. } = self;
-        let time = at.unwrap_or(reached.time);
-        let (mut last_bag, mut last_table) = (None, None);
-        let mutations = state.into_mutations().filter_map(move |mutation| match mutation {
-            Mutation::Create(var, Shape::Bag, _) => {
-                last_bag = Some(var);
-                Some(mutation)
-            }
-            Mutation::Cell(key, Cell { version, content: Content::Value(ref record) })
-                if Some(key.var) == last_bag
-                    && let Some(mut job) = Job::of(record) =>
-            {
-                if let Some((end, _)) = job.stage.end() {
-                    *end = rest_of(*end, began, time);
+                Event::Checkpoint(time, stamp) => {
+                    self.clocks.add_checkpoint(time, stamp);
+                    timeline.add_checkpoint(time);
+                    last_commit = WallTime(0);
                 }
-                Some(Mutation::Cell(key, Cell { version, content: Content::Value(job.to_value()) }))
+                Event::Base if at.is_some_and(|at| at <= chain.reached.time) => break,
+                Event::Base => {}
             }
-            Mutation::Create(var, Shape::Table | Shape::RecordTable, _) => {
-                last_table = Some(var);
-                Some(mutation)
+        }
+        (timeline, last_commit)
+    }
+
+    fn in_doubt(&self, timeline: &Timeline, at: WallTime, reached: WallTime) -> anyhow::Error {
+        let clear = timeline
+            .clear_around(at)
+            .into_iter()
+            .flatten()
+            .filter(|it| (self.began..=reached).contains(it));
+        let choices = String::from_iter(clear.map(|it| format!("{}, ", print(it))));
+        anyhow!(
+            "some node's clock was wrong, so it is not known which commits came before {}; the \
+             nearest states that can be restored are: {choices}the latest, without `--at`",
+            print(at)
+        )
+    }
+
+    /// Applies the transactions that are `chosen`.
+    fn apply(&mut self, chosen: Vec<bool>) -> Result<()> {
+        let mut transactions =
+            chain_of(self.folder, self.numbers)?.filter_map(|event| match event {
+                Event::Transaction(transaction) => Some(transaction).filter(has_data),
+                _ => None,
+            });
+        let mut replayer = Replayer::default();
+        for is_chosen in chosen {
+            let mut changes = transactions.next().context(CHANGED)?.changes;
+            if is_chosen {
+                self.state.locate_letters(&mut changes);
+                changes.into_iter().try_for_each(|it| replayer.apply(&mut self.state, it))?;
             }
-            Mutation::Cell(key, Cell { version, content: Content::Value(ref entry) })
-                if Some(key.var) == last_table
-                    && let Some(end) = expiry::of(entry)
-                    && let Some(stopped) = expiry::with(entry, Some(rest_of(end, began, time))) =>
-            {
-                Some(Mutation::Cell(key, Cell { version, content: Content::Value(stopped) }))
-            }
-            Mutation::Create(var, Shape::Timer(cell), version) => {
-                Some(Mutation::Create(var, Shape::Timer(stop(cell, began, time)), version))
-            }
-            other => other.is_backed_up().then_some(other),
-        });
-        Replayed { cluster, format, time, mutations: Box::new(mutations.fuse()) }
+        }
+        Ok(())
     }
 }
 
-fn stop(cell: Value, began: WallTime, time: WallTime) -> Value {
-    let Some(delivery) = Delivery::of(&cell) else { return cell };
-    Delivery { schedule: rest_of(delivery.schedule, began, time), ..delivery }.to_cell()
+/// Whether a transaction is more than a reading of its host's clocks.
+fn has_data(transaction: &Transaction) -> bool {
+    transaction.changes.iter().any(|change| change.time().is_none())
 }
 
-/// What was left of a delay or lease at `time`, as a backup has it. The base was cut at `began`.
-fn rest_of(schedule: Schedule, began: WallTime, time: WallTime) -> Schedule {
-    let (Schedule::Running { span, .. } | Schedule::Unstarted(span, _)) = schedule else {
-        return schedule;
-    };
-    let left = schedule.expected(began).0.saturating_sub(time.0);
-    Schedule::Unstarted(span, Duration::from_micros(left))
+fn chain_of<'a>(folder: &'a ChangeFolder, numbers: &'a [u32]) -> Result<Chain<'a>> {
+    Chain::open(folder, numbers)?.context(CHANGED)
 }

@@ -12,6 +12,7 @@ use tessel_wire::{ClusterId, Format, WallTime};
 
 use super::dump;
 use super::replay::Replayed;
+use super::time_left::stop_old_timers;
 use crate::output::note;
 
 pub enum Source {
@@ -61,19 +62,23 @@ impl Source {
         if let Self::Replayed(it) = self { Some(it.time) } else { None }
     }
 
-    /// The oldest format that a cluster which is restored from it may have.
+    /// The oldest format that a cluster which is restored from it may have. A dump needs only what
+    /// [its contents do](super::needs).
     pub fn format(&self) -> Format {
         match self {
             Self::Backup(archive) => archive.format(),
             Self::Replayed(it) => it.format,
-            Self::Dump(_) => Format::V0_2,
+            Self::Dump(_) => Format::OLDEST,
         }
     }
 
     /// The next part, or `None` once the end of a complete file has been reached.
     pub fn next_part(&mut self) -> Result<Option<Vec<Mutation>>> {
         match self {
-            Self::Backup(archive) => Ok(archive.next_part()?.map(|(_, mutations)| mutations)),
+            Self::Backup(archive) => {
+                let taken_at = archive.contents.taken_at;
+                Ok(archive.next_part()?.map(|(_, part)| stop_old_timers(part, taken_at)))
+            }
             Self::Replayed(it) => Ok(it.next_part()),
             Self::Dump(reader) => {
                 let part = reader.next_part()?;

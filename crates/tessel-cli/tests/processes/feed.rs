@@ -14,14 +14,14 @@ use crate::ledger::Ledger;
 use crate::rig::{BINARY, PATIENCE, Process, Rig, Up, eventually, in_time, signal, tessel, text};
 
 /// Returns once the folder has a base.
-fn follow(rig: &Rig, folder: &Path, flags: &[&str]) -> Process {
+pub fn follow(rig: &Rig, folder: &Path, flags: &[&str]) -> Process {
     let mut follower =
         rig.tessel(&[&["backup", "--follow", text(folder), "--timeout", "50"], flags].concat());
     assert!(follower.line().contains("can restore"));
     follower
 }
 
-fn stop(follower: Process) {
+pub fn stop(follower: Process) {
     signal(follower.pid(), Signal::TERM);
     follower.ok();
 }
@@ -36,12 +36,12 @@ fn reach(folder: &Path) -> String {
 }
 
 /// Waits until a running follower has come some way.
-fn await_progress(folder: &Path) {
+pub fn await_progress(folder: &Path) {
     let before = reach(folder);
     eventually("the backup goes on", || (reach(folder) > before).then_some(()));
 }
 
-fn now() -> String {
+pub fn now() -> String {
     let output = std::process::Command::new("date").args(["-u", "+%FT%T.%6NZ"]).output().unwrap();
     String::from_utf8(output.stdout).unwrap().trim().into()
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use tessel_state::Variable;
-use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, bag_of};
+use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, bag_of, dead_letters_of};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Key, Shape, Timestamp, Value, VarId, WallTime};
 
@@ -88,8 +88,10 @@ fn number_in(id: &str) -> Option<u64> {
 pub struct Queues {
     /// Each bag that has records, with those but without their payloads.
     bags: BTreeMap<VarId, Variable>,
-    /// The records of dead jobs, which wait until all the letters have been read.
-    dead: BTreeMap<((Timestamp, u32), Key), Value>,
+    /// The records of dead jobs with the numbers of their lines. They wait until all the letters have been read.
+    dead: VecDeque<(u64, Key, Value)>,
+    /// The first line of a dead job that has been given a new letter.
+    pub without_letter: Option<u64>,
     /// The indexes of the dead letters, by their bag and their digest.
     letters: HashMap<(VarId, u64), VecDeque<u64>>,
 }
@@ -105,7 +107,7 @@ impl Queues {
         &mut self,
         (bag, version): (VarId, Timestamp),
         payload: &Value,
-        line: &mut Line,
+        (line_number, line): (u64, &mut Line),
         part: &mut Vec<Mutation>,
     ) -> Result<()> {
         let schedule = take_schedule(line)?;
@@ -140,16 +142,23 @@ impl Queues {
             stage,
             ..Job::new(payload)
         };
-        self.store((bag, version), number, job.placed_at(version), part)
+        let job = job.placed_at(version);
+        let (key, record) = (self.enter((bag, version), number, job, part)?, job.to_value());
+        match stage {
+            Stage::Dead { .. } => self.dead.push_back((line_number, key, record)),
+            _ => part.push(Mutation::Cell(key, Cell { version, content: Content::Value(record) })),
+        }
+        Ok(())
     }
 
-    fn store(
+    /// Counts a job in its queue, and returns the key for its record.
+    fn enter(
         &mut self,
         (var, version): (VarId, Timestamp),
         number: Option<u64>,
         job: Job,
         part: &mut Vec<Mutation>,
-    ) -> Result<()> {
+    ) -> Result<Key> {
         let bag = self.bags.entry(var).or_insert_with(|| Variable::new(Shape::Bag, FIRST));
         let jobs = bag.items().expect("it is a bag").jobs();
         let slots = number.map_or(JobKey::slots(job.id), |it| [JobKey::Generated.at(it); 2]);
@@ -171,29 +180,41 @@ impl Queues {
         }
         bag.make_mut()
             .swap_cell(index, &mut cell(Content::Value(job.without_payload().to_value())));
-        match job.stage {
-            Stage::Dead { .. } => _ = self.dead.insert((job.place, var.at(index)), job.to_value()),
-            _ => part.push(Mutation::Cell(var.at(index), cell(Content::Value(job.to_value())))),
-        }
-        Ok(())
+        Ok(var.at(index))
     }
 
-    /// The next of the mutations that follow the whole dump. `items` has each bag's number of plain items.
-    pub fn next_derived(
+    /// Notes the number of the last line. Dead jobs that come just before it are in the order of their
+    /// letters. Release 0.3 wrote them in no order, so any others are taken to have died in their turns.
+    pub fn end_at(&mut self, last_line: u64) {
+        if self.dead.back().is_some_and(|it| it.0 + 1 < last_line) {
+            let place =
+                |(_, key, record): &(u64, Key, Value)| (Job::of(record).map(|it| it.place), *key);
+            self.dead.make_contiguous().sort_by_cached_key(place);
+        }
+    }
+
+    /// The record of one more dead job, once the whole dump has been read. If no letter is equal to the job,
+    /// it also returns a new letter, whose index is `version`.
+    pub fn next_dead(&mut self, version: Timestamp) -> Option<(Mutation, Option<(VarId, Value)>)> {
+        let (line, key, record) = self.dead.pop_front()?;
+        let job = Job::of(&record).expect("it was stored as a record");
+        let alike = self.letters.get_mut(&(key.var, Content::Value(job.payload()).digest()));
+        let found = alike.and_then(VecDeque::pop_front);
+        let new = found.is_none().then(|| {
+            self.without_letter.get_or_insert(line);
+            (dead_letters_of(key.var), job.payload())
+        });
+        let stage = Stage::Dead { letter: found.unwrap_or(version.0) };
+        let content = Content::Value(Job { stage, ..job }.to_value());
+        Some((Mutation::Cell(key, Cell { version, content }), new))
+    }
+
+    /// The length of one more queue, once the whole dump has been read. `items` has each bag's number of plain items.
+    pub fn next_length(
         &mut self,
         version: Timestamp,
         items: &HashMap<VarId, i64>,
     ) -> Option<Mutation> {
-        while let Some(((_, key), record)) = self.dead.pop_first() {
-            let job = Job::of(&record).expect("it was stored as a record");
-            let alike = self.letters.get_mut(&(key.var, Content::Value(job.payload()).digest()));
-            // A job whose letter has been taken is gone.
-            if let Some(letter) = alike.and_then(VecDeque::pop_front) {
-                let content =
-                    Content::Value(Job { stage: Stage::Dead { letter }, ..job }.to_value());
-                return Some(Mutation::Cell(key, Cell { version, content }));
-            }
-        }
         let (var, bag) = self.bags.pop_first()?;
         let length = bag.items()?.len() as i64 + items.get(&var).unwrap_or(&0);
         Some(Mutation::Cell(var.head(), Cell { version, content: Content::Count(length) }))

@@ -114,6 +114,7 @@ impl Maps {
             let placing = Placing::of(self.values.0, &given)?;
             let table = layout.table_for(placing.index);
             if let Some(orders) = outline.orders_of(var) {
+                ensure!(due.is_none(), "an ordered map's entries cannot expire");
                 for (tree, entry) in orders.entries_for(&placing.key, placing.index, &record)? {
                     ensure!(
                         matches!(outline.get(tree), Some((_, Room::Tree))),

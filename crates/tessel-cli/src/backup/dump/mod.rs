@@ -27,6 +27,7 @@ use serde_json::{Map, Value};
 use tessel_wire::Timestamp;
 
 pub use self::read::Reader;
+pub use self::values::{handles_in, value_in};
 pub use self::write::write;
 
 /// The first key of the first line, and its value. Later releases may add kinds of line, and must

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel::{Id, binding};
-use tessel_wire::jobs::bag_of;
+use tessel_wire::jobs::{bag_of, dead_letters_of};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, ClusterId, Content, Delivery, HostId, Shape, Timestamp, Value, VarId};
 
@@ -102,7 +102,17 @@ impl Reader {
             part.push(Mutation::Cell(key, Cell { version: FIRST, content: Content::Value(page) }));
         }
         while bytes < PART_BYTES
-            && let Some(derived) = self.queues.next_derived(self.clock, &self.lengths)
+            && let Some((record, new_letter)) = self.queues.next_dead(self.clock.next())
+        {
+            match new_letter {
+                Some((letters, letter)) => _ = self.put(letters, letter, &mut part),
+                None => self.clock = self.clock.next(),
+            }
+            bytes += 2 * tessel_wire::frame::encoded_len(&record);
+            part.extend([record, Mutation::TimestampBound(self.clock)]);
+        }
+        while bytes < PART_BYTES
+            && let Some(derived) = self.queues.next_length(self.clock, &self.lengths)
         {
             bytes += tessel_wire::frame::encoded_len(&derived);
             part.push(derived);
@@ -137,6 +147,7 @@ impl Reader {
                 line.remove("end").context("it has none of `create`, `in`, `name` and `end`")?;
             ensure!(end == true, "`end` can only be true");
             expect_no_more(line)?;
+            self.queues.end_at(self.lines.number);
             ensure!(self.lines.next().is_none(), "there is more after the end");
             part.push(Mutation::TimestampBound(self.clock));
             self.has_ended = true;
@@ -195,24 +206,40 @@ impl Reader {
                 _ => bail!(misfit()),
             },
             (Room::Bag(None), Content::Value(job)) if line.contains_key("job") => {
-                self.clock = self.clock.next();
-                self.queues.add((var, self.clock), &job, line, part)?
-            }
-            (Room::Bag(capacity) | Room::Queue(capacity), Content::Value(item)) => {
-                let item = self.item_for(var, item)?;
-                let count = self.lengths.entry(var).or_default();
-                (*count, self.clock) = (*count + 1, self.clock.next());
-                ensure!(capacity.is_none_or(|capacity| *count <= capacity), "{var} is full");
-                let length = Cell { version: self.clock, content: Content::Count(*count) };
-                if self.outline.holds_jobs(bag_of(var)) {
-                    self.queues.note_letter(var.at(self.clock.0), item.clone());
+                let letters = dead_letters_of(var);
+                // A work queue that is being reclaimed may have lost its letters already.
+                let is_garbage = !self.outline.is_vouched_for(var) && !self.outline.holds_jobs(var);
+                match self.outline.get(letters) {
+                    Some((_, Room::Queue(None))) if is_garbage || self.outline.holds_jobs(var) => {}
+                    None if is_garbage && line.get("state").is_none_or(|it| it != "dead") => {}
+                    _ => bail!("{var} cannot hold a job, since it is not the bag of a work queue"),
                 }
-                part.push(Mutation::Item(var.at(self.clock.0), Some(item)));
-                part.push(Mutation::Cell(var.head(), length));
+                self.clock = self.clock.next();
+                self.queues.add((var, self.clock), &job, (self.lines.number, line), part)?
+            }
+            (&(Room::Bag(capacity) | Room::Queue(capacity)), Content::Value(item)) => {
+                let item = self.item_for(var, item)?;
+                let count = self.put(var, item.clone(), part);
+                ensure!(capacity.is_none_or(|capacity| count <= capacity), "{var} is full");
+                if self.outline.holds_jobs(bag_of(var)) {
+                    self.queues.note_letter(var.at(self.clock.0), item);
+                }
             }
             _ => bail!(misfit()),
         }
         Ok(())
+    }
+
+    /// Adds an item to a bag or queue, and returns how many that then has.
+    fn put(&mut self, var: VarId, item: Value, part: &mut Vec<Mutation>) -> i64 {
+        let count = self.lengths.entry(var).or_default();
+        (*count, self.clock) = (*count + 1, self.clock.next());
+        let length = Cell { version: self.clock, content: Content::Count(*count) };
+        part.extend([
+            Mutation::Item(var.at(self.clock.0), Some(item)),
+            Mutation::Cell(var.head(), length),
+        ]);
+        *count
     }
 
     /// An item as `target` stores it. A job that does not say how often it was tried is a new one.
@@ -254,10 +281,15 @@ impl Reader {
         }
     }
 
-    /// What is odd about the dump's references, once it has been read. That is no error, since a
-    /// cluster can hold such references too.
+    /// What is odd about the dump, once it has been read. That is no error, since a cluster can hold
+    /// such things too.
     pub fn warning(&self) -> Option<String> {
-        [self.dangling_warning(), self.misfit.clone()]
+        let new_letter = self.queues.without_letter.map(|line| {
+            format!(
+                "No dead letter is equal to the dead job on line {line}, so it gets a new letter."
+            )
+        });
+        [self.dangling_warning(), self.misfit.clone(), new_letter]
             .into_iter()
             .flatten()
             .reduce(|first, second| format!("{first} {second}"))

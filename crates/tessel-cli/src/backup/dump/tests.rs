@@ -246,12 +246,8 @@ fn a_timer_comes_back_as_the_date_delay_or_lease_that_it_was() {
             format!(r#"{{"create":"1.a.3","kind":"timer",{when},"target":"1.a.2","value":1}}"#);
         dump(&[r#"{"create":"1.a.2","kind":"bag"}"#, &line])
     };
-    let written = |text: &str, as_dates| {
-        let contents = Contents { cluster: ClusterId(7), hosts: vec![HostId(1)], taken_at: 9 };
-        let (part, mut out) = ((HostId(1), read(text.as_bytes()).unwrap().0), Vec::new());
-        super::write(&contents, [Ok(part)].into_iter(), as_dates, &mut out).unwrap();
-        String::from_utf8(out).unwrap()
-    };
+    let written =
+        |text: &str, as_dates| rewritten(read(text.as_bytes()).unwrap().0, as_dates).unwrap();
     for when in [r#""due_us":5"#, r#""delay_us":5"#, r#""lease_us":5"#] {
         assert!(written(&timer(when), false).contains(when));
     }
@@ -292,4 +288,74 @@ fn the_copies_of_a_variable_must_be_edited_alike() {
     };
     assert_eq!(read(with_values(5, 5).as_bytes()).unwrap().1, None);
     assert!(refusal(with_values(5, 6)).contains("must be alike"));
+}
+
+fn rewritten(mutations: Vec<Mutation>, as_dates: bool) -> Result<String> {
+    let contents = Contents { cluster: ClusterId(7), hosts: vec![HostId(1)], taken_at: 9 };
+    let mut out = Vec::new();
+    super::write(&contents, [Ok((HostId(1), mutations))].into_iter(), as_dates, &mut out)?;
+    Ok(String::from_utf8(out)?)
+}
+
+#[test]
+fn every_dead_job_is_restored_and_none_is_dumped_whose_letter_has_gone() {
+    let text = dump(&[
+        r#"{"create":"1.a.1","kind":"queue"}"#,
+        r#"{"in":"1.a.1","value":"same"}"#,
+        r#"{"in":"1.a.1","value":"same"}"#,
+        r#"{"create":"1.a.2","kind":"bag"}"#,
+        r#"{"create":"1.a.3","kind":"cell","raw":"","refs":["1.a.1","1.a.2"]}"#,
+        r#"{"in":"1.a.2","job":"first","state":"dead","place":[9,0],"value":"same"}"#,
+        r#"{"in":"1.a.2","job":"second","state":"dead","place":[8,0],"value":"same"}"#,
+        r#"{"in":"1.a.2","job":"edited","state":"dead","value":"other"}"#,
+    ]);
+    let ((mutations, warning), mut state) =
+        (read(text.as_bytes()).unwrap(), tessel_state::State::default());
+    assert!(warning.unwrap().contains("line 9"));
+    let letter = mutations
+        .iter()
+        .find_map(|it| if let Mutation::Item(key, _) = it { Some(*key) } else { None });
+    mutations.into_iter().for_each(|it| state.apply(it));
+    for ids in [&["first", "second", "edited"][..], &["second", "edited"]] {
+        let text = rewritten(
+            state.clone().into_mutations().filter(Mutation::is_backed_up).collect(),
+            false,
+        )
+        .unwrap();
+        let lines = text.lines().map(|it| serde_json::from_str::<super::Line>(it).unwrap());
+        assert_eq!(Vec::from_iter(lines.filter_map(|mut it| it.remove("job"))), ids);
+        state.apply(Mutation::Item(letter.unwrap(), None));
+    }
+}
+
+#[test]
+fn an_ordered_maps_entry_cannot_be_given_an_expiry() {
+    let with = |more: &str| {
+        dump(&[
+            r#"{"create":"1.9.1","kind":"records"}"#,
+            &format!(r#"{{"in":"1.9.1","value":[["tea",2]]{more}}}"#),
+            r#"{"create":"1.9.2","kind":"cell","value":[[{"$ref":"map:1.9.1"}],[]]}"#,
+            r#"{"create":"1.9.3","kind":"records"}"#,
+            r#"{"create":"1.9.4","kind":"cell","value":[{"$ref":"record-map:1.9.2"},[["",[],[{"$ref":"map:1.9.3"}]]]]}"#,
+        ])
+    };
+    read(with("").as_bytes()).unwrap();
+    assert!(
+        refusal(with(r#","delay_us":5"#))
+            .starts_with("line 3 of dump: an ordered map's entries cannot")
+    );
+}
+
+#[test]
+fn a_dump_for_an_older_release_names_what_that_cannot_hold() {
+    let map = r#"{"create":"1.a.1","kind":"map"}"#;
+    for (line, what) in [
+        (r#"{"in":"1.a.1","value":[[1,2]],"delay_us":5}"#, "an entry that expires"),
+        (r#"{"in":"1.a.1","value":[[1,{"$ref":"copied:1.a.9"}]]}"#, "a copied variable"),
+        (r#"{"create":"1.a.2","kind":"records"}"#, "a record map"),
+    ] {
+        let mutations = read(dump(&[map, line]).as_bytes()).unwrap().0;
+        rewritten(mutations.clone(), false).unwrap();
+        assert!(format!("{:#}", rewritten(mutations, true).unwrap_err()).contains(what));
+    }
 }

@@ -1,6 +1,6 @@
 //! Writing a dump, from the mutations that a backup is made of.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{BufWriter, Write};
 use std::time::Duration;
 
@@ -10,11 +10,12 @@ use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
 use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, dead_letters_of, with_tries};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId, WallTime, expiry};
+use tessel_wire::{Content, Delivery, Format, HostId, Key, Shape, Value, VarId, WallTime, expiry};
 
 use super::records::Counts;
 use super::values::{Values, put_schedule};
 use super::{Line, TITLE, VERSION, jobs};
+use crate::backup::needs::Needs;
 
 /// The last line is written only if every part could be read.
 pub fn write(
@@ -31,11 +32,24 @@ pub fn write(
         shapes: HashMap::new(),
         counts: Counts::default(),
         work_queues: HashSet::new(),
+        letters: HashMap::new(),
+        dead: BTreeMap::new(),
         dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
+    let mut needs = Needs::within(if as_dates { Format::V0_2 } else { Format::NEWEST });
     for part in parts {
-        part?.1.into_iter().try_for_each(|mutation| writer.mutation(mutation))?;
+        for mutation in part?.1 {
+            needs.check(&mutation).context("the dump is not complete")?;
+            writer.mutation(mutation)?;
+        }
+    }
+    for (letter, (line, job)) in std::mem::take(&mut writer.dead) {
+        // A job whose letter has been taken is gone.
+        if writer.letters.get(&letter.var).is_some_and(|it| it.binary_search(&letter.index).is_ok())
+        {
+            writer.line(line, Some(Content::Value(job)))?;
+        }
     }
     writer.line(json!({ "end": true }), None)?;
     Ok(writer.out.flush()?)
@@ -49,6 +63,10 @@ struct Writer<W: Write> {
     counts: Counts,
     /// The bags that have records of jobs. Their plain items are written as jobs too, to keep their places.
     work_queues: HashSet<VarId>,
+    /// The indexes of the items in each queue, since any may be a work queue's dead letters.
+    letters: HashMap<VarId, Vec<u64>>,
+    /// The lines of dead jobs. They come last, in the order of their letters, which may be equal.
+    dead: BTreeMap<Key, (Json, Value)>,
     /// If delays and leases are written as dates, the end of the second in which the state was taken.
     dates_from: Option<WallTime>,
 }
@@ -58,6 +76,9 @@ impl<W: Write> Writer<W> {
         match mutation {
             Mutation::Create(var, shape, _) => {
                 self.shapes.insert(var.host, shape.clone());
+                if matches!(shape, Shape::Queue { capacity: None }) {
+                    self.letters.insert(var, Vec::new());
+                }
                 if var.is_inborn() { Ok(()) } else { self.create(var, shape) }
             }
             Mutation::Cell(key, cell) => self.cell(key, cell.content),
@@ -68,6 +89,9 @@ impl<W: Write> Writer<W> {
                 self.job(var.at(JobKey::Generated.at(index)), Job::of_item(index, &item))
             }
             Mutation::Item(key, Some(item)) => {
+                if let Some(indexes) = self.letters.get_mut(&key.var) {
+                    indexes.push(key.index);
+                }
                 self.line(json!({ "in": key.var.to_string() }), Some(Content::Value(item)))
             }
             Mutation::TimestampBound(_) => Ok(()),
@@ -155,7 +179,13 @@ impl<W: Write> Writer<W> {
     }
 
     fn job(&mut self, key: Key, job: Job) -> Result<()> {
-        if self.dates_from.is_none() {
+        if let (Stage::Dead { letter }, None) = (job.stage, self.dates_from) {
+            self.dead.insert(
+                dead_letters_of(key.var).at(letter),
+                (jobs::line_of(key, job), job.payload()),
+            );
+            return Ok(());
+        } else if self.dates_from.is_none() {
             return self.line(jobs::line_of(key, job), Some(Content::Value(job.payload())));
         }
         // A dump with dates is for release 0.2, which has only plain items and timers.

@@ -1,0 +1,86 @@
+//! The format that stored data needs. A release that adds a way to store something adds it to
+//! [`Needs::of`]. Dumps and restores then keep it from the releases that cannot read it.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail};
+use tessel::Kind;
+use tessel_wire::log::Mutation;
+use tessel_wire::{Content, Format, HostId, Shape, Value, VarId, expiry};
+
+use super::dump::{handles_in, value_in};
+
+/// Something that the first release did not have, and the format that added it.
+type Need = (Format, &'static str);
+
+/// Checks the mutations of a backup, in which each variable's cells come straight after it.
+pub struct Needs {
+    target: Format,
+    last_tables: HashMap<HostId, VarId>,
+}
+
+impl Needs {
+    /// For data that a cluster of this format is to hold.
+    pub fn within(target: Format) -> Self {
+        Self { target, last_tables: HashMap::new() }
+    }
+
+    /// Fails if the target cannot hold what this mutation stores.
+    pub fn check(&mut self, mutation: &Mutation) -> Result<()> {
+        if self.target < Format::NEWEST
+            && let Some((format, what)) = self.of(mutation).filter(|it| it.0 > self.target)
+            && let Some(var) = mutation.variable()
+        {
+            let place =
+                if var == VarId::names(var.host) { "a name".into() } else { var.to_string() };
+            bail!(
+                "{place} has {what}, which needs format {format}, and release {} cannot hold that",
+                self.target
+            );
+        }
+        Ok(())
+    }
+
+    /// The newest thing that a mutation stores.
+    fn of(&mut self, mutation: &Mutation) -> Option<Need> {
+        let of_content = |content: &Content| match content {
+            Content::Value(value) => of_value(value),
+            Content::Count(_) => None,
+        };
+        match mutation {
+            Mutation::Create(var, shape @ (Shape::Table | Shape::RecordTable), _) => {
+                self.last_tables.insert(var.host, *var);
+                (*shape == Shape::RecordTable)
+                    .then_some((Format::V0_3, "a part of a record map or an ordered map"))
+            }
+            Mutation::Create(_, shape, _) => of_value(&value_in(shape)?),
+            Mutation::Cell(key, cell) => {
+                let expires = self.last_tables.get(&key.host()) == Some(&key.var)
+                    && matches!(&cell.content, Content::Value(it) if expiry::of(it).is_some());
+                of_content(&cell.content)
+                    .max(expires.then_some((Format::V0_3, "an entry that expires")))
+            }
+            Mutation::Cells(_, cells) => {
+                cells.iter().filter_map(|it| of_content(&it.content)).max()
+            }
+            Mutation::Item(_, item) => of_value(item.as_ref()?),
+            _ => None,
+        }
+    }
+}
+
+fn of_value(value: &Value) -> Option<Need> {
+    value.refs().first()?;
+    handles_in(value).into_iter().filter_map(|id| of_kind(id.kind())).max()
+}
+
+/// A release can neither list nor restore a handle of a kind that it does not know.
+fn of_kind(kind: Kind) -> Option<Need> {
+    match kind {
+        Kind::Copied => Some((Format::V0_3, "a copied variable")),
+        Kind::RecordMap => Some((Format::V0_3, "a record map")),
+        Kind::OrderedMap => Some((Format::V0_3, "an ordered map")),
+        _ if (kind as u8) < Kind::Copied as u8 => None,
+        _ => Some((Format::NEWEST, "a new kind of variable")),
+    }
+}

@@ -1,0 +1,198 @@
+//! How much was left of each delay and lease at the moment that is restored.
+//!
+//! Each goes by a clock of its host's, and the one for leases stands still in an outage. The feed has
+//! readings of those clocks. Between two readings a clock keeps pace with the wall clock, until it stops.
+//!
+//! Release 0.3 recorded no readings. Its leases are not charged for a time in which nothing shows that
+//! their host was up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessel_wire::feed::Transaction;
+use tessel_wire::jobs::Job;
+use tessel_wire::log::Mutation;
+use tessel_wire::{
+    Cell, Content, Delivery, HostId, HostTime, Schedule, Shape, Span, Timestamp, WallTime, expiry,
+};
+
+/// A follower that is running notes a checkpoint well within this time, unless some host is down.
+const SILENCE_US: u64 = 1_500_000;
+
+/// What the feed has shown of the hosts' clocks since a base.
+pub struct HostClocks {
+    began: WallTime,
+    checkpoint: WallTime,
+    hosts: BTreeMap<HostId, History>,
+}
+
+#[derive(Default)]
+struct History {
+    readings: Vec<(WallTime, HostTime)>,
+    heard: WallTime,
+    /// The times in which the host may have been down, each with the stamp at its end.
+    silences: Vec<([WallTime; 2], Timestamp)>,
+}
+
+impl HostClocks {
+    pub fn new(began: WallTime, hosts: &[HostId]) -> Self {
+        let hosts = hosts.iter().map(|&host| (host, History::default())).collect();
+        Self { began, checkpoint: began, hosts }
+    }
+
+    pub fn add_transaction(&mut self, Transaction { position, time, changes }: &Transaction) {
+        for change in changes {
+            let history = self.hosts.entry(change.var().host).or_default();
+            history.hear(self.checkpoint, *time, position.stamp);
+            history.readings.extend(change.time().map(|reading| (*time, reading)));
+        }
+    }
+
+    pub fn add_checkpoint(&mut self, time: WallTime, stamp: Timestamp) {
+        self.hosts.values_mut().for_each(|it| it.hear(self.checkpoint, time, stamp));
+        self.checkpoint = time;
+    }
+
+    /// What was left `at` some moment of a delay or lease, which a cell of this version holds.
+    pub fn rest_of(
+        &self,
+        schedule: Schedule,
+        (host, version): (HostId, Timestamp),
+        at: WallTime,
+    ) -> Schedule {
+        let unknown = History::default();
+        let history = self.hosts.get(&host).unwrap_or(&unknown);
+        let by_wall = |stood_us: u64| {
+            schedule.expected(self.began).0.saturating_add(stood_us).saturating_sub(at.0)
+        };
+        let (span, left_us) = match schedule {
+            Schedule::Running { span, ends_us, .. } => (
+                span,
+                match history.clock(span, at) {
+                    // A lease that has only just started may have no reading yet.
+                    Some(now) if span == Span::Lease => ends_us.saturating_sub(now).max(by_wall(0)),
+                    Some(now) => ends_us.saturating_sub(now),
+                    None => by_wall(history.silent_us(span, version, at)),
+                },
+            ),
+            Schedule::Unstarted(span, left) => (
+                span,
+                (WallTime(0) + left).0.saturating_sub(history.counted_us(span, self.began, at)),
+            ),
+            Schedule::At(_) | Schedule::ByWallClock { .. } => {
+                return rest_by_wall_clock(schedule, at);
+            }
+        };
+        Schedule::Unstarted(span, Duration::from_micros(left_us))
+    }
+}
+
+impl History {
+    fn hear(&mut self, checkpoint: WallTime, time: WallTime, stamp: Timestamp) {
+        let last = std::mem::replace(&mut self.heard, time).max(checkpoint);
+        if time.0.saturating_sub(last.0) > SILENCE_US {
+            self.silences.push(([last, time], stamp));
+        }
+    }
+
+    /// For how long a clock may have stood still, between a stamp and a time.
+    fn silent_us(&self, span: Span, after: Timestamp, until: WallTime) -> u64 {
+        let silences = self.silences.iter().filter(|it| span == Span::Lease && it.1 > after);
+        silences.map(|([from, to], _)| to.0.min(until.0).saturating_sub(from.0)).sum()
+    }
+
+    /// What a clock showed at a moment, if there is a reading from before then.
+    fn clock(&self, span: Span, at: WallTime) -> Option<u64> {
+        let last = self.readings.iter().rposition(|it| it.0 <= at)?;
+        let (time, reading) = self.readings[last];
+        let next = self.readings.get(last + 1).map_or(u64::MAX, |it| shown(it.1, span));
+        Some(shown(reading, span).saturating_add(at.0 - time.0).min(next))
+    }
+
+    /// How far a clock has advanced between the base and a moment.
+    fn counted_us(&self, span: Span, began: WallTime, at: WallTime) -> u64 {
+        let (unread_until, since) = match (self.readings.first(), self.clock(span, at)) {
+            (Some(&(time, first)), Some(now)) => (time, now.saturating_sub(shown(first, span))),
+            _ => (at, 0),
+        };
+        let silent_us = self.silent_us(span, Timestamp::NEVER, unread_until);
+        unread_until.0.saturating_sub(began.0).saturating_sub(silent_us) + since
+    }
+}
+
+fn shown(time: HostTime, span: Span) -> u64 {
+    match span {
+        Span::Delay => time.delays_us,
+        Span::Lease => time.leases_us,
+    }
+}
+
+/// Format 0.2 has the start of a delay or lease in a backup, and not what was left of it `at` that time.
+pub fn rest_by_wall_clock(schedule: Schedule, at: WallTime) -> Schedule {
+    let Schedule::ByWallClock { length, started } = schedule else { return schedule };
+    let passed = Duration::from_micros(at.0.saturating_sub(started.0));
+    Schedule::Unstarted(Span::Delay, length.saturating_sub(passed))
+}
+
+/// Applies [`rest_by_wall_clock`] to a part of a backup that was taken at this second since 1970.
+pub fn stop_old_timers(part: Vec<Mutation>, taken_at: u64) -> Vec<Mutation> {
+    let at = WallTime(0) + Duration::from_secs(taken_at);
+    part.into_iter()
+        .map(|it| reschedule_timer(it, |schedule, _| rest_by_wall_clock(schedule, at)))
+        .collect()
+}
+
+/// Changes the schedule of each timer, job and entry in a state's mutations. `change` is also given its
+/// host and its version.
+pub fn reschedule(
+    mutations: impl Iterator<Item = Mutation>,
+    change: impl Fn(Schedule, (HostId, Timestamp)) -> Schedule,
+) -> impl Iterator<Item = Mutation> {
+    let (mut last_bag, mut last_table) = (None, None);
+    mutations.map(move |mut mutation| {
+        match &mut mutation {
+            Mutation::Create(var, Shape::Bag, _) => last_bag = Some(*var),
+            Mutation::Create(var, Shape::Table | Shape::RecordTable, _) => last_table = Some(*var),
+            Mutation::Cell(key, Cell { version, content: Content::Value(value) }) => {
+                let change = |schedule| change(schedule, (key.host(), *version));
+                if Some(key.var) == last_bag
+                    && let Some(mut job) = Job::of(value)
+                    && let Some((end, _)) = job.stage.end()
+                {
+                    *end = change(*end);
+                    *value = job.to_value();
+                } else if Some(key.var) == last_table
+                    && let Some(end) = expiry::of(value)
+                    && let Some(changed) = expiry::with(value, Some(change(end)))
+                {
+                    *value = changed;
+                }
+            }
+            _ => {}
+        }
+        reschedule_timer(mutation, &change)
+    })
+}
+
+fn reschedule_timer(
+    mutation: Mutation,
+    change: impl Fn(Schedule, (HostId, Timestamp)) -> Schedule,
+) -> Mutation {
+    let Mutation::Create(var, Shape::Timer(ref cell), version) = mutation else { return mutation };
+    let Some(delivery) = Delivery::of(cell) else { return mutation };
+    let schedule = change(delivery.schedule, (var.host, version));
+    Mutation::Create(var, Shape::Timer(Delivery { schedule, ..delivery }.to_cell()), version)
+}
+
+#[test]
+fn a_span_of_format_0_2_goes_on_with_what_it_had_left_in_the_backup() {
+    let timer = |schedule| {
+        let target = tessel_wire::VarId::root(HostId(1));
+        let cell = Delivery { schedule, target, item: Default::default() }.to_cell();
+        vec![Mutation::Create(target, Shape::Timer(cell), Timestamp(2))]
+    };
+    let seconds = Duration::from_secs;
+    let old =
+        timer(Schedule::ByWallClock { length: seconds(60), started: WallTime(0) + seconds(100) });
+    assert_eq!(stop_old_timers(old, 110), timer(Schedule::Unstarted(Span::Delay, seconds(50))));
+}

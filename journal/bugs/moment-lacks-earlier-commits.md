@@ -1,0 +1,20 @@
+# A restored moment lacked earlier commits
+
+**Found by** an outside test of upgrades and restores.
+
+**How it showed.** `restore --at` succeeded without commits from before the moment, after an outage or after one commit under a
+fast clock.
+
+**The cause.** It stopped at the first later transaction. The feed is in logical order, and after a restart the hosts' logical
+clocks are seconds apart.
+
+**The fix.** It takes every transaction up to the moment by its time, and all that those may depend on (`backup/timeline.rs`). The
+follower's checkpoints show when a clock was wrong by over half a second, and those moments are refused. A restore now reads the
+changes twice.
+
+**Rejected.** The longest prefix has commits from after the moment. A plain filter by time tears the state under a few
+milliseconds of skew. A clock that is wrong only while the follower is away, and by less than that absence, may leave no trace in
+the folder.
+
+**The tests.** `a_moment_has_exactly_the_commits_before_it_though_the_logical_clocks_are_apart`, and the two generated tests in
+`timeline.rs`.
