@@ -93,10 +93,19 @@ impl Inspector {
     pub fn outline_waking(&mut self, var: VarId) -> Option<Outline> {
         let outline = |it: &mut Self| Some(it.inspect(&[(var.head(), OUTLINE)]).pop()??.outline);
         outline(self).or_else(|| {
-            let asks = vec![Ask { key: var.head(), want: Want::Exact, lock: Lock::None }];
-            self.query(vec![(var.host, Query::Read { asks, at: Timestamp::NEVER })]);
+            self.is_missing(var);
             outline(self)
         })
+    }
+
+    /// Whether the host answers that it has no such variable. This read brings back one that is dormant.
+    pub fn is_missing(&mut self, var: VarId) -> bool {
+        let asks = vec![Ask { key: var.head(), want: Want::Exact, lock: Lock::None }];
+        !self.unserved.contains(&var.host)
+            && matches!(
+                self.query(vec![(var.host, Query::Read { asks, at: Timestamp::NEVER })]).pop(),
+                Some(Answer::Read { seen, .. }) if seen.iter().any(|it| it.found == Found::Missing)
+            )
     }
 
     /// The counts of the work queue with this bag. A cluster of format 0.2 gives none.

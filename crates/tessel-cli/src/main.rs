@@ -11,6 +11,7 @@ mod feed;
 mod gone;
 mod handover;
 mod health;
+mod identify;
 mod init;
 mod inspector;
 mod jobs;
@@ -34,6 +35,7 @@ mod typed;
 mod up;
 mod upgrade;
 mod variables;
+mod watch;
 mod whereabouts;
 mod why;
 
@@ -78,7 +80,7 @@ enum Command {
     /// Change a variable's value, creating it if the name is new
     Set(variables::Set),
     /// Print a variable's value each time it changes
-    Watch(variables::Watch),
+    Watch(watch::Watch),
     /// Print each committed transaction as a line of JSON, or manage the consumers of that feed
     Feed(feed::Follow),
     /// List the registered names

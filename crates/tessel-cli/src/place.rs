@@ -41,17 +41,21 @@ impl Place {
         }
     }
 
-    pub async fn step(self, step: &Step, tessel: &Tessel, tx: &Tx) -> Attempt<Self> {
-        let (id, absent) = (self.id(), || Abort::new(format!("there is nothing at {step}")));
+    /// Returns `None` if there is [nothing](nothing_at) there.
+    pub async fn step(self, step: &Step, tessel: &Tessel, tx: &Tx) -> Attempt<Option<Self>> {
+        let id = self.id();
         let value = match self {
             Self::Part(_, value) => part(value, step),
             Self::Variable(handle) => match (handle.kind(), step) {
                 (kind, Step::Key(Value::Number(index))) if is_array(kind) => {
-                    let index = index.as_u64().ok_or_else(absent)?;
-                    return element(tx, &handle, index).await.map(Self::Variable);
+                    let index = index.as_u64().ok_or_else(|| nothing_at(step))?;
+                    return element(tx, &handle, index).await.map(|it| Some(Self::Variable(it)));
                 }
                 (Kind::WorkQueue, Step::Key(key)) if key == DEAD_LETTERS => {
-                    return Ok(Self::Variable(binding::adopt(tessel, parts_of_work_queue(id).1)));
+                    return Ok(Some(Self::Variable(binding::adopt(
+                        tessel,
+                        parts_of_work_queue(id).1,
+                    ))));
                 }
                 (Kind::Map, Step::Key(key)) => {
                     handle.cast::<AnyMap>()?.get(tx, from_json(tessel, key)?).await?
@@ -77,16 +81,10 @@ impl Place {
                 (kind, _) => return Err(Abort::new(format!("a {kind} has no {step}"))),
             },
         };
-        let value = value.ok_or_else(|| match step {
-            Step::Key(key @ (Value::Number(_) | Value::Bool(_) | Value::Null)) => Abort::new(
-                format!("there is nothing at {step}; a key that is text is written [\"{key}\"]"),
-            ),
-            _ => absent(),
-        })?;
-        Ok(match binding::unheld(&value) {
+        Ok(value.map(|value| match binding::unheld(&value) {
             Some(handle) => Self::Variable(binding::adopt(tessel, handle.id())),
             None => Self::Part(id, value),
-        })
+        }))
     }
 
     /// The content as JSON. For a collection, that is its length and at most `limit` of its first
@@ -115,6 +113,15 @@ impl Place {
         };
         Ok(json!({ "length": length, "first": first }))
     }
+}
+
+pub fn nothing_at(step: &Step) -> Abort {
+    Abort::new(match step {
+        Step::Key(key @ (Value::Number(_) | Value::Bool(_) | Value::Null)) => {
+            format!("there is nothing at {step}; a key that is text is written [\"{key}\"]")
+        }
+        _ => format!("there is nothing at {step}"),
+    })
 }
 
 pub fn is_array(kind: Kind) -> bool {
@@ -205,17 +212,22 @@ async fn single(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
             [] => Value::Null,
             bytes => json!(frame::decode::<ClusterMap>(bytes)?),
         },
-        kind => match stored(tx, id).await? {
-            // An id that was made from an outline cannot tell an empty box from a variable.
-            None => json!({ "full": false }),
-            Some(value) if kind == Kind::MVar => json!({ "full": true, "value": to_json(&value) }),
-            Some(value) => to_json(&value),
-        },
+        kind => shown(kind, stored(tx, id).await?.as_ref()),
     })
 }
 
+/// How the value of a variable or a box is shown.
+pub fn shown(kind: Kind, value: Option<&Dynamic>) -> Value {
+    match value {
+        // An id that was made from an outline cannot tell an empty box from a variable.
+        None => json!({ "full": false }),
+        Some(value) if kind == Kind::MVar => json!({ "full": true, "value": to_json(value) }),
+        Some(value) => to_json(value),
+    }
+}
+
 /// The value of a variable or a box, unless it holds no bytes.
-async fn stored(tx: &Tx, id: Id) -> Attempt<Option<Dynamic>> {
+pub async fn stored(tx: &Tx, id: Id) -> Attempt<Option<Dynamic>> {
     let value = match id.kind() {
         Kind::Copied => binding::read_copied(tx, id.variable()).await?,
         _ => binding::read(tx, id.key()).await?,
@@ -269,7 +281,7 @@ async fn element(tx: &Tx, array: &AnyHandle, index: u64) -> Attempt<AnyHandle> {
     })
 }
 
-fn part(value: Dynamic, step: &Step) -> Option<Dynamic> {
+pub fn part(value: Dynamic, step: &Step) -> Option<Dynamic> {
     let Step::Key(key) = step else { return None };
     match value {
         Dynamic::Array(items) => items.into_iter().nth(key.as_u64()?.try_into().ok()?),

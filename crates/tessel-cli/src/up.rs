@@ -43,6 +43,7 @@ impl Up {
         let binary = std::env::current_exe().context("could not find the `tessel` program")?;
         let mut plan = Plan::new(binary, &self.dir, self.nodes.into());
         (plan.first_port, plan.pages) = (self.port, true);
+        plan.is_restored = self.restore.is_some();
         if let Some(limit) = self.log_limit {
             plan.args = vec!["--log-limit".to_owned(), limit.as_u64().to_string()];
         }

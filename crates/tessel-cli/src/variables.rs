@@ -1,8 +1,6 @@
-//! `tessel get`, `set`, `watch`, `names` and `resolve`. Each step is one ordinary transaction.
+//! `tessel get`, `set`, `names` and `resolve`. Each step is one ordinary transaction.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 use tessel::{
     Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TCopied, TCounter, TVar,
@@ -11,11 +9,11 @@ use tessel::{
 use tessel_wire::{HostId, VarId};
 
 use crate::client::Client;
-use crate::inspector::{Inspector, id_from_outline};
+use crate::identify::{Identity, identify};
 use crate::json::from_json;
-use crate::output::{note, say, table};
+use crate::output::{say, table};
 use crate::path::{Path, Root, Step};
-use crate::place::{Place, is_array};
+use crate::place::{Place, is_array, nothing_at};
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -26,9 +24,9 @@ pub struct Target {
     /// One element of an array
     #[arg(long, short)]
     index: Option<u64>,
-    /// The variable that the path starts with, if it starts with an id that has no kind.
+    /// If the path starts with an id that has no kind, that variable, or why it was not found.
     #[arg(skip)]
-    completed: Option<Id>,
+    completed: Option<Result<Id, String>>,
 }
 
 impl Target {
@@ -42,16 +40,42 @@ impl Target {
         self.index.map(|index| Step::Key(index.into()))
     }
 
-    /// Asks the host for the kind of an id that is given without one.
-    fn complete(&mut self, client: &Client) -> Option<()> {
-        let Root::Name(text) = self.path().ok()?.root else { return None };
-        let var = format!("var:{text}").parse::<Id>().ok()?.variable();
-        let mut inspector = Inspector::of(&client.survey().ok()?, client.probe_timeout())?;
-        self.completed = Some(id_from_outline(var, inspector.outline_waking(var)?));
-        Some(())
+    /// Finds the kind of an id that is given without one.
+    pub fn complete(&mut self, client: &Client) {
+        let Ok(Path { root: Root::Name(text), .. }) = self.path() else { return };
+        let Ok(var) = format!("var:{text}").parse().map(Id::variable) else { return };
+        self.completed = match identify(var, client) {
+            // Text such as 1.2.3 may be meant as a name. A real id has a long random number.
+            Ok(None) => {
+                (var.maker > u32::MAX.into()).then(|| Err(format!("there is no variable {var}")))
+            }
+            Ok(Some(identity)) => Some(Ok(identity.id)),
+            Err(why) => Some(Err(format!("{why:#}"))),
+        };
+    }
+
+    /// The id that the path starts with, if it does not start with a name.
+    pub fn typed_id(&self) -> Option<Id> {
+        match self.path() {
+            Ok(Path { root: Root::Id(id), .. }) => Some(id),
+            _ => self.completed.clone()?.ok(),
+        }
     }
 
     pub async fn find(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Place> {
+        self.walk(tessel, tx).await?.0
+    }
+
+    /// The last variable that the path passes, and the steps after that. They may lead to nothing.
+    pub async fn last_variable(&self, tessel: &Tessel, tx: &Tx) -> Attempt<(AnyHandle, Vec<Step>)> {
+        Ok(self.walk(tessel, tx).await?.1)
+    }
+
+    async fn walk(
+        &self,
+        tessel: &Tessel,
+        tx: &Tx,
+    ) -> Attempt<(Attempt<Place>, (AnyHandle, Vec<Step>))> {
         let (start, steps) = match self.start(tessel, tx).await? {
             Some(start) => (start, self.path()?.steps),
             // A name that looks like a path, or like a broken one, needs no quotes.
@@ -63,11 +87,17 @@ impl Target {
                 (None, path) => return Err(Abort::new(path.err().unwrap_or_default())),
             },
         };
-        let mut place = Place::Variable(start);
-        for step in &steps {
-            place = place.step(step, tessel, tx).await?;
+        let (mut place, mut last) = (Place::Variable(start.clone()), (start, steps.clone()));
+        for (nth, step) in steps.iter().enumerate() {
+            let Some(next) = place.step(step, tessel, tx).await? else {
+                return Ok((Err(nothing_at(step)), last));
+            };
+            if let Place::Variable(handle) = &next {
+                last = (handle.clone(), steps[nth + 1..].to_vec());
+            }
+            place = next;
         }
-        Ok(place)
+        Ok((Ok(place), last))
     }
 
     /// The variable that the path starts with, if there is one.
@@ -82,19 +112,19 @@ impl Target {
                         return Ok(Some(handle));
                     }
                 }
-                self.completed
+                self.completed.clone().transpose()?
             }
             Err(_) => None,
         };
         Ok(id.map(|id| binding::adopt(tessel, id)))
     }
 
-    async fn look(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Sight> {
+    pub async fn look(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Sight> {
         let place = self.find(tessel, tx).await?;
         Ok(Sight { id: place.id(), value: place.content(tessel, tx, limit).await? })
     }
 
-    fn print(&self, sight: &Sight, json: bool) -> Result<()> {
+    pub fn print(&self, sight: &Sight, json: bool) -> Result<()> {
         let Sight { id, value } = sight;
         let (name, kind, id) = (&self.name, id.kind().to_string(), id.to_string());
         let whole = json!({ "name": name, "id": id, "kind": kind, "value": value });
@@ -111,9 +141,9 @@ async fn look_up(tx: &Tx, name: &str) -> Attempt<Option<AnyHandle>> {
 
 /// A variable, and the value that was last seen in it.
 #[derive(PartialEq)]
-struct Sight {
-    id: Id,
-    value: Value,
+pub struct Sight {
+    pub id: Id,
+    pub value: Value,
 }
 
 #[derive(clap::Args)]
@@ -152,8 +182,32 @@ pub struct Set {
 impl Set {
     pub fn run(mut self) -> Result<()> {
         self.target.complete(&self.client);
+        self.check_typed_id()?;
         let id = self.client.transact(async |tessel, tx| self.apply(tessel, tx).await)?;
         self.target.print(&Sight { id, value: self.value }, self.client.json)
+    }
+
+    /// Fails if the id is that of a cell which only looks like a variable or a counter.
+    fn check_typed_id(&self) -> Result<()> {
+        let is_whole = self.target.path().is_ok_and(|path| path.steps.is_empty());
+        if let Some(typed) = self.target.typed_id().filter(|_| is_whole)
+            && matches!(typed.kind(), Kind::Var | Kind::Counter)
+            && let Some(Identity { id, part_of }) = identify(typed.variable(), &self.client)?
+        {
+            if let Some(whole) = part_of.filter(|it| !is_array(it.kind)) {
+                bail!(
+                    "{id} is a part of {}, which is a {}, and cannot be set alone",
+                    whole.path,
+                    whole.kind
+                );
+            }
+            let is_plain = matches!(id.kind(), Kind::Var | Kind::MVar | Kind::Counter | Kind::Sem);
+            ensure!(
+                is_plain || is_array(id.kind()) || id.variable().is_inborn(),
+                "{typed} is of another kind; its id is {id}"
+            );
+        }
+        Ok(())
     }
 
     async fn apply(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Id> {
@@ -203,57 +257,6 @@ fn parse_json(text: &str) -> Result<Value, String> {
         format!("it is not JSON ({error}); text needs quotes, as in '\"text\"'")
     })?;
     crate::json::check(text, &json).map(|()| json).map_err(|error| error.to_string())
-}
-
-#[derive(clap::Args)]
-pub struct Watch {
-    #[command(flatten)]
-    target: Target,
-    /// Stop after printing this many values, the first of which is the present one
-    #[arg(long, short = 'n')]
-    count: Option<u64>,
-    /// Show at most this many members of a collection [default: 100, or 10 of an array]
-    #[arg(long, short)]
-    limit: Option<usize>,
-    #[command(flatten)]
-    client: Client,
-}
-
-impl Watch {
-    pub fn run(mut self) -> Result<()> {
-        self.target.complete(&self.client);
-        self.client.with_cluster(async |tessel| {
-            let _held = match self.target.path() {
-                Ok(Path { root: Root::Id(id), .. }) => Some(binding::adopt(tessel, id)),
-                _ => self.target.completed.map(|id| binding::adopt(tessel, id)),
-            };
-            let look = async |tx: &Tx| self.target.look(tessel, tx, self.limit).await;
-            let mut last = tessel.atomically_within(self.client.timeout, look).await?;
-            self.target.print(&last, self.client.json)?;
-            for _ in 1..self.count.unwrap_or(u64::MAX) {
-                last = self.next_change(tessel, &last).await?;
-                self.target.print(&last, self.client.json)?;
-            }
-            Ok(())
-        })
-    }
-
-    /// Parks on the name as well as the variable, so it follows a name that is given to another.
-    async fn next_change(&self, tessel: &Tessel, last: &Sight) -> Result<Sight> {
-        loop {
-            let change = tessel.atomically(async |tx| {
-                let sight = self.target.look(tessel, tx, self.limit).await?;
-                tx.check(sight != *last).map(|()| sight)
-            });
-            match change.await {
-                Err(error @ (Error::Unreachable(_) | Error::Disconnected)) => {
-                    note(format_args!("still watching, but {error}"));
-                    tokio::time::sleep(Duration::from_millis(500)).await;
-                }
-                result => return Ok(result?),
-            }
-        }
-    }
 }
 
 #[derive(clap::Args)]

@@ -37,6 +37,16 @@ pub enum Error {
         .0.display()
     )]
     DataGone(PathBuf),
+    #[error(
+        "{} holds the data of `tessel node` or of a program; run that with `tessel node --dir`, or choose another folder",
+        .0.display()
+    )]
+    OtherData(PathBuf),
+    #[error(
+        "a restore into {} did not finish; repeat it, or delete the folder to start afresh",
+        .0.display()
+    )]
+    RestoreUnfinished(PathBuf),
     #[error("could not claim {0} free ports; ask for fewer nodes, or raise `ulimit -n`")]
     NoPorts(usize),
     #[error("port {0} is in use; stop whatever holds it, which may be a node from an earlier run")]

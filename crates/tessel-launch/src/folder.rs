@@ -29,6 +29,9 @@ pub struct Layout {
     /// The address that each node advertises, or empty if they advertise their own.
     pub advertise: Vec<String>,
     pub founded: bool,
+    /// See [`Plan::is_restored`](crate::Plan::is_restored).
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 /// The folder, locked against other launchers.
@@ -67,6 +70,9 @@ impl Folder {
         let layout = saved.and_then(|bytes| serde_json::from_slice::<Layout>(&bytes).ok());
         match (layout, self.has_data()?) {
             (None, true) => Err(Error::NoLayout(self.path.clone())),
+            (None, _) if tessel_store::Folder::is_at(&self.path) || self.has_member()? => {
+                Err(Error::OtherData(self.path.clone()))
+            }
             (Some(Layout { founded: true, .. }), false) => Err(Error::DataGone(self.path.clone())),
             (layout, _) => Ok(layout),
         }
@@ -84,6 +90,14 @@ impl Folder {
             self.lock.sync_all()
         };
         write().map_err(Error::at(&path))
+    }
+
+    /// Whether any folder in this one is that of a cluster's member.
+    pub fn has_member(&self) -> Result<bool, Error> {
+        let entries = fs::read_dir(&self.path).map_err(Error::at(&self.path))?;
+        Ok(entries.flatten().map(|entry| entry.path()).any(|path| {
+            tessel_store::Folder::is_at(&path) && tessel_store::Folder::is_member_at(&path)
+        }))
     }
 
     fn has_data(&self) -> Result<bool, Error> {
@@ -105,7 +119,12 @@ mod tests {
         let folder = Folder::open(dir.path()).unwrap();
         assert_eq!(folder.load().unwrap(), None);
 
-        let layout = Layout { ports: vec![10_000], advertise: Vec::new(), founded: true };
+        let layout = Layout {
+            ports: vec![10_000],
+            advertise: Vec::new(),
+            founded: true,
+            is_restored: false,
+        };
         folder.save(&layout).unwrap();
         assert!(matches!(folder.load(), Err(Error::DataGone(_))));
 

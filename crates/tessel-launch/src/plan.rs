@@ -39,6 +39,8 @@ pub struct Plan {
     pub cpus: Vec<usize>,
     /// Whether each node gets one of those processors, in rotation.
     pub one_cpu_each: bool,
+    /// Whether the caller will restore a backup to the nodes. No empty cluster is then ever founded there.
+    pub is_restored: bool,
     /// How long starting may take.
     pub timeout: Duration,
 }
@@ -58,6 +60,7 @@ impl Plan {
             env: Vec::new(),
             cpus: Vec::new(),
             one_cpu_each: false,
+            is_restored: false,
             timeout: Duration::from_secs(120),
         }
     }
@@ -79,10 +82,14 @@ impl Plan {
             self.args.extend(["--tls".to_owned(), identity.folder().display().to_string()]);
         }
         let folder = Folder::open(&self.dir)?;
-        let (layout, mut claims) = match folder.load()? {
+        let (mut layout, mut claims) = match folder.load()? {
             Some(layout) => self.reclaim(layout, &folder)?,
             None => self.claim()?,
         };
+        if layout.is_restored && !self.is_restored && !folder.has_member()? {
+            return Err(Error::RestoreUnfinished(folder.path().into()));
+        }
+        layout.is_restored |= self.is_restored;
         folder.save(&layout)?;
 
         let listen: Vec<_> = claims.iter().map(Claim::address).collect();
@@ -125,7 +132,10 @@ impl Plan {
             None => Claim::any(self.nodes)?,
         };
         let ports = claims.iter().map(Claim::port).collect();
-        Ok((Layout { ports, advertise: self.advertise.clone(), founded: false }, claims))
+        Ok((
+            Layout { ports, advertise: self.advertise.clone(), founded: false, is_restored: false },
+            claims,
+        ))
     }
 
     fn reclaim(&self, layout: Layout, folder: &Folder) -> Result<(Layout, Vec<Claim>), Error> {

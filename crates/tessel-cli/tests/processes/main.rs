@@ -21,6 +21,7 @@ mod large;
 mod ledger;
 mod machines;
 mod membership;
+mod moments;
 mod nonsense;
 mod outcomes;
 mod parking;
@@ -36,5 +37,6 @@ mod starting;
 mod stranded;
 mod tls;
 mod twins;
+mod typed_ids;
 #[path = "../../../../lab/program/tests/verdict/mod.rs"]
 mod verdict;

@@ -1,0 +1,74 @@
+//! Finds what a typed id stands for. Dumps and errors print ids without their kinds, and a host knows only
+//! a variable's shape. It takes the root of a copied variable or a spread map for a plain variable.
+
+use std::ops::ControlFlow;
+
+use anyhow::{Context, Result, ensure};
+use tessel::binding::{OrderedLayout, RecordLayout};
+use tessel::{Id, Kind};
+use tessel_wire::inspect::Outline;
+use tessel_wire::{Value, VarId};
+use tessel_worker::Copies;
+
+use crate::client::Client;
+use crate::inspector::{Inspector, Reached, VALUE, id, id_from_outline, parts_in};
+
+pub struct Identity {
+    pub id: Id,
+    /// The named variable of another kind that it is a part of, if there is one.
+    pub part_of: Option<Reached>,
+}
+
+/// Returns `None` only if there is known to be no such variable.
+pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
+    let survey = client.survey()?;
+    if !survey.map.hosts.contains_key(&var.host) {
+        return Ok(None);
+    }
+    let silent = || format!("host {} did not say what {var} is; see `tessel status`", var.host);
+    let open = || Inspector::of(&survey, client.timeout).with_context(silent);
+    let mut inspector = open()?;
+    let Some(outline) = inspector.outline_waking(var) else {
+        ensure!(inspector.is_missing(var), silent());
+        return Ok(None);
+    };
+    let mut id = id_from_outline(var, outline);
+    if !matches!(outline, Outline::Var | Outline::Counter) || var.is_inborn() {
+        return Ok(Some(Identity { id, part_of: None }));
+    }
+    let values =
+        inspector.inspect(&[(var.head(), VALUE)]).pop().flatten().with_context(silent)?.values;
+    if let Some((_, root)) = values.first() {
+        let first_part = root.refs().first().filter(|_| root.bytes().is_empty());
+        let first_part = first_part.map(|&it| inspector.outline_waking(it).with_context(silent));
+        id = id_of_root(var, root, first_part.transpose()?).unwrap_or(id);
+    }
+    let mut found = None;
+    open()?.search(survey.map.name_hosts.iter().copied(), |reached| {
+        if reached.id.variable() != var {
+            return ControlFlow::Continue(());
+        }
+        found = Some(reached.clone());
+        ControlFlow::Break(())
+    });
+    let id = found.as_ref().map_or(id, |it| it.id);
+    Ok(Some(Identity { id, part_of: found.filter(|it| it.kind != id.kind()) }))
+}
+
+/// The id of a variable that holds `root`, if that lists the parts of a larger variable.
+fn id_of_root(var: VarId, root: &Value, first_part: Option<Outline>) -> Option<Id> {
+    let parts = parts_in(root);
+    let are_all = |kind| !parts.is_empty() && parts.iter().all(|it| it.kind() == kind);
+    let len = || parts.iter().map(|it| it.key().index).sum();
+    let (kind, extent) = match first_part {
+        Some(Outline::Queue { .. }) => (Kind::WorkQueue, 1),
+        _ if Copies::listed_in(root).is_some() => (Kind::Copied, 0),
+        _ if RecordLayout::stored_in(root).is_some() => (Kind::RecordMap, 0),
+        _ if OrderedLayout::stored_in(root).is_some() => (Kind::OrderedMap, 0),
+        _ if are_all(Kind::Map) => (Kind::SpreadMap, 0),
+        _ if are_all(Kind::VarArray) => (Kind::SpreadVarArray, len()),
+        _ if are_all(Kind::CounterArray) => (Kind::SpreadCounterArray, len()),
+        _ => return None,
+    };
+    Some(id(kind, var, extent))
+}

@@ -1,0 +1,86 @@
+//! Commands that are pointed at the wrong thing, and `tessel watch`.
+
+use std::collections::BTreeMap;
+
+use tessel::{HostId, Tessel};
+
+use crate::rig::{Rig, read, tessel, text};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn set_never_takes_another_kind_for_a_variable_or_an_id_for_a_new_name() {
+    let mut rig = Rig::new(2);
+    let worker = rig.worker(0).await;
+    let set = |rig: &Rig, id: &str| rig.tessel(&["set", id, "7", "--timeout", "50"]);
+    let limit = worker.copied(5).await.unwrap();
+    worker.register("limit", &limit).await.unwrap();
+    let maps = [
+        worker.spread_map::<u8, u8>().await.unwrap().erase(),
+        worker.record_map::<u8, BTreeMap<String, i64>>(&["n"]).await.unwrap().erase(),
+        worker.ordered_map::<u8, u8>(&tessel::Schema::new()).await.unwrap().erase(),
+        worker.work_queue::<u8>(3).await.unwrap().erase(),
+    ];
+    for id in maps.iter().map(|it| it.id()) {
+        set(&rig, &id.variable().to_string()).fails_with(&format!("a {} cannot be set", id.kind()));
+        set(&rig, &format!("var:{}", id.variable())).fails_with("is of another kind");
+    }
+    let dump = rig.tessel(&["dump", "--timeout", "50"]).ok();
+    let copy =
+        dump.lines().find(|it| it.ends_with(r#""value":5}"#)).unwrap().split('"').nth(3).unwrap();
+    set(&rig, copy).fails_with("is a part of limit");
+    set(&rig, &limit.id().variable().to_string()).ok();
+    assert_eq!(rig.tessel(&["get", "limit", "--timeout", "50"]).json(), 7);
+
+    let mut prices = Vec::new();
+    for _ in 0..8 {
+        prices.push(worker.atomically(async |tx| tx.on(HostId(2)).var(5)).await.unwrap());
+    }
+    set(&rig, "1.9f3a61c09f3a61c0.1").fails_with("there is no variable");
+    set(&rig, "1.2.3").ok();
+    rig.node_mut(1).kill();
+    let tries = prices
+        .iter()
+        .map(|it| rig.tessel(&["set", &it.id().variable().to_string(), "7", "--timeout", "2"]));
+    assert!(Vec::from_iter(tries).into_iter().all(|it| !it.output().status.success()));
+    rig.start().unwrap();
+    assert_eq!(read(&worker, &prices[0]).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn up_founds_no_empty_cluster_beside_data_or_after_a_failed_restore() {
+    let dir = tempfile::tempdir().unwrap();
+    let (data, new) = (dir.path().join("data"), dir.path().join("new"));
+    let up = |dir, flags: &[&str]| {
+        tessel(&[&["up", "--nodes", "1", "--dir", text(dir)], flags].concat())
+    };
+    Tessel::open(&data).await.unwrap().close().await;
+    for folder in [&data, dir.path()] {
+        up(folder, &[]).fails_with("holds the data of");
+    }
+    up(&new, &["--restore", "no such file"]).fails_with("nothing was restored");
+    up(&new, &[]).fails_with("did not finish");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watch_prints_every_value_of_a_variable_and_of_an_entry() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let price = worker.var(0).await.unwrap();
+    let stock = worker.record_map::<String, BTreeMap<String, i64>>(&["n"]).await.unwrap();
+    worker.register("price", &price).await.unwrap();
+    worker.register("stock", &stock).await.unwrap();
+    let record = BTreeMap::from([("n".to_owned(), 0)]);
+    worker.atomically(async |tx| stock.insert(tx, "tea", &record).await).await.unwrap();
+    let mut watchers =
+        ["price", "stock[tea][n]"].map(|it| rig.tessel(&["watch", it, "--timeout", "50"]));
+    watchers.iter_mut().for_each(|it| assert_eq!(it.line(), "0"));
+    for value in 1..=200 {
+        let step =
+            async |tx: &tessel::Tx| stock.add(tx, "tea", "n", 1).await.and(price.write(tx, value));
+        worker.atomically(step).await.unwrap();
+    }
+    for watcher in &mut watchers {
+        (1..=200).for_each(|value| assert_eq!(watcher.line(), value.to_string()));
+    }
+    worker.atomically(async |tx| stock.remove(tx, "tea").await).await.unwrap();
+    assert_eq!(watchers[1].line(), "null");
+}
