@@ -394,15 +394,19 @@ pub async fn hosts(tessel: &Tessel) -> Result<Dynamic, Error> {
 /// Whether a commit that was left in doubt was applied. A forgotten outcome is an error, because a
 /// third value could be mistaken for false.
 pub async fn resolve(tessel: &Tessel, id: &DoubtId) -> Result<bool, Fault> {
-    Ok(resolve_with_results(tessel, id).await?.is_some())
+    was_applied(tessel.resolve(id).await?, id)
 }
 
 /// As [`resolve`], but gives the commit's results if it was applied. Their numbers are zero.
 pub async fn resolve_with_results(tessel: &Tessel, id: &DoubtId) -> Result<Option<Results>, Fault> {
     let (outcome, results) = tessel.resolve_with_results(id).await?;
+    Ok(was_applied(outcome, id)?.then(|| Results(results.into_iter().map(|it| (0, it)).collect())))
+}
+
+fn was_applied(outcome: Outcome, id: &DoubtId) -> Result<bool, Fault> {
     match outcome {
-        Outcome::Committed => Ok(Some(Results(results.into_iter().map(|it| (0, it)).collect()))),
-        Outcome::NotApplied => Ok(None),
+        Outcome::Committed => Ok(true),
+        Outcome::NotApplied => Ok(false),
         Outcome::Forgotten => {
             let message = format!("the cluster no longer knows whether {id} committed");
             Err(Fault::new(ErrorKind::Forgotten, message))

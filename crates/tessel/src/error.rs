@@ -262,3 +262,13 @@ pub enum Outcome {
     /// known to be gone.
     Forgotten,
 }
+
+impl Outcome {
+    pub(crate) fn of(resolution: worker::Resolution) -> Self {
+        match resolution {
+            worker::Resolution::Committed(_) => Self::Committed,
+            worker::Resolution::NotApplied => Self::NotApplied,
+            worker::Resolution::Forgotten => Self::Forgotten,
+        }
+    }
+}

@@ -134,6 +134,7 @@ impl Changes {
 
     /// Records the result of an operation that has been run in place.
     pub fn provide(&mut self, later: &Later, result: Returned) {
+        self.deferred.abandon();
         later.provide(Some(result));
         self.log(Undo::Provide(later.clone()));
     }
@@ -245,6 +246,7 @@ impl Changes {
                 Undo::Change(key, Some(before)) => drop(self.cells.insert(key, before)),
                 Undo::Change(key, None) => drop(self.cells.remove(&key)),
                 Undo::Put(items) => drop(self.traffic_mut(items).puts.pop()),
+                // Had the step been run, its branch might have ended in another way.
                 Undo::Defer => self.deferred.abandon(),
                 Undo::Provide(later) => later.provide(None),
                 Undo::TakeOwn(items) => self.traffic_mut(items).own_taken -= 1,

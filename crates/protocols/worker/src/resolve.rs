@@ -26,34 +26,36 @@ pub enum Resolution {
 impl Worker {
     /// Waits for a commit's outcome.
     pub async fn resolve(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
-        Ok(self.resolve_with_results(doubt).await?.0)
+        Ok(self.await_outcome(doubt).await?.0)
     }
 
     /// As [`Self::resolve`], and also gives the results of the operations that a host ran for the commit.
-    /// Its record keeps what they refer to, for as long as the session that made it lasts.
+    ///
+    /// The commit's record keeps what they refer to, for as long as the session that made it lasts. Any
+    /// other session therefore waits until the hosts of those variables have heard of its own holds.
     pub async fn resolve_with_results(
         &self,
         doubt: &InDoubt,
     ) -> Result<(Resolution, Vec<Later>), Error> {
-        let found = loop {
-            match self.ready().await {
-                // Returning this error would be mistaken for "not applied".
-                Err(Error::Unreachable(_)) => {}
-                ready => break ready?.cluster,
+        let (resolution, results) = self.await_outcome(doubt).await?;
+        let adopted = Vec::from_iter(results.iter().map(|it| self.adopt_result(it)));
+        if doubt.id.session != self.session().names.session {
+            for var in Vec::from_iter(results.iter().flat_map(Returned::handles)) {
+                through_outages(|| self.enrol_hold(var)).await?;
             }
-        };
+        }
+        Ok((resolution, adopted))
+    }
+
+    async fn await_outcome(&self, doubt: &InDoubt) -> Result<(Resolution, Vec<Returned>), Error> {
+        let found = through_outages(|| self.ready()).await?.cluster;
         if found != doubt.cluster {
             return Err(Error::WrongCluster { expected: doubt.cluster, found });
         }
-        let request = Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() };
-        let resolution = match self.request(request).await? {
-            Response::Returned(returns) => {
-                let results =
-                    Vec::from_iter(returns.results.iter().map(|it| self.adopt_result(it)));
-                for var in returns.refs() {
-                    self.enrol_hold(var).await?;
-                }
-                return Ok((Resolution::Committed(returns.timestamp), results));
+        let ask = || self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() });
+        let resolution = match through_outages(ask).await? {
+            Response::Returned(it) => {
+                return Ok((Resolution::Committed(it.timestamp), it.results.to_vec()));
             }
             Response::Committed(timestamp) => Resolution::Committed(timestamp),
             _ if !rules::ForgottenIsNotRefused.kept() => Resolution::NotApplied,
@@ -71,12 +73,7 @@ impl Worker {
 
     /// Waits to learn whether a commit that has been refused had been applied before.
     pub(super) async fn await_explanation(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
-        loop {
-            match self.explain_refusal(doubt).await {
-                Err(Error::Unreachable(_)) => {}
-                resolution => return resolution,
-            }
-        }
+        through_outages(|| self.explain_refusal(doubt)).await
     }
 
     /// The first participant can nearly always explain the refusal. Failing that, any host may have
@@ -114,5 +111,18 @@ impl Worker {
             }
         }
         otherwise
+    }
+}
+
+/// Repeats `ask` while it cannot reach a host. That error would be mistaken for "not applied".
+async fn through_outages<T, F>(ask: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match ask().await {
+            Err(Error::Unreachable(_)) => {}
+            answer => return answer,
+        }
     }
 }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::deferred::Returned;
 use tessel_wire::{HostId, TxId, VarId};
-use tessel_worker::{self as worker, Items, Resolution, Store};
+use tessel_worker::{self as worker, Items, Store};
 
 pub use self::take::Source;
 pub use self::update::Integer;
@@ -214,11 +214,7 @@ impl Tessel {
         // This is boxed so that it does not enlarge every future that might need it.
         let (resolution, mut results) =
             Box::pin(worker.resolve_with_results(&id.0)).await.map_err(Error::from_core)?;
-        let outcome = match resolution {
-            Resolution::Committed(_) => Outcome::Committed,
-            Resolution::NotApplied => Outcome::NotApplied,
-            Resolution::Forgotten => Outcome::Forgotten,
-        };
+        let outcome = Outcome::of(resolution);
         if outcome == Outcome::NotApplied {
             self.own_results().lock().remove(&id.0.id);
         } else if outcome == Outcome::Committed && results.is_empty() {

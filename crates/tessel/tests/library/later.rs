@@ -175,3 +175,41 @@ async fn a_claim_gives_a_lease_and_the_handle_in_its_job() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_result_keeps_its_variables_after_its_connection_has_closed() {
+    let (node, _folder) = listening(Duration::from_millis(50)).await;
+    let orders = node.queue::<TVar<u32>>().await.unwrap();
+    let taker = Tessel::connect(node.address().unwrap()).await.unwrap();
+    taker.atomically(async |tx| orders.push(tx, tx.var(7)?).await).await.unwrap();
+    let order = taker.atomically(async |tx| tx.take_later(&[&orders]).await).await.unwrap();
+    taker.close().await;
+
+    // Each of these becomes garbage later than the order would have.
+    for _ in 0..2 {
+        let maker = Tessel::connect(node.address().unwrap()).await.unwrap();
+        let garbage = maker.var(0).await.unwrap().id();
+        maker.close().await;
+        let garbage: TVar<u32> = tessel::binding::handle(node.cluster(), garbage).cast().unwrap();
+        eventually(async || {
+            tokio::time::sleep(2 * A_WHILE).await;
+            node.atomically(async |tx| garbage.read(tx).await).await.is_err()
+        })
+        .await;
+    }
+    assert_eq!(get(&node, &order.get().unwrap()).await, 7);
+}
+
+#[tokio::test]
+async fn a_delay_wakes_a_call_that_waits_to_store_a_result() {
+    let (tessel, _folder) = alone().await;
+    let (number, full) = (tessel.var(0).await.unwrap(), tessel.bounded_queue(1).await.unwrap());
+    push(&tessel, &full, 0).await;
+    let delay = Delay::new(A_WHILE);
+    let body = async |tx: &Tx| {
+        let ticket = number.add_later(tx, 1, ..).await?;
+        if delay.is_over(tx) { Ok(()) } else { full.push_result(tx, &ticket).await }
+    };
+    in_time(tessel.atomically(body)).await.unwrap();
+    assert_eq!(get(&tessel, &number).await, 1);
+}

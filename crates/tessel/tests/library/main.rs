@@ -5,6 +5,7 @@ mod collections;
 mod contention;
 mod conveniences;
 mod deserializing;
+mod doubts;
 mod errors;
 mod faults;
 mod feed;

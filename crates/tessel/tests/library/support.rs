@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use socket2::{SockFilter, SockRef};
 use tempfile::TempDir;
 use tessel::status::Role;
-use tessel::{TVar, Tessel};
+use tessel::{NodeOptions, TVar, Tessel};
 use tessel_launch::Claim;
 use tessel_server::{Config, Listener, Node};
 use tessel_store::Folder;
@@ -85,6 +85,30 @@ pub async fn settle(tessel: &Tessel) {
 pub async fn alone() -> (Tessel, TempDir) {
     let folder = tempfile::tempdir().unwrap();
     (Tessel::open(folder.path()).await.unwrap(), folder)
+}
+
+/// As [`alone`], but others can connect, and it looks for garbage this often.
+pub async fn listening(reclaim_every: Duration) -> (Tessel, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let options = NodeOptions::new(folder.path()).listen("127.0.0.1:0");
+    (options.reclaim_every(reclaim_every).open().await.unwrap(), folder)
+}
+
+/// Two programs that are nodes. The host of `there` has no other replica, so closing that loses it.
+pub struct Pair {
+    pub here: Tessel,
+    pub there: Tessel,
+    pub folders: [TempDir; 2],
+}
+
+impl Pair {
+    pub async fn start() -> Self {
+        let (here, first) = listening(Duration::from_secs(60)).await;
+        let second = tempfile::tempdir().unwrap();
+        let there = NodeOptions::new(second.path()).join(here.address().unwrap()).open().await;
+        eventually(async || here.hosts().await.unwrap().len() == 2).await;
+        Self { here, there: there.unwrap(), folders: [first, second] }
+    }
 }
 
 /// Runs `test` twice: with `here` and `there` on one host, and then on two nodes and their hosts.

@@ -275,8 +275,9 @@ impl Worker {
         let vars = || result.handles();
         let mut holds = Vec::new();
         if vars().next().is_some() {
+            let anchor = self.0.driver.anchor();
             self.update(|session, _| {
-                holds.extend(vars().map(|var| session.holds.deliver(var)));
+                holds.extend(vars().map(|var| session.holds.deliver(var).anchored(anchor.clone())));
                 session.holds.confirm(vars());
             });
         }

@@ -7,6 +7,8 @@
 //! - A body learns nothing that could contradict what has been presumed. If it goes on to read, or uses a
 //!   key that a deferred step uses, it is run again with every operation in place.
 //! - So is an attempt that has deferred a step, and then retries or fails.
+//! - A commit's operations all run at one host, or all in the worker. So its results are one list, in the
+//!   order in which the body made them.
 
 mod in_place;
 mod later;
@@ -94,6 +96,14 @@ impl Action {
         }
     }
 
+    fn may_retry(&self) -> bool {
+        match self {
+            Self::Update(update) => update.guard != tessel_wire::Bounds::ANY,
+            Self::Store(store) => matches!(store, Store::Items(_, Some(_))),
+            Self::Take(_) => true,
+        }
+    }
+
     /// How many times a take's supplies change from one host to another.
     fn crossings(&self) -> usize {
         let Self::Take(supplies) = self else { return 0 };
@@ -122,20 +132,18 @@ impl Deferred {
 
     /// Notes that the body is about to learn something new from a host.
     pub fn note_ask(&self) {
-        let may_retry = |step: &Step| match &step.action {
-            Action::Update(update) => update.guard != tessel_wire::Bounds::ANY,
-            Action::Store(store) => matches!(store, Store::Items(_, Some(_))),
-            Action::Take(_) => true,
-        };
-        if self.steps.iter().any(may_retry) && crate::rules::DeferredStepsComeLast.kept() {
+        if self.steps.iter().any(|step| step.action.may_retry())
+            && crate::rules::DeferredStepsComeLast.kept()
+        {
             self.is_overtaken.store(true, Relaxed);
         }
     }
 
-    /// Notes that a branch with a deferred step has been abandoned. Had the step been run, the branch
-    /// might have ended in another way.
-    pub fn abandon(&mut self) {
-        self.is_overtaken.store(true, Relaxed);
+    /// Has the attempt run again in place, if it has deferred any step.
+    pub fn abandon(&self) {
+        if !self.steps.is_empty() {
+            self.is_overtaken.store(true, Relaxed);
+        }
     }
 
     pub fn is_overtaken(&self) -> bool {
@@ -184,6 +192,7 @@ impl Attempt {
                 }
             }
             && deferred.operations().all(joins)
+            && self.results.iter().rev().all(|it| it.provisional().is_none())
             && !self.view.has_speculative_value()
             && self.presumed_room.is_none()
     }
@@ -246,6 +255,7 @@ impl Tx {
             let is_allowed = match action {
                 Action::Store(_) => {
                     attempt.changes.deferred.operations().any(|it| it.result == *result)
+                        && (attempt.may_defer || !action.may_retry())
                 }
                 _ => attempt.may_defer && (attempt.may_presume || !is_in_branch),
             };
@@ -254,10 +264,7 @@ impl Tx {
                 attempt.changes.defer(Step { action, result: result.clone(), is_in_branch });
                 return Ok(None);
             }
-            let deferred = &attempt.changes.deferred;
-            if !deferred.steps.is_empty() && result.provisional().is_none() {
-                deferred.is_overtaken.store(true, Relaxed);
-            }
+            attempt.changes.deferred.abandon();
             Ok(Some(action))
         })?;
         match to_run {

@@ -1,0 +1,68 @@
+//! What a caller can learn of a commit that it did not wait for.
+
+use std::time::Duration;
+
+use tessel::{Attempt, DoubtId, Failure, Outcome, TQueue, TVar, Tessel, Tx};
+
+use crate::support::*;
+
+/// Has `body` committed through `cable`, and gives the call up before its answer can come.
+async fn applied_in_doubt(
+    (cable, behind, direct): (&Cable, &Tessel, &Tessel),
+    body: impl AsyncFn(&Tx) -> Attempt<()>,
+) -> DoubtId {
+    let is_applied = behind.var(false).await.unwrap();
+    let unanswered = async |tx: &Tx| {
+        is_applied.write(tx, true)?;
+        body(tx).await.map(|()| cable.allow(Flow::RequestsOnly))
+    };
+    let stop = eventually(async || get(direct, &is_applied).await);
+    let result = behind.atomically_until(stop, unanswered).await;
+    cable.allow(Flow::Both);
+    let Err(Failure::InDoubt(id)) = result else { panic!("{result:?}") };
+    id
+}
+
+#[tokio::test]
+async fn a_doubt_gives_every_result_in_order_whichever_variables_the_body_had_read() {
+    let (node, _folder) = listening(Duration::from_secs(60)).await;
+    let cable = Cable::to(node.address().unwrap()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let queues: [TQueue<usize>; 2] = [node.queue().await.unwrap(), node.queue().await.unwrap()];
+    for read in [&queues[..0], &queues[..1], &queues[1..], &queues] {
+        for (item, queue) in queues.iter().enumerate() {
+            node.atomically(async |tx| queue.push(tx, item).await).await.unwrap();
+        }
+        let take_both = async |tx: &Tx| {
+            for queue in read {
+                queue.len(tx).await?;
+            }
+            tx.take_later(&[&queues[0]]).await?;
+            tx.take_later(&[&queues[1]]).await.map(drop)
+        };
+        let id = applied_in_doubt((&cable, &behind, &node), take_both).await;
+        let items = async |asker: &Tessel| {
+            let (_, results) = in_time(asker.resolve_with_results(&id)).await.unwrap();
+            Vec::from_iter(results.iter().map(|it| it.get::<usize>().unwrap()))
+        };
+        assert_eq!(items(&behind).await, [0, 1]);
+        assert!(matches!(items(&node).await[..], [] | [0, 1]));
+    }
+}
+
+#[tokio::test]
+async fn a_doubt_is_resolved_while_the_host_of_a_handle_in_its_result_is_down() {
+    let Pair { here, there, folders: _folders } = Pair::start().await;
+    let cable = Cable::to(here.address().unwrap()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (queue, far) = (here.queue::<TVar<u8>>().await.unwrap(), there.var(0).await.unwrap());
+    here.atomically(async |tx| queue.push(tx, &far).await).await.unwrap();
+    let take = async |tx: &Tx| tx.take_later(&[&queue]).await.map(drop);
+    let id = applied_in_doubt((&cable, &behind, &here), take).await;
+    there.close().await;
+
+    let stranger = Tessel::connect(here.address().unwrap()).await.unwrap();
+    assert_eq!(in_time(stranger.resolve(&id)).await.unwrap(), Outcome::Committed);
+    let (_, results) = in_time(behind.resolve_with_results(&id)).await.unwrap();
+    assert_eq!(results[0].get::<TVar<u8>>().unwrap().id(), far.id());
+}
