@@ -20,6 +20,10 @@ pub struct Branch {
     tx: Tx,
     /// `None` if the branch is tangled.
     start: Option<Savepoint>,
+    /// Its writes are those from `writes_from` on, and those in `earlier_writes`. The gaps belong to futures
+    /// that are joined with it.
+    writes_from: Savepoint,
+    earlier_writes: Vec<Range<Savepoint>>,
     /// Whether something outside the branch has seen its writes.
     was_seen: bool,
     /// Whether something outside the branch has retried. The branch must not clear that retry.
@@ -77,9 +81,14 @@ impl Branch {
             self.earlier_operations.push(self.operations_from..then.next_operation);
             self.operations_from = next_operation;
         }
-        self.was_seen |=
-            self.start.is_some_and(|start| changes.was_seen(start, then.savepoint, then.looks));
+        // A branch inside this one may have been undone, and so have shortened the list of writes.
+        self.earlier_writes.iter_mut().for_each(|it| it.end = it.end.min(then.savepoint));
+        let latest = self.writes_from..then.savepoint;
+        let mut writes = self.earlier_writes.iter().chain(std::iter::once(&latest));
+        self.was_seen |= writes.any(|it| changes.was_seen(it.start, it.end, then.looks));
         if changes.mutations() != then.mutations {
+            self.earlier_writes.extend((!latest.is_empty()).then_some(latest));
+            self.writes_from = changes.savepoint();
             let wrote_nothing = self.start == Some(then.savepoint) && !then.has_task;
             self.start = wrote_nothing.then_some(changes.savepoint());
         }
@@ -165,6 +174,8 @@ impl Tx {
         let mut branch = Branch {
             tx: self.clone(),
             start: None,
+            writes_from: Savepoint::default(),
+            earlier_writes: Vec::new(),
             was_seen: false,
             outer_retry: false,
             paused: None,
@@ -176,7 +187,8 @@ impl Tx {
         };
         _ = self.with(|state| {
             state.note_thread();
-            branch.start = Some(state.attempt.changes.savepoint());
+            branch.writes_from = state.attempt.changes.savepoint();
+            branch.start = Some(branch.writes_from);
             branch.outer_retry = retried(state);
             branch.thread_changes = state.thread_changes;
             branch.earlier_reads = state.locks.read_count();

@@ -52,7 +52,7 @@ enum Undo {
 }
 
 /// A point to go back to.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Savepoint(usize);
 
 #[derive(Default)]

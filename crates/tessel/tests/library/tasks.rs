@@ -90,6 +90,23 @@ async fn a_joined_future_cannot_act_on_a_write_that_is_undone() {
 }
 
 #[tokio::test]
+async fn a_joined_future_cannot_retry_at_a_branchs_write_after_a_write_of_its_own() {
+    let (tessel, _folder) = alone().await;
+    let (var, other) = (tessel.var(0).await.unwrap(), tessel.var(0).await.unwrap());
+    let undecided = async |tx: &Tx| {
+        var.write(tx, 1)?;
+        std::future::pending::<Attempt<()>>().await
+    };
+    let is_zero = async |tx: &Tx| {
+        other.write(tx, 1)?;
+        tokio::task::yield_now().await;
+        tx.check(var.read(tx).await? == 0)
+    };
+    let both = async |tx: &Tx| tokio::try_join!(biased; tx.optional(undecided), is_zero(tx));
+    is_refused(&tessel, &var, async |tx| tx.optional(both).await.map(drop)).await;
+}
+
+#[tokio::test]
 async fn a_task_cannot_outlast_the_abandoned_branch_that_started_it() {
     let (tessel, _folder) = alone().await;
     let var = tessel.var(0).await.unwrap();
