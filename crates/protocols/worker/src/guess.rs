@@ -15,7 +15,6 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use tessel_base::Time;
 use tessel_wire::{Content, Key, Timestamp, Value, Want};
 
@@ -157,11 +156,6 @@ impl State {
 }
 
 impl Tx {
-    /// The variables whose values the body has been shown as guesses, until hosts bear those out.
-    pub(crate) fn guessed(&self) -> SmallVec<[Key; 2]> {
-        self.inspect(|state| state.attempt.view.guessed().into())
-    }
-
     /// Whether an attempt whose body has succeeded will send a commit.
     pub(crate) fn will_commit(&self) -> bool {
         self.inspect(|State { attempt, noted, .. }| {

@@ -73,6 +73,8 @@ pub(super) struct State {
     /// The copied variables that the body has read, and the stamps that the last attempt assumed.
     pub copied: Vec<super::copied::Reading>,
     pub last_stamps: super::copied::Stamps,
+    /// Whether the body may be shown their cached values.
+    pub may_assume: bool,
     /// The prefetched answers. None counts as read unless the body asks for it.
     pub prefetched: FxHashMap<Key, Sighting>,
     /// What to prefetch once the body first reads.
@@ -329,6 +331,8 @@ impl Tx {
             asked: Prefetch::default(),
             copied: Vec::new(),
             last_stamps: SmallVec::new(),
+            // A body that panics at an old value must be able to run again.
+            may_assume: cfg!(panic = "unwind"),
             prefetched: FxHashMap::default(),
             deferred: None,
             expected,

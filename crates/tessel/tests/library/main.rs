@@ -27,5 +27,6 @@ mod support;
 mod tasks;
 mod timers;
 mod toolbox;
+mod unchecked;
 mod unknown_fields;
 mod unknown_fields_moved;

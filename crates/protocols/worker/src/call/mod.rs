@@ -2,7 +2,7 @@
 //!
 //! - No result reaches the caller unless the state it came from is confirmed or committed, or is a [cut](slow).
 //! - An attempt that saw a speculative value, or presumed a count, is never confirmed or parked. It commits
-//!   or runs again.
+//!   or runs again, [even after an error](unchecked).
 //! - However a call ends, it leaves no request, lock or reservation behind.
 
 mod commit;
@@ -13,6 +13,7 @@ mod park;
 mod protect;
 mod ranges;
 mod slow;
+mod unchecked;
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -27,6 +28,7 @@ use tessel_wire::{Answer, Key, Timestamp};
 
 use self::slow::Cuts;
 pub use self::slow::Stopwatch;
+use self::unchecked::Unchecked;
 use super::aside::boxed;
 use super::attempt::Attempt;
 use super::copied::Stamps;
@@ -95,6 +97,10 @@ pub struct Call {
     was_interrupted: bool,
     /// Whether the next attempt is to defer nothing.
     runs_in_place: bool,
+    /// Whether the next attempt is to leave nothing [`unchecked`].
+    assumes_nothing: bool,
+    /// What the attempt that is being finished has left unchecked.
+    unchecked: Unchecked,
     /// See [`Outcome::own_results`].
     own_results: Vec<crate::Later>,
     /// Whether this attempt's deferred steps have been run in place, after a host would not run them.
@@ -176,6 +182,8 @@ impl Worker {
             retried: false,
             was_interrupted: false,
             runs_in_place: false,
+            assumes_nothing: false,
+            unchecked: Unchecked::default(),
             own_results: Vec::new(),
             has_stood: false,
             stands: false,
@@ -216,7 +224,8 @@ impl Call {
         let mut expected = self.worker.session().patterns.of(self.kind);
         expected.is_read_only &= self.attempts == 0;
         expected.reads_afresh |= self.attempts > 0;
-        let expected = (locks.attempt == 1).then_some(expected);
+        let may_assume = !mem::take(&mut self.assumes_nothing);
+        let expected = (locks.attempt == 1 && may_assume).then_some(expected);
         let may_defer = !mem::take(&mut self.runs_in_place) && locks.attempt < IN_PLACE_FROM;
         self.has_stood = false;
         let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer);
@@ -228,6 +237,7 @@ impl Call {
                 _ = tx.with(|state| Ok(state.stopwatch.began.take()));
             }
             _ = tx.with(|state| {
+                state.may_assume &= may_assume;
                 Ok(mem::replace(&mut state.last_stamps, mem::take(&mut self.stamps)))
             });
             // A failed prefetch is ignored. If the body still needs those keys, it will ask for
@@ -244,30 +254,12 @@ impl Call {
         Ok(tx.clone())
     }
 
-    /// Ends the attempt whose body has returned: commits it, confirms it, or parks until it is
-    /// worth running again. After an error the call is over.
-    pub async fn finish(&mut self, succeeded: bool) -> Result<Finish, Error> {
-        let guessed = self.tx.as_ref().map(Tx::guessed).unwrap_or_default();
-        let finish = self.conclude(succeeded, !guessed.is_empty()).await;
-        if guessed.is_empty() || matches!(finish, Ok(Finish::Done)) {
-            return finish;
-        }
-        self.worker.session().guesses.withdraw(&guessed);
-        match finish {
-            Ok(_) | Err(Error::Timeout | Error::Closed) => finish,
-            // A guess may have led the body astray.
-            Err(_) => {
-                self.locks = self.tx.take().map(|tx| tx.end().locks).or(self.locks.take());
-                Ok(self.rerun_in_place())
-            }
-        }
-    }
-
-    async fn conclude(&mut self, succeeded: bool, has_guess: bool) -> Result<Finish, Error> {
+    async fn conclude(&mut self, succeeded: bool) -> Result<Finish, Error> {
         let tx = self.tx.as_ref().expect("an attempt has begun");
         if succeeded {
             tx.require_finished_operations();
         }
+        let has_guess = !self.unchecked.guessed.is_empty();
         if has_guess
             && !(succeeded && tx.will_commit())
             && let Err(Stop::Error(error)) = boxed(|| tx.learn(Vec::new())).await
@@ -360,7 +352,7 @@ impl Call {
                 let mut body = pin!(as_body(|| body(&tx)));
                 let body = poll_fn(|cx| as_body(|| body.as_mut().poll(cx)));
                 match until(cancel.as_mut(), pin!(AssertUnwindSafe(body).catch_unwind())).await? {
-                    Err(panic) if tx.guessed().is_empty() => resume_unwind(panic),
+                    Err(panic) if tx.unchecked().is_empty() => resume_unwind(panic),
                     result => result,
                 }
             };
@@ -443,6 +435,7 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         self.commit = None;
+        self.forget_unchecked();
         if self.tx.is_none() && self.locks.is_none() && self.next.is_none() {
             return;
         }

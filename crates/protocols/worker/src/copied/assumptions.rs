@@ -37,7 +37,7 @@ pub(crate) type Stamps = SmallVec<[(Copied, i64); 1]>;
 
 /// A stamp that must be read along with other answers, and the count that it must have.
 pub(crate) struct StampCheck {
-    var: Copied,
+    pub var: Copied,
     key: Key,
     stamp: i64,
     since: Timestamp,
@@ -67,9 +67,10 @@ impl State {
         self.attempt.changes.deferred.operations().filter_map(|step| step.action.host())
     }
 
-    /// Whether the body has asked a host anything, or has gone on as if one had answered.
-    fn has_asked(&self) -> bool {
-        !(self.asked.asks.is_empty() && self.asked.takes().is_empty())
+    /// Whether the body may be shown no further cached value. That is so once it has asked a host anything,
+    /// or has gone on as if one had answered.
+    fn must_read_copies(&self) -> bool {
+        !(self.may_assume && self.asked.asks.is_empty() && self.asked.takes().is_empty())
             || self.attempt.presumed_room.is_some()
             || self.attempt.job_use.has_asked()
             || self.deferred_hosts().next().is_some()
@@ -88,7 +89,7 @@ impl State {
         let fits = |(reading, old): (&Reading, &Stamped)| {
             reading.var != var && (old.overlaps(&new) || !rules::AssumptionsOverlap.kept())
         };
-        if self.has_asked() || !self.assumptions().all(fits) {
+        if self.must_read_copies() || !self.assumptions().all(fits) {
             return self.assumed(var);
         }
         self.attempt.may_presume |= self.explains_rerun(var, &new);
@@ -180,7 +181,7 @@ impl Tx {
         var: Copied,
         copies: &Copies,
     ) -> Result<Option<Value>, Stop> {
-        if self.with(|state| Ok(state.has_asked()))? {
+        if self.with(|state| Ok(state.must_read_copies()))? {
             return Ok(None);
         }
         let Some(new) = self.refresh(var, copies).await? else { return Ok(None) };

@@ -62,7 +62,7 @@ impl Cache {
         entry.copies.clone().zip(entry.latest.clone())
     }
 
-    pub(super) fn forget_value(&mut self, var: Copied) {
+    pub fn forget_value(&mut self, var: Copied) {
         self.entry(var).latest = None;
     }
 
