@@ -76,6 +76,13 @@ impl Tx {
         result.expect("this operation sends no message").map(drop).map_err(exception)
     }
 
+    /// See [`binding::content`]. The result is a list of one value or none.
+    fn content(&self, cell: &Reference) -> PyResult<Task> {
+        self.admit()?;
+        let reading = binding::content(self.tx()?, &cell.handle).map_err(exception)?;
+        self.task(|_| async { Ok(reading.await?.into_iter().collect()) })
+    }
+
     /// See [`later::take`].
     fn take(&self, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
         let args = arguments(&args)?;

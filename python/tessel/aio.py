@@ -146,7 +146,7 @@ class Tx(Attempt):
     def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
         super().__init__(native, twin)
         self._scopes: Scopes = twin._scopes if twin else Scopes(native)
-        self._deferred: Deferred = twin._deferred if twin else Deferred(self._scopes)
+        self._deferred: Deferred = twin._deferred if twin else Deferred(native, self._scopes)
 
     if TYPE_CHECKING:
 
@@ -213,23 +213,11 @@ class Tx(Attempt):
         """See `tessel.Tx.catch`."""
         return self._finish(self._scopes.start("`catch`"), self._catch, body, handler, errors)
 
-    def _do(self, handle: Handle, verb: str, *args: Any) -> Any:
-        if not self._deferred.writes or handle not in self._deferred.targets:
-            return super()._do(handle, verb, *args)
-        self._admit()
-        self._deferred.add(handle, None, self._native.apply(handle._reference, verb, args))
-        return self._DONE
-
     def _replace(self, cell: Handle, stored: Any, may_be_empty: bool, loss: Loss) -> Any:
         self._admit()
-        native, reference = self._native, cell._reference  # The check must not hold `tx`.
-
-        async def check() -> None:
-            if not (may_be_empty and await complete(native.apply(reference, "is_empty", ()))):
-                if why := loss.if_written_over(await complete(native.apply(reference, "read", ()))):
-                    native.refuse(why)
-
-        self._deferred.add(cell, check, native.apply(reference, "write", [stored]))
+        replaced = self._native.content(cell._reference)
+        self._do(cell, "write", stored)
+        self._deferred.add(replaced, loss)
         return self._DONE
 
     def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:

@@ -266,6 +266,20 @@ async def test_such_writes_keep_their_order_and_their_branch(t, cluster):
     assert await t.atomically(c.read) == {"count": 2}
 
 
+@asynchronous
+async def test_a_read_that_is_waiting_sees_such_a_write(t, cluster):
+    kind, newer = record("dataclass", count=int), await t.var(NEWER)
+    await t.atomically(newer.of(kind).read)
+    var = await t.var(kind(0))
+
+    def body(tx):
+        changes = [var.modify(tx, lambda it: kind(it.count + 1)) for _ in range(3)]
+        return asyncio.gather(*changes, var.add_later(tx, 10, field="count"))
+
+    await t.atomically(body)
+    assert await t.atomically(var.read) == kind(13)
+
+
 def test_keys_in_another_spelling_are_not_taken_for_lost_fields(t):
     kind = create_model("Log", seen=dict[datetime, int] | str)
     var = t.var({"seen": {f"2031-02-03T12:04:{it:02}Z": it for it in range(50)}}).of(kind)

@@ -113,6 +113,20 @@ pub fn reread(tx: &Tx, var: &AnyHandle) -> Attempt<Dynamic> {
     Ok(tx.decode(&tx.core.reread(id.key())?, id)?)
 }
 
+/// What a variable or an mvar holds at this call, if anything, even if the attempt writes it before the
+/// result is awaited. So a binding can write at once, and look later at what that has replaced.
+pub fn content(
+    tx: &Tx,
+    cell: &AnyHandle,
+) -> Attempt<impl Future<Output = Attempt<Option<Dynamic>>> + use<>> {
+    let reading = tx.core.read_as_of_now(tx.admit(cell)?.key());
+    let (tx, cell) = (tx.share(), cell.clone());
+    Ok(async move {
+        let value = reading.await?;
+        Ok((!value.bytes().is_empty()).then(|| tx.decode(&value, cell.id())).transpose()?)
+    })
+}
+
 /// As [`Tessel::atomically_until`], for a binding. Under overload, the calls of different bodies
 /// take turns. All of a binding's bodies have the same Rust type, so it tells them apart by `code`.
 pub async fn atomically(

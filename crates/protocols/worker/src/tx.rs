@@ -215,6 +215,17 @@ impl Tx {
         })
     }
 
+    /// A plain variable's value as of this call, whatever the attempt writes before the result is awaited.
+    pub fn read_as_of_now(&self, key: Key) -> impl Future<Output = Result<Value, Stop>> + use<> {
+        let (tx, known) = (self.clone(), self.reread(key).ok());
+        async move {
+            match known {
+                Some(value) => Ok(value),
+                None => tx.run(|attempt| attempt.read_stored(key)).await,
+            }
+        }
+    }
+
     /// Several values, in one round.
     pub async fn read_many(&self, keys: &[Key]) -> Result<Vec<Value>, Stop> {
         self.run(|attempt| each(keys, |key| attempt.read(key))).await
