@@ -93,9 +93,13 @@ func AddLater[N Integer](tx *Tx, v Var[N], amount int64, guard Guard) (Later[N],
 
 // AddToFieldLater is like [AddLater], for a field of type N in the record that v holds. The path has
 // the field's stored name, after those of any fields that lead to it.
-func AddToFieldLater[N Integer, T any](tx *Tx, v Var[T], path []string, amount int64, guard Guard) (Later[N], error) {
+func AddToFieldLater[N Integer, T any](tx *Tx, v Var[T], path []string, amount int64, guard Guard) (sum Later[N], err error) {
 	least, most := rangeOf[N]()
-	return later(tx, itemOf[N], "var.add_later", v.Handle, amount, spread(path), guard.min, guard.max, least, most)
+	err = tx.locked(v.Handle, func() (err error) {
+		sum, err = later(tx, itemOf[N], "var.add_later", v.Handle, amount, spread(path), guard.min, guard.max, least, most)
+		return err
+	})
+	return sum, err
 }
 
 func rangeOf[N Integer]() (least, most int64) {

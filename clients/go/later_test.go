@@ -1,6 +1,10 @@
 package tessel
 
-import "testing"
+import (
+	"errors"
+	"testing"
+	"time"
+)
 
 func add[N Integer](t *testing.T, c *Client, from N, amount int64) (N, error) {
 	v := must(Atomically(t.Context(), c, func(tx *Tx) (Var[N], error) { return NewVar(tx, from) }))
@@ -31,5 +35,23 @@ func TestAResultCanBeStoredBehindAPointerAndAZeroOneCannot(t *testing.T) {
 	expectError(t, errorOf(Later[int]{}.Get()), ErrMisuse)
 	if stored := *must(Atomically(t.Context(), c, last.Read)); stored != 5 {
 		t.Errorf("stored %d", stored)
+	}
+}
+
+func TestAnAdditionWaitsForAModifyOfItsVariable(t *testing.T) {
+	got := must(Atomically(t.Context(), connect(t), func(tx *Tx) (int, error) {
+		v, added := must(NewVar(tx, 0)), make(chan error, 1)
+		err := v.Modify(tx, func(n int) int {
+			go func() { added <- errorOf(AddLater(tx, v, 10, Guard{})) }()
+			time.Sleep(50 * time.Millisecond)
+			return n + 1
+		})
+		if err := errors.Join(err, <-added); err != nil {
+			return 0, err
+		}
+		return v.Read(tx)
+	}))
+	if got != 11 {
+		t.Errorf("an update was lost: the variable holds %d", got)
 	}
 }

@@ -29,7 +29,7 @@ export class TVar<T> extends Handle {
     const scope = scopeOf(tx);
     // Another task may write it before the reply is used, so the first read only fetches it.
     const write = () => this.write(tx, change(scope.now("var.reread", this)));
-    return scope.track(this.read(tx).then(write));
+    return scope.track(this.read(tx).then(() => scope.alone(write)));
   }
 
   /** Sets it to the result of one of this attempt's operations. For a claim, that is its job. */

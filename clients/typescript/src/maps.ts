@@ -3,6 +3,7 @@
 import { Handle } from "./handle.js";
 import { type Due, dueArgument, firstDate } from "./kinds.js";
 import type { Guard } from "./later.js";
+import { itemsOf } from "./iterators.js";
 import { keysAndValues } from "./load.js";
 import { scopeOf } from "./scope.js";
 import type { Tx } from "./tx.js";
@@ -31,7 +32,7 @@ export class TMap<K, V> extends Handle {
 
   /** The value for each of `keys`, if there is one, in one round trip. */
   getMany(tx: Tx, keys: Iterable<K>): Promise<(V | undefined)[]> {
-    const all = [...keys];
+    const all = itemsOf(scopeOf(tx), keys);
     return scopeOf(tx).ask("map.get_many", [this, all], (found: [number, V][]) => {
       const values = new Array<V | undefined>(all.length).fill(undefined);
       for (const [at, value] of found) values[at] = value;
@@ -44,7 +45,7 @@ export class TMap<K, V> extends Handle {
    * than fit in a transaction, use `Tessel.load`.
    */
   insertMany(tx: Tx, entries: Iterable<readonly [K, V]>): Promise<number> {
-    const [keys, values] = keysAndValues(entries);
+    const [keys, values] = keysAndValues(itemsOf(scopeOf(tx), entries));
     const count = (replaced: unknown[]) => keys.length - replaced.length;
     return scopeOf(tx).ask("map.insert_many", [this, keys, values], count);
   }

@@ -9,6 +9,9 @@ import { hideUnwinding, noteUnwinding } from "./unwinding.js";
 /** The errors that the call itself is sure to end with, once an operation has had them. */
 const LIMITS = ["Timeout", "Cancelled", "Closed"];
 
+/** The requests that may write a plain variable at any moment, on the native library's thread. */
+const LATE_WRITES = new Set(["var.add_later", "var.write_result"]);
+
 /** How a body or a branch ended, in the native library's words, with its value or error. */
 export type Ending<T> =
   { outcome: "returned"; value: T } | { outcome: "failed" | "unawaited"; error: unknown };
@@ -34,6 +37,8 @@ export class Scope {
   #requests = 0;
   #hasFailed = false;
   readonly #floats: FloatsRead;
+  /** The replies that its `LATE_WRITES` are waiting for. */
+  #writing?: Set<Promise<void>>;
   /** What to do with each result of the attempt's commit, by its number. */
   #expected?: Map<number, (result: Result) => unknown>;
   /** Whether an attempt's body has been called, and has yet to return or make a request. */
@@ -83,9 +88,16 @@ export class Scope {
       return convert ? convert(reply) : reply;
     });
     const sent = this.#floats.restore(verb, args);
-    this.connection.start([verb, this.call, this.number, ...sent], operation);
+    const waiter = LATE_WRITES.has(verb) ? this.#asWriting(operation) : operation;
+    this.connection.start([verb, this.call, this.number, ...sent], waiter);
     operation.started();
     return operation;
+  }
+
+  /** Runs `steps` as soon as no request can write a plain variable in the middle of them. */
+  alone(steps: () => void): void | Promise<void> {
+    if (!this.#writing?.size) return steps();
+    return Promise.all(this.#writing).then(() => this.alone(steps));
   }
 
   /**
@@ -162,6 +174,17 @@ export class Scope {
       this.#isStarting = false;
       this.#heldBack?.(returned);
     }
+  }
+
+  #asWriting(waiter: Waiter): Waiter {
+    const writing = (this.#writing ??= new Set());
+    let end!: () => void;
+    const reply = new Promise<void>((resolve) => (end = () => (writing.delete(reply), resolve())));
+    writing.add(reply);
+    return {
+      resolve: (value) => (end(), waiter.resolve(value)),
+      reject: (error) => (end(), waiter.reject(error)),
+    };
   }
 
   #count(): void {

@@ -169,6 +169,39 @@ test("modify sees a write that is made while it waits, and runs its change once"
   assert.deepEqual([result, seen], [11, [10]]);
 });
 
+test("an addition does not come between the read and the write of a modify", async () => {
+  // A client with this many calls hands its operations to the library's thread.
+  const gate = await tessel.atomically((tx) => tx.counter());
+  const parked = Array.from({ length: 20 }, () => tessel.atomically((tx) => gate.take(tx)));
+  const sold = await tessel.atomically((tx) => tx.var(0));
+  const slowly = (count: number) => {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2);
+    return count + 1;
+  };
+  for (let round = 0; round < 100; round++) {
+    await tessel.atomically((tx) =>
+      Promise.all([sold.read(tx).then(() => sold.addLater(tx, 1)), sold.modify(tx, slowly)]),
+    );
+  }
+  await Promise.all([...parked, tessel.atomically((tx) => gate.add(tx, parked.length))]);
+  assert.equal(await tessel.atomically((tx) => sold.read(tx)), 200);
+});
+
+test("an iterator that was made outside a body gives each attempt all its items", async () => {
+  const wanted = new Map(Object.entries({ bolts: 1, nuts: 2 }));
+  const [entries, keys] = [wanted.entries(), wanted.keys()];
+  const [map, contested] = await tessel.atomically(
+    (tx) => [tx.map<string, number>(), tx.var(0)] as const,
+  );
+  const result = await tessel.atomically(async (tx) => {
+    const seen = [await map.insertMany(tx, entries), await map.getMany(tx, keys), tx.attempt];
+    await contested.addLater(tx, 1);
+    await contested.read(tx); // A read of a deferred sum has the body run again.
+    return seen;
+  });
+  assert.deepEqual(result, [2, [1, 2], 2]);
+});
+
 test("modify gives its change the value, however large that is", async () => {
   for (const length of [5_000, 100_000, 1_000_000]) {
     const order = { notes: "x".repeat(length), stock: source, isPaid: false };
