@@ -102,7 +102,7 @@ impl Connection {
         let (tessel, background) = (lock(&session.tessel).take(), lock(background).take());
         py.detach(|| {
             background.map(JoinHandle::join);
-            with_thread_locals(|| tessel.into_iter().for_each(Tessel::close));
+            with_thread_locals(|| tessel.into_iter().for_each(Tessel::close_with_node));
         });
         Ok(())
     }
@@ -164,11 +164,11 @@ impl Connection {
 
     /// See [`Feeds::ask`].
     fn feed(&self, verb: &str, timeout: Option<f64>, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
-        let (feeds, args) = (&self.session()?.feeds, crate::tx::arguments(&args)?);
-        self.ask(timeout, |tessel| {
-            let work = feeds.ask(tessel, verb, args);
-            async move { Ok(Reply::Value(work?.await?)) }
-        })
+        let (session, args) = (self.session()?, crate::tx::arguments(&args)?);
+        let work = session.feeds.ask(session.tessel()?.as_async().clone(), verb, args);
+        let caller = Caller::new(session, timeout)?;
+        let work = caller.limit.clone().run_feed(verb, async { Ok(Reply::Value(work?.await?)) });
+        Ok(Task::new(caller, Box::pin(work)))
     }
 
     fn hosts(&self) -> PyResult<Task> {
@@ -176,15 +176,13 @@ impl Connection {
     }
 
     fn resolve(&self, id: &str, timeout: Option<f64>) -> PyResult<Task> {
-        let id: DoubtId = id.parse().map_err(exception)?;
-        self.ask(timeout, |tessel| async move {
+        self.resolving(id, timeout, |tessel, id| async move {
             Ok(Reply::Value(operations::resolve(&tessel, &id).await?.into()))
         })
     }
 
     fn resolve_with_results(&self, id: &str, timeout: Option<f64>) -> PyResult<Task> {
-        let id: DoubtId = id.parse().map_err(exception)?;
-        self.ask(timeout, |tessel| async move {
+        self.resolving(id, timeout, |tessel, id| async move {
             let results = operations::resolve_with_results(&tessel, &id).await?;
             Ok(results.map_or(Reply::Value(Dynamic::Nil), Reply::Results))
         })
@@ -237,6 +235,22 @@ impl Connection {
 
     fn session(&self) -> PyResult<&Arc<Session>> {
         Ok(&self.0.get()?.session)
+    }
+
+    fn resolving<F>(
+        &self,
+        id: &str,
+        timeout: Option<f64>,
+        ask: impl FnOnce(tessel::Tessel, DoubtId) -> F,
+    ) -> PyResult<Task>
+    where
+        F: Future<Output = Result<Reply, Fault>> + Send + 'static,
+    {
+        let (session, id) = (self.session()?, id.parse::<DoubtId>().map_err(exception)?);
+        let asking = ask(session.tessel()?.as_async().clone(), id.clone());
+        let caller = Caller::new(session, timeout)?;
+        let work = caller.limit.clone().run_resolving(id, asking);
+        Ok(Task::new(caller, Box::pin(work)))
     }
 
     fn ask<F>(&self, timeout: Option<f64>, ask: impl FnOnce(tessel::Tessel) -> F) -> PyResult<Task>

@@ -51,9 +51,10 @@ impl Arguments {
     }
 
     /// The next argument, which must be an integer that fits in `N`.
-    pub fn number<N: TryFrom<i64>>(&mut self) -> Result<N, Error> {
+    pub fn number<N: TryFrom<i128>>(&mut self) -> Result<N, Error> {
         let value = self.value();
-        let number = value.as_i64().and_then(|number| number.try_into().ok());
+        let number = value.as_i64().map(i128::from).or(value.as_u64().map(i128::from));
+        let number = number.and_then(|number| number.try_into().ok());
         number.ok_or_else(|| expected("a whole number in range", &value))
     }
 

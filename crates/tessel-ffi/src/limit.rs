@@ -8,12 +8,12 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
-use tessel::{Error, Tx, binding};
+use tessel::{DoubtId, Error, Failure, Tx, binding};
 use tokio::select;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
-use crate::Fault;
+use crate::{ErrorKind, Fault};
 
 /// When the waits of one call must end: at its deadline, when it is cancelled, or when its
 /// connection is closed. Clones share one state.
@@ -48,6 +48,38 @@ impl Limit {
             result = pin!(work) => result,
             () = self.reached() => Err(self.error().into()),
         }
+    }
+
+    /// As [`Self::run`], for a request about a feed. If the limit finds its commit on the way, it ends in doubt.
+    pub fn run_feed<T, F>(self, verb: &str, work: F) -> impl Future<Output = F::Output> + use<T, F>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let commits = ["feed.open", "feed.save", "feed.seek", "feed.drop"].contains(&verb);
+        async move {
+            if !commits {
+                return self.run(work).await;
+            }
+            match binding::until(self.reached(), work).await.unwrap_or_else(|it| Err(it.into())) {
+                Err(Fault { kind: ErrorKind::Cancelled, .. }) => Err(self.error().into()),
+                result => result,
+            }
+        }
+    }
+
+    /// As [`Self::run`], for work that resolves `id`. At the limit the commit is still in doubt, and any other
+    /// error would say that it was not applied.
+    pub async fn run_resolving<T>(
+        self,
+        id: DoubtId,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        self.run(work).await.map_err(|fault| match fault.kind {
+            ErrorKind::Timeout | ErrorKind::Cancelled | ErrorKind::Closed => {
+                Failure::InDoubt(id).into()
+            }
+            _ => fault,
+        })
     }
 
     /// Ends the attempt if the limit has been reached. Call it before each operation, since one that

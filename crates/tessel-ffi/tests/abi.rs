@@ -332,3 +332,11 @@ proptest! {
         prop_assert!(reply == error("Misuse") || reply == error("BadValue"), "{reply:?}");
     }
 }
+
+#[test]
+fn a_call_may_have_any_token() {
+    let client = Client::connect();
+    client.tokens.set(u64::MAX - 100);
+    let var = client.make("var", 7.into());
+    assert_eq!(client.read("var.read", &var), 7.into());
+}

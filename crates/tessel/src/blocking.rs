@@ -108,6 +108,13 @@ impl Tessel {
         self.engine.run(self.inner.close());
     }
 
+    /// As [`close`](Self::close), for a binding that has cancelled every call. It stops this program's node even
+    /// if there are other clones.
+    #[doc(hidden)]
+    pub fn close_with_node(self) {
+        self.engine.run(self.inner.close_with_node());
+    }
+
     /// See [`crate::Tessel::atomically`]. **The body may run many times.**
     pub fn atomically<T>(&self, body: impl FnOnce(&Tx) -> Attempt<T> + Clone) -> Result<T> {
         self.engine.run(self.inner.atomically(async move |tx| body(&Tx(tx))))

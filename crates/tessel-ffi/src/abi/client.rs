@@ -109,7 +109,7 @@ impl Client {
             }
             "begin" => {
                 let (limit, tessel) = (self.limit(&mut args)?, self.tessel()?);
-                let code = args.optional(Arguments::number)?.map_or(0, i64::cast_unsigned);
+                let code = args.optional(Arguments::number)?.map_or(0, |code: i128| code as u64);
                 let job = self.add_job(token, limit.clone())?;
                 self.drive(&job, |job| job.begin(Call::new(tessel, limit, code), &self.feeds))
             }
@@ -121,22 +121,22 @@ impl Client {
                     job.begin(Call::snapshot(tessel, limit, lifetime), &self.feeds)
                 })
             }
-            "connect"
-            | "hosts"
-            | "new_host"
-            | "resolve"
-            | "resolve_with_results"
-            | "load"
-            | "export"
-            | "import" => {
+            "resolve" | "resolve_with_results" => {
+                let (limit, id) = (self.limit(&mut args)?, args.text()?.parse::<DoubtId>()?);
+                let resolving = resolve(self.tessel()?, id.clone(), verb != "resolve");
+                let question = limit.clone().run_resolving(id, resolving);
+                self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
+            }
+            "connect" | "hosts" | "new_host" | "load" | "export" | "import" => {
                 let limit = self.limit(&mut args)?;
-                let question = self.question(verb, args)?;
-                self.drive(&self.add_job(token, limit)?, |job| job.ask(question))
+                let question = limit.clone().run(self.question(verb, args)?);
+                self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
             }
             _ if verb.starts_with("feed.") => {
                 let limit = self.limit(&mut args)?;
-                let question = self.feeds.ask(self.tessel()?, verb, args)?;
-                self.drive(&self.add_job(token, limit)?, |job| job.ask(question))
+                let question =
+                    limit.clone().run_feed(verb, self.feeds.ask(self.tessel()?, verb, args)?);
+                self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
             }
             _ => {
                 let job = self.job(args.number().map_err(|_| unknown(verb))?)?;
@@ -158,15 +158,6 @@ impl Client {
         Ok(match verb {
             "hosts" => async move { Ok(operations::hosts(&tessel).await?) }.boxed(),
             "new_host" => async move { Ok(tessel.new_host().await?.0.into()) }.boxed(),
-            "resolve" => {
-                let id: DoubtId = args.text()?.parse()?;
-                async move { Ok(operations::resolve(&tessel, &id).await?.into()) }.boxed()
-            }
-            "resolve_with_results" => {
-                let id: DoubtId = args.text()?.parse()?;
-                let resolve = async move { operations::resolve_with_results(&tessel, &id).await };
-                resolve.map(|results| Ok(results?.map_or(Dynamic::Nil, process::lend))).boxed()
-            }
             "load" => crate::bulk::load(tessel, args).map(|reply| Ok(reply?)).boxed(),
             "export" => {
                 let (handle, life) = (args.handle()?, args.seconds()?);
@@ -297,6 +288,13 @@ impl Client {
             }
         }
     }
+}
+
+async fn resolve(tessel: Tessel, id: DoubtId, with_results: bool) -> Reply {
+    if !with_results {
+        return Ok(operations::resolve(&tessel, &id).await?.into());
+    }
+    Ok(operations::resolve_with_results(&tessel, &id).await?.map_or(Dynamic::Nil, process::lend))
 }
 
 /// No attempt holds an imported handle, so the reply carries a hold for the client to release.

@@ -72,10 +72,10 @@ impl Locked<'_> {
         self.start(self.job.token, Work::NextAttempt)
     }
 
-    /// Starts the job as a question.
+    /// Starts the job as a question, which must itself end at the job's limit.
     pub fn ask(&mut self, question: BoxFuture<'static, Reply>) -> Poll<Reply> {
         self.check_open()?;
-        self.start(self.job.token, self.limited(question))
+        self.start(self.job.token, Work::Future(question))
     }
 
     /// Starts a request that is part of the transaction.

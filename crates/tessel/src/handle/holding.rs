@@ -8,10 +8,10 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::mem;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::{mem, process};
 
 use parking_lot::Mutex;
 use tessel_wire::{ClusterId, VarId};
@@ -20,16 +20,15 @@ use tessel_worker::{Hold, Worker};
 use super::escort::Escort;
 use crate::link::Routes;
 use crate::link::anchor::Anchor;
+use crate::per_process::PerProcess;
 use crate::tx::Notes;
 use crate::{Error, Result, Tx};
 
-static SESSIONS: Mutex<Vec<Session>> = Mutex::new(Vec::new());
+static SESSIONS: PerProcess<Mutex<Vec<Session>>> = PerProcess::new();
 
 #[derive(Clone)]
 struct Session {
     cluster: ClusterId,
-    /// A forked child inherits the list, but not the threads that serve the sessions.
-    process: u32,
     worker: Worker,
     anchor: Weak<Anchor>,
     /// It has one while its connection is open.
@@ -73,17 +72,17 @@ impl Listed {
         anchor: &Arc<Anchor>,
     ) -> Self {
         let escort = Some(Arc::new(Escort::new(cluster, routes, worker)));
-        let (process, anchor) = (process::id(), Arc::downgrade(anchor));
-        let mut sessions = SESSIONS.lock();
+        let anchor = Arc::downgrade(anchor);
+        let mut sessions = SESSIONS.get().lock();
         sessions.retain(|it| it.anchor.strong_count() > 0);
-        sessions.push(Session { cluster, process, worker: worker.clone(), anchor, escort });
+        sessions.push(Session { cluster, worker: worker.clone(), anchor, escort });
         Self(worker.clone())
     }
 }
 
 impl Drop for Listed {
     fn drop(&mut self) {
-        SESSIONS.lock().retain_mut(|it| {
+        SESSIONS.get().lock().retain_mut(|it| {
             it.escort.take_if(|_| it.worker == self.0);
             it.anchor.strong_count() > 0
         });
@@ -129,8 +128,8 @@ pub(super) fn hold_surely(
     var: VarId,
     through: Option<&Worker>,
 ) -> Result<Keeper> {
-    let mut sessions = SESSIONS.lock().clone();
-    sessions.retain(|it| it.cluster == cluster && it.process == process::id());
+    let mut sessions = SESSIONS.get().lock().clone();
+    sessions.retain(|it| it.cluster == cluster);
     let holding = sessions.iter().map(|it| &it.worker).filter(|it| it.is_holding(var));
     let (workers, mut holds): (Vec<_>, Vec<_>) = holding.map(|it| (it, it.adopt(var))).unzip();
     if !workers.iter().any(|it| it.is_sure_of(var)) {

@@ -17,10 +17,11 @@ use parking_lot::Mutex;
 use tessel_process::LivenessLock;
 
 use super::Link;
+use crate::per_process::PerProcess;
 
-static ALL: Mutex<Vec<Weak<Anchor>>> = Mutex::new(Vec::new());
+static ALL: PerProcess<Mutex<Vec<Weak<Anchor>>>> = PerProcess::new();
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
-/// A forked child may have inherited the list while it was locked.
+/// A signal's handler may call `exit` on a thread that has the list locked.
 const LOCK_PATIENCE: Duration = Duration::from_millis(100);
 /// When the exit hook began to end the sessions.
 static LAST_GOODBYES: OnceLock<Instant> = OnceLock::new();
@@ -45,7 +46,7 @@ impl Anchor {
             is_lingering: false.into(),
         });
         link.anchor.get_or_init(|| Arc::downgrade(&anchor));
-        if let Some(mut all) = ALL.try_lock_for(LOCK_PATIENCE) {
+        if let Some(mut all) = ALL.get().try_lock_for(LOCK_PATIENCE) {
             all.retain(|anchor| anchor.strong_count() > 0);
             all.push(Arc::downgrade(&anchor));
         }
@@ -141,7 +142,7 @@ fn end_some(all: &[Arc<Anchor>], is_chosen: impl Fn(&Anchor) -> bool) {
 
 /// The sessions that this process has opened, and not those that it has inherited.
 fn own_anchors() -> Vec<Arc<Anchor>> {
-    let listed = ALL.try_lock_for(LOCK_PATIENCE).map(|all| all.clone());
+    let listed = ALL.if_made().and_then(|all| Some(all.try_lock_for(LOCK_PATIENCE)?.clone()));
     let mut all = Vec::from_iter(listed.iter().flatten().filter_map(Weak::upgrade));
     all.retain(|anchor| anchor.process == process::id());
     all

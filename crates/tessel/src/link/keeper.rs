@@ -6,15 +6,16 @@
 //! dropped handles, and reconnect.
 
 use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{LazyLock, OnceLock, Weak};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{process, thread};
 
 use tessel_base::Time;
 
 use super::Link;
+use crate::per_process::PerProcess;
 
 const STACK_BYTES: usize = 256 << 10;
 
@@ -28,16 +29,11 @@ pub(super) enum Duty {
 
 type Job = (Duty, Weak<Link>);
 
-/// A process's keeper. A forked child inherits this struct but not the thread, so it appends a
-/// keeper of its own.
-struct Keeper {
-    process: u32,
-    jobs: Sender<Job>,
-    child: OnceLock<Box<Keeper>>,
-}
+/// The way to a process's keeper.
+struct Keeper(Sender<Job>);
 
-impl Keeper {
-    fn start() -> Self {
+impl Default for Keeper {
+    fn default() -> Self {
         let (sender, jobs) = mpsc::channel();
         let builder = thread::Builder::new().name("tessel-keeper".into()).stack_size(STACK_BYTES);
         if let Err(error) = builder.spawn(move || run(&jobs)) {
@@ -45,18 +41,14 @@ impl Keeper {
                 "could not start a thread, so slow bodies may lose their locks: {error}"
             );
         }
-        Self { process: process::id(), jobs: sender, child: OnceLock::new() }
+        Self(sender)
     }
 }
 
 /// Gives the keeper a job. The first call starts the thread.
 pub(super) fn ask(duty: Duty, link: Weak<Link>) {
-    static FIRST: LazyLock<Keeper> = LazyLock::new(Keeper::start);
-    let mut keeper = &*FIRST;
-    while keeper.child.get().is_some() || keeper.process != process::id() {
-        keeper = keeper.child.get_or_init(|| Box::new(Keeper::start()));
-    }
-    _ = keeper.jobs.send((duty, link));
+    static KEEPER: PerProcess<Keeper> = PerProcess::new();
+    _ = KEEPER.get().0.send((duty, link));
 }
 
 fn run(jobs: &Receiver<Job>) {

@@ -2,14 +2,14 @@
 //! variable ever came to exist.
 
 use std::collections::BTreeMap;
-use std::process;
 use std::sync::{Arc, Weak};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tessel_wire::VarId;
 use tessel_worker::Worker;
 
 use super::Link;
+use crate::per_process::PerProcess;
 
 /// A process's links, by the first maker of each.
 #[derive(Default)]
@@ -17,11 +17,9 @@ pub(super) struct Makers(RwLock<BTreeMap<u64, Weak<Link>>>);
 
 impl Makers {
     /// A forked child gets a list of its own, since a commit may have had its parent's locked.
-    pub(super) fn of_this_process() -> Arc<Self> {
-        static LATEST: Mutex<Option<(u32, Arc<Makers>)>> = Mutex::new(None);
-        let mut latest = LATEST.lock();
-        latest.take_if(|(owner, _)| *owner != process::id());
-        latest.get_or_insert_with(|| (process::id(), Arc::default())).1.clone()
+    pub(super) fn of_this_process() -> &'static Self {
+        static MAKERS: PerProcess<Makers> = PerProcess::new();
+        MAKERS.get()
     }
 
     pub(super) fn add(&self, link: &Arc<Link>) {

@@ -102,7 +102,7 @@ impl Link {
         let session = Secret(seed).session();
         let (process, liveness) = tessel_process::worker_process(session);
         let makers = Makers::of_this_process();
-        let hooks = |link| Arc::new(Hooks { link, started, process, makers: makers.clone() });
+        let hooks = |link| Arc::new(Hooks { link, started, process, makers });
         let link = Arc::new_cyclic(|link| Self {
             worker: Worker::new(seed, hooks(link.clone())),
             session,
@@ -306,7 +306,7 @@ struct Hooks {
     link: Weak<Link>,
     started: Instant,
     process: Process,
-    makers: Arc<Makers>,
+    makers: &'static Makers,
 }
 
 impl Driver for Hooks {

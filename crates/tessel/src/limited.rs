@@ -1,0 +1,59 @@
+//! Giving a limit to library code that commits, such as [`Feed::save`](crate::feed::Feed::save).
+//!
+//! To drop such a future would hide whether its commit was applied. So at the limit its call of
+//! [`atomically`](crate::Tessel::atomically) is stopped instead, as one of `atomically_until` would be.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::Duration;
+
+use crate::{DoubtId, Error, Failure};
+
+/// How long the work goes on after its limit, to undo what it has prepared. It can commit no more.
+const CLEAN_UP: Duration = Duration::from_millis(200);
+
+tokio::task_local! {
+    static LIMIT: Arc<Limit>;
+}
+
+#[derive(Default)]
+struct Limit {
+    is_reached: AtomicBool,
+    doubt: OnceLock<DoubtId>,
+}
+
+/// Runs `work` until `stop` completes. Its transactions then fail with [`Error::Cancelled`], unless one has
+/// a commit on the way, which ends the work in doubt. No more than one of them may write.
+pub async fn until<T>(
+    stop: impl Future<Output = ()>,
+    work: impl Future<Output = T>,
+) -> Result<T, Failure> {
+    let limit = Arc::<Limit>::default();
+    let mut work = pin!(LIMIT.scope(limit.clone(), work));
+    let mut work = poll_fn(|cx| match (work.as_mut().poll(cx), limit.doubt.get()) {
+        (_, Some(id)) => Poll::Ready(Err(Failure::InDoubt(id.clone()))),
+        (poll, None) => poll.map(Ok),
+    });
+    tokio::select! {
+        biased;
+        () = stop => limit.is_reached.store(true, Ordering::Relaxed),
+        result = &mut work => return result,
+    }
+    tokio::time::timeout(CLEAN_UP, work).await.unwrap_or(Err(Error::Cancelled.into()))
+}
+
+/// Completes once the work that polls it has reached its limit, if it has one. [`until`] then polls again.
+pub(crate) fn reached() -> impl Future<Output = ()> {
+    poll_fn(|_| match LIMIT.try_with(|it| it.is_reached.load(Ordering::Relaxed)) {
+        Ok(true) => Poll::Ready(()),
+        _ => Poll::Pending,
+    })
+}
+
+/// Ends the calling work in doubt, if it has a limit. Returns whether it has.
+pub(crate) fn end_in_doubt(id: &DoubtId) -> bool {
+    LIMIT.try_with(|it| it.doubt.set(id.clone())).is_ok()
+}
