@@ -31,10 +31,11 @@ from ._kinds import (
 from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
 from ._lending import pauses
 from ._load import Load, Progress
+from ._retries import Retries
 from ._running import is_from_signal, running
 from ._snapshot import admit_any_thread, next_page, revive_and_forget
 from ._tracing import Trace
-from ._typing import TYPE_CHECKING, Any, TypeVar, overload
+from ._typing import TYPE_CHECKING, Any, NoReturn, TypeVar, overload
 from ._values.overwriting import Loss
 
 if TYPE_CHECKING:
@@ -201,7 +202,49 @@ class Tx(Attempt):
 class Snapshot(Tx):
     """One state of the whole cluster, from `Tessel.snapshot`. Any thread may read it."""
 
-    __slots__ = ()
+    __slots__ = ("_retries",)
+
+    def __init__(self, native: _native.Tx, twin: Snapshot | None = None) -> None:
+        super().__init__(native, twin)
+        self._retries: Retries = twin._retries if twin else Retries(native)
+
+    def retry(self) -> NoReturn:
+        """See `Tx.retry`. Outside `or_else` it fails the snapshot, which never changes."""
+        self._retries.noting(super().retry)
+
+    def or_else(self, first: Callable[[Tx], T], *others: Callable[[Tx], T]) -> T:
+        """See `Tx.or_else`."""
+        *branches, last = first, *others
+        for body in branches:
+            try:
+                with self._retries.branch() as retries:
+                    result = body(self)
+                if not retries:
+                    return result
+            except Exception as error:
+                if not retries or is_from_signal(error):
+                    raise
+            self._retries.take(retries)
+        return last(self)
+
+    def catch(
+        self,
+        body: Callable[[Tx], T],
+        handler: Callable[[Tx, Any], T],
+        errors: type[Exception] | tuple[type[Exception], ...] = Exception,
+    ) -> T:
+        """See `Tx.catch`."""
+        try:
+            with self._retries.branch() as retries:
+                return body(self)
+        except errors as error:
+            if retries:
+                raise
+            self._native.admit()
+            return handler(self, error)
+
+    def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:
+        return self._retries.noting(super()._wait, task, verb, then)
 
     @overload
     def scan(self, collection: TMap[K, T]) -> Iterator[tuple[K, T]]: ...
@@ -298,8 +341,10 @@ class Tessel(Client):
             try:
                 yield snapshot
             except Exception:
+                snapshot._retries.end()
                 _block(call.advance(False))  # This turns a retry into an error.
                 raise
+            snapshot._retries.end()
             _block(call.advance(True))
         finally:
             call.give_up()
