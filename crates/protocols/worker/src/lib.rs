@@ -52,6 +52,7 @@ mod work_queue;
 use std::sync::{Arc, PoisonError};
 use std::task::Waker;
 
+use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tessel_base::Time;
 use tessel_wire::VarId;
@@ -93,6 +94,11 @@ pub trait Driver: Send + Sync + 'static {
     /// Something that keeps the session from ending. Each [`Hold`] that the program has owns one.
     fn anchor(&self) -> Option<Anchor> {
         None
+    }
+
+    /// Starts work that no call needs to wait for. A driver that has no tasks gives it back to be awaited.
+    fn detach(&self, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        work
     }
 
     /// The worker in this process that generated the id `var`, if there is one.

@@ -33,6 +33,7 @@ use std::time::{Duration, Instant};
 use anchor::Anchor;
 pub use dial::Addresses;
 pub(crate) use dial::Routes;
+use futures_util::future::BoxFuture;
 use keeper::Duty;
 use makers::Makers;
 use parking_lot::Mutex;
@@ -332,6 +333,12 @@ impl Driver for Hooks {
 
     fn anchor(&self) -> Option<worker::Anchor> {
         Some(self.link.upgrade()?.anchor.get()?.upgrade()?)
+    }
+
+    fn detach(&self, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return work };
+        runtime.spawn(work);
+        Box::pin(async {})
     }
 
     fn maker_of(&self, var: VarId) -> Option<Worker> {

@@ -4,6 +4,7 @@ mod blocking;
 mod collections;
 mod contention;
 mod conveniences;
+mod copied;
 mod deserializing;
 mod doubts;
 mod errors;

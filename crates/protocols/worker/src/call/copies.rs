@@ -15,7 +15,7 @@ impl Tx {
         if self.stopped().is_none()
             && let Some((var, host)) = self.missing_copy()
         {
-            self.worker().add_copy(var, host).await;
+            self.worker().0.driver.detach(self.worker().clone().add_copy(var, host)).await;
         }
         Ok(())
     }
@@ -23,14 +23,14 @@ impl Tx {
 
 impl Worker {
     /// Makes one attempt at a transaction of its own. Only speed rests on it, so a failure is ignored.
-    fn add_copy(&self, var: Copied, host: HostId) -> BoxFuture<'_, ()> {
+    fn add_copy(self, var: Copied, host: HostId) -> BoxFuture<'static, ()> {
         Box::pin(async move {
             let mut call = self.errand();
             // If the root cannot be reached, the session goes on using the copies that it knows.
             if let Ok(tx) = call.begin().await
                 && var.extend_to(&tx, host).await.is_ok()
+                && call.finish(true).await.is_ok()
             {
-                _ = call.finish(true).await;
                 self.copied().forget_copies(var);
             }
         })

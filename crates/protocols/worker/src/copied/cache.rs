@@ -3,15 +3,18 @@
 //! The cache is filled only by confirmed reads that are part of no attempt's view. So each value in
 //! it was durably committed with its stamp, and fetching it adds no host to a transaction.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
 use tessel_wire::worker::{Reason, Request};
-use tessel_wire::{Answer, Ask, Found, Key, Lock, Query, Seen, Timestamp, Value, VarId, Want};
+use tessel_wire::{
+    Answer, Ask, Found, HostId, Key, Lock, Query, Seen, Timestamp, Value, VarId, Want,
+};
 
-use super::{Copied, Copies};
-use crate::{Lease, Stop, Tx};
+use super::{Copied, Copies, HostCopy};
+use crate::{Error, Lease, Stop, Tx};
 
 /// A cache that grows past either of these forgets everything.
 const MAX_VARIABLES: usize = 1024;
@@ -49,6 +52,8 @@ struct Entry {
     /// Whether the value last had references. Only a read in an attempt's view protects those.
     has_refs: bool,
     extended_at: Option<Time>,
+    /// Whether the last read of the root ended with no answer.
+    is_root_away: bool,
     /// Some leases that were granted while the variable had this stamp.
     leases: (i64, FxHashSet<(VarId, u64)>),
 }
@@ -69,6 +74,15 @@ impl Cache {
     /// Has the next read fetch the list of copies again.
     pub fn forget_copies(&mut self, var: Copied) {
         self.entry(var).copies = None;
+    }
+
+    /// Leaves the copy on `host` out of the list, if that has it and another. Returns whether it did.
+    pub(super) fn forget_copy(&mut self, var: Copied, host: HostId) -> bool {
+        let is_spare = |it: &&mut Copies| it.on(host).is_some() && it.all().len() > 1;
+        let Some(copies) = self.entry(var).copies.as_mut().filter(is_spare) else { return false };
+        *copies =
+            Copies(copies.all().iter().copied().filter(|it| it.stamp.host() != host).collect());
+        true
     }
 
     /// Notes a value that was read in a view, which shows whether fetching one is worth while.
@@ -127,6 +141,36 @@ impl Tx {
         if cached.is_some() {
             return Ok(cached);
         }
+        let is_root_away = self.worker().copied().entry(var).is_root_away;
+        if is_root_away && let Some(copies) = self.find_nearby_copy(var).await? {
+            return Ok(Some(copies));
+        }
+        let note = |is_away| self.worker().copied().entry(var).is_root_away = is_away;
+        let mut is_away = scopeguard::guard(true, note);
+        match self.copies_in_root(var).await {
+            Err(stop @ Stop::Error(Error::Unreachable(Some(_)))) => {
+                self.find_nearby_copy(var).await?.map(Some).ok_or(stop)
+            }
+            listed => listed.inspect(|_| *is_away = false),
+        }
+    }
+
+    /// Looks for a copy on the hosts that the attempt uses, and then at home, without asking the root.
+    async fn find_nearby_copy(&self, var: Copied) -> Result<Option<Copies>, Stop> {
+        let used = self.with(|state| Ok(BTreeSet::from_iter(state.hosts_in_use())))?;
+        for host in used.into_iter().chain([self.home()]).filter(|&it| it != var.0.host) {
+            let copy = HostCopy::expected(var, host);
+            if let Some(([Seen { found: Found::Count(_), .. }], _)) =
+                self.read_aside([copy.stamp]).await?
+            {
+                let copies = Copies([copy].into());
+                return Ok(Some(self.worker().copied().entry(var).copies.insert(copies).clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn copies_in_root(&self, var: Copied) -> Result<Option<Copies>, Stop> {
         let Some(([Seen { found: Found::Value(root), .. }], _)) =
             self.read_aside([var.0.head()]).await?
         else {

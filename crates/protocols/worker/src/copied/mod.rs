@@ -8,7 +8,8 @@
 //!   reads the root, so it conflicts with the adding of a copy.
 //! - A stamp only rises, and does so exactly when the value changes. So any copy's stamp shows
 //!   whether a value that a session has [cached](cache) is current.
-//! - A copy is never removed. So a reader may use an old list of them.
+//! - A copy is never removed. So a reader may use an old list of them, or a part of one.
+//! - A copy's id follows from its root's and its host's. So a reader can find it while the root is away.
 //!
 //! A body that has asked no host anything yet is given the cached value, as an
 //! [assumption](assumptions). Any other body reads the copy on a host that it has used.
@@ -25,6 +26,7 @@ pub(crate) use self::cache::Cache;
 
 use super::changes::Change;
 use super::error::check_size;
+use super::session::scramble;
 use super::{Error, Stop, Tx};
 
 /// A variable with a copy on each host, named by its root.
@@ -38,6 +40,21 @@ pub struct HostCopy {
     pub stamp: Key,
     /// The cell that holds the value. Its id comes just after the stamp's.
     pub value: Key,
+}
+
+impl HostCopy {
+    /// Where the copy that is made for `host` goes. Its maker is a hash, which no session has but by the
+    /// chance that two sessions have the same. The root's host is left out, since a restore may change it.
+    fn expected(var: Copied, host: HostId) -> Self {
+        let place = u64::from(var.0.serial) << 32 | u64::from(host.0);
+        let maker = scramble(scramble(var.0.maker) ^ place).max(1);
+        let [stamp, value] = [0, 1].map(|serial| VarId { host, maker, serial }.head());
+        Self { stamp, value }
+    }
+
+    fn ids(self) -> [VarId; 2] {
+        [self.stamp.var, self.value.var]
+    }
 }
 
 /// The copies that a root lists, in the order of their hosts. There is at least one.
@@ -90,11 +107,11 @@ impl Copied {
         others.dedup();
         others.truncate(Self::MAX_COPIES - 1);
         check_total(value, others.len() + 1)?;
-        let mut refs = Vec::new();
+        let (var, mut refs) = (Self(tx.worker().session().names.variable(home)), Vec::new());
         for host in others.into_iter().chain([home]) {
-            refs.extend(new_copy(tx, host, 0, value)?);
+            refs.extend(new_copy(tx, HostCopy::expected(var, host).ids(), 0, value)?);
         }
-        tx.create(home, Shape::One(Content::Value(root_of(refs)))).map(Self)
+        tx.create_as(var.0, Shape::One(Content::Value(root_of(refs)))).map(|()| var)
     }
 
     /// The variable's value.
@@ -113,7 +130,18 @@ impl Copied {
         tx.read(self.copies(tx).await?.nearest([self.0.host], tx.home()).value).await
     }
 
+    /// Any copy will do, so it tries another if one cannot be reached.
     async fn read_from_hosts(self, tx: &Tx) -> Result<Value, Stop> {
+        loop {
+            match self.read_nearest(tx).await {
+                Err(Stop::Error(Error::Unreachable(Some(host))))
+                    if tx.worker().copied().forget_copy(self, host) => {}
+                read => return read,
+            }
+        }
+    }
+
+    async fn read_nearest(self, tx: &Tx) -> Result<Value, Stop> {
         let copies = match tx.cached_copies(self).await? {
             Some(copies) => match tx.assume_afresh(self, &copies).await? {
                 Some(value) => return Ok(value),
@@ -161,8 +189,14 @@ impl Copied {
         let source = copies.nearest([self.0.host], tx.home());
         let (stamp, value) = (tx.count(source.stamp).await?, tx.read(source.value).await?);
         check_total(&value, copies.all().len() + 1)?;
-        let old = copies.all().iter().flat_map(|copy| [copy.stamp.var, copy.value.var]);
-        tx.write(self.0.head(), root_of(old.chain(new_copy(tx, host, stamp, &value)?).collect()))
+        let mut refs = Vec::from_iter(copies.all().iter().flat_map(|copy| copy.ids()));
+        let mut ids = HostCopy::expected(self, host).ids();
+        // A restore may have moved an earlier copy from this host, and another may merge the two hosts.
+        if refs.iter().any(|it| it.maker == ids[0].maker) {
+            ids = tx.worker().session().names.variables(host);
+        }
+        refs.extend(new_copy(tx, ids, stamp, &value)?);
+        tx.write(self.0.head(), root_of(refs))
     }
 
     /// Reads the root, as a part of the transaction.
@@ -176,8 +210,7 @@ impl Copied {
     }
 }
 
-fn new_copy(tx: &Tx, host: HostId, stamp: i64, value: &Value) -> Result<[VarId; 2], Stop> {
-    let ids: [VarId; 2] = tx.worker().session().names.variables(host);
+fn new_copy(tx: &Tx, ids: [VarId; 2], stamp: i64, value: &Value) -> Result<[VarId; 2], Stop> {
     tx.create_as(ids[0], Shape::One(Content::Count(stamp)))?;
     tx.create_as(ids[1], Shape::One(Content::Value(value.clone())))?;
     Ok(ids)

@@ -37,6 +37,7 @@ use self::holds::Holds;
 pub use self::holds::{Anchor, Forking, Hold};
 use self::keeper::Keeper;
 use self::names::Names;
+pub use self::names::scramble;
 use self::open::{Open, Stage};
 use self::releases::Releases;
 pub use self::room::Need;
