@@ -185,6 +185,14 @@ func (c *Client) ask(ctx context.Context, result any, verb string, arguments ...
 	return contextError(ctx, err)
 }
 
+// commit is ask, for a request that runs a transaction of its own.
+func (c *Client) commit(ctx context.Context, result any, verb string, arguments ...any) error {
+	if err := refuseNesting(ctx); err != nil {
+		return err
+	}
+	return c.ask(ctx, result, verb, arguments...)
+}
+
 // start makes a request that has a deadline, and has ctx cancel it until stop is called.
 func (c *Client) start(ctx context.Context, result any, verb string, arguments ...any) (token uint64, stop func() bool, err error) {
 	token, stop = c.tokens.Add(1), func() bool { return false }

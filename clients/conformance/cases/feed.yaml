@@ -65,3 +65,12 @@
     - { do: [feed.seek, a, nonsense], fails: Misuse }
     - { do: [feed.save, a, [feed.position, a]], fails: Misuse }
     - do: [feed.close, a]
+
+- case: a body cannot save a position apart from its transaction
+  steps:
+    - tx: [let, x, [new.var, 0]]
+    - do: [do, [feed.open, a, ~/f, [list, $x]], [let, at, [feed.position, a]]]
+    - { tx: [feed.save, a, $at], fails: Misuse }
+    - { tx: [feed.seek, a, $at], fails: Misuse }
+    - { tx: [feed.drop, ~/f], fails: Misuse }
+    - do: [feed.drop, ~/f]

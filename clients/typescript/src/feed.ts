@@ -1,3 +1,4 @@
+import { refuseNesting } from "./call.js";
 import type { Options } from "./client.js";
 import { readReply } from "./native.js";
 import type { Tx } from "./tx.js";
@@ -89,6 +90,7 @@ export class Feed {
 
   /** Records that the consumer is done up to `position`, and is to resume there. */
   async save(position: string, options?: Options): Promise<void> {
+    refuseNesting();
     await this.#ask(options, "feed.save", this.#number, position);
   }
 
@@ -99,6 +101,7 @@ export class Feed {
 
   /** Saves `position` and goes on from there. It may be a snapshot's, or be kept elsewhere. */
   async seek(position: string, options?: Options): Promise<void> {
+    refuseNesting();
     await this.#ask(options, "feed.seek", this.#number, position);
     this.#unread = [];
   }

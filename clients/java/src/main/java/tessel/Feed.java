@@ -46,6 +46,7 @@ public final class Feed implements AutoCloseable {
 
   /** Records that the consumer is done up to {@code position}, and is to resume there. */
   public void save(String position) {
+    Tessel.refuseNesting();
     tessel.ask(Object.class, "feed.save", number, position);
   }
 
@@ -58,6 +59,7 @@ public final class Feed implements AutoCloseable {
    * Saves {@code position} and goes on from there. It may be a snapshot's, or be kept elsewhere.
    */
   public void seek(String position) {
+    Tessel.refuseNesting();
     tessel.ask(Object.class, "feed.seek", number, position);
   }
 

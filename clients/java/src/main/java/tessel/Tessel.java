@@ -232,7 +232,7 @@ public final class Tessel implements AutoCloseable {
     return new Feed(this, this.<Long>ask(Long.class, "feed.open", name, List.of(of), keepBytes));
   }
 
-  private static void refuseNesting() {
+  static void refuseNesting() {
     if (IN_BODY.get()) {
       throw new TesselException(MISUSE, "a transaction was started inside another; use its tx");
     }
