@@ -1,0 +1,15 @@
+# A feed's `save` raised `Timeout`, and was applied
+
+**Found by** an outside test of the Python client.
+
+**How it showed.** A few of each hundred saves that ran out of time were applied, so their transactions did not come again.
+
+**Cause.** The clients dropped the save's future at the limit. `seek`, `feed` and `drop_feed` did the same.
+
+**Fix.** At the limit, the transaction inside is stopped as any other is (`limited.rs`), and gives `InDoubt` if its commit was on
+the way. Go, Java and TypeScript also let a body call `save` or `seek`, which stood though the body failed. That is now `Misuse`.
+
+**Cost.** Such a call may return up to 200 ms after its limit.
+
+**Tests.** `test_a_save_that_runs_out_of_time_says_truly_whether_it_was_applied`, and the case "a body cannot save a position apart
+from its transaction".

@@ -1,0 +1,18 @@
+# `modify` lost a deferred addition that ran beside it
+
+**Found by** an outside test of the Go and TypeScript clients.
+
+**How it showed.** In about one commit in a hundred, the variable had only the change of the `modify`.
+
+**Cause.** The addition ran in the worker, between the read and the write of the `modify`.
+
+**Fix.** In Go it takes the variable's lock, as every other write does. In TypeScript a `modify` starts its change only when no
+`addLater` or `writeResult` is running. Rust and Python run a whole change in one step, and Java has one thread.
+
+One lock below the ABI was considered. It could replace neither: Go must tell a change that writes its own variable from another
+goroutine, which only its stack shows, and TypeScript's `write` cannot wait.
+
+**Cost.** A Go change that adds to its own variable is `ErrMisuse`.
+
+**Tests.** `TestAnAdditionWaitsForAModifyOfItsVariable`, TypeScript's "an addition does not come between the read and the write of
+a modify", and the generated `clients/conformance/test_side_by_side.py`.
