@@ -70,9 +70,15 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 
 // store stores one chunk of a load, and returns how many entries the next should have.
 func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[K, V]) (next int, err error) {
-	if keys, values := keysAndValues(chunk); !slices.ContainsFunc(values, mayHaveLost) {
-		err = c.ask(ctx, &next, "load", m.Handle, keys, values)
-	} else {
+	var asked *int
+	if keys, values := keysAndValues(chunk); !slices.ContainsFunc(values, hasStruct) {
+		err = c.ask(ctx, &asked, "load", m.Handle, keys, values)
+	} else if !slices.ContainsFunc(values, mayHaveLost) {
+		err = c.ask(ctx, &asked, "load_new", m.Handle, keys, values)
+	}
+	if asked != nil {
+		next = *asked
+	} else if err == nil {
 		// Only this package can see that a struct would replace one that has more fields.
 		next = checkedChunk
 		_, err = Atomically(ctx, c, func(tx *Tx) (int, error) { return m.InsertMany(tx, chunk) })

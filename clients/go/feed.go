@@ -1,6 +1,7 @@
 package tessel
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -40,6 +41,7 @@ type Change struct {
 
 	field           *string
 	key, value, old []byte
+	position Position
 }
 
 func (c *Change) fields() tuple {
@@ -47,23 +49,26 @@ func (c *Change) fields() tuple {
 }
 
 // KeyOf returns a map's key, an array's index, or a number for an item of a bag or queue.
-func KeyOf[K any](c Change) (K, error) { return decodeChanged[K](c.key) }
+func KeyOf[K any](c Change) (K, error) { return decodeChanged[K](c, c.key) }
 
 // ValueOf returns the new value or count, or the item that was put or taken. A handle inside it may
 // already have been reclaimed.
-func ValueOf[T any](c Change) (T, error) { return decodeChanged[T](c.value) }
+func ValueOf[T any](c Change) (T, error) { return decodeChanged[T](c, c.value) }
 
 // OldValueOf returns what was set over or removed. Use a pointer for T if there may have been nothing.
-func OldValueOf[T any](c Change) (T, error) { return decodeChanged[T](c.old) }
+func OldValueOf[T any](c Change) (T, error) { return decodeChanged[T](c, c.old) }
 
-func decodeChanged[T any](reply []byte) (value T, err error) {
+func decodeChanged[T any](c Change, reply []byte) (value T, err error) {
 	if len(reply) == 0 {
 		return value, ErrMisuse
 	}
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	err = e.read(reply, &value)
-	return value, err
+	var cluster int64
+	if err := cmp.Or(e.read(reply, &value), askProcess(&cluster, "cluster_of", string(c.position))); err != nil {
+		return value, err
+	}
+	return value, report(e, tellerFor(cluster))
 }
 
 // Feed opens the consumer with this name, to follow the changes of some variables, or else of
@@ -106,6 +111,7 @@ func (f *Feed) Next(ctx context.Context) (transactions []Transaction, err error)
 	for i, t := range transactions {
 		transactions[i].Time = time.UnixMicro(int64(math.Round(t.seconds * 1e6)))
 		for j, change := range t.Changes {
+			t.Changes[j].position = t.Position
 			if change.field != nil {
 				t.Changes[j].Field = *change.field
 			}

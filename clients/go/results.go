@@ -33,9 +33,7 @@ func (r Result) Decode(pointer any) error {
 	if err := e.read(r.item, pointer); err != nil {
 		return err
 	}
-	return report(e, func(verb string, arguments ...any) error {
-		return askProcess(nil, verb, append([]any{r.cluster}, arguments...)...)
-	})
+	return report(e, tellerFor(r.cluster))
 }
 
 // ResolveWithResults is like [Client.Resolve]. If the commit was applied, it also returns the results

@@ -1,7 +1,6 @@
 package tessel
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -232,10 +231,13 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	c := tx.client
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	err := c.exchange(e, c.tokens.Add(1), nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
-	// An insert that cannot decode the value which it replaces has stored its own all the same.
-	if err == nil || errors.Is(err, ErrWrongType) {
-		return cmp.Or(report(e, tx.tell), err)
+	token := c.tokens.Add(1)
+	err := c.exchange(e, token, nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
+	if err == nil {
+		return report(e, tx.tell)
+	}
+	if errors.Is(err, ErrWrongType) {
+		_ = tx.tell("give_back", token) // If this fails, the attempt cannot commit.
 	}
 	return err
 }

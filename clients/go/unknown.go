@@ -3,6 +3,7 @@ package tessel
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"reflect"
 	"slices"
 	"strconv"
@@ -42,6 +43,54 @@ func (tx *Tx) DropUnknownFields() {
 // A teller makes a request whose own structs are not reported.
 type teller func(verb string, arguments ...any) error
 
+// tellerFor is the teller for what is read from a cluster outside any attempt.
+func tellerFor(cluster int64) teller {
+	return func(verb string, arguments ...any) error {
+		return askProcess(nil, verb, append([]any{cluster}, arguments...)...)
+	}
+}
+
+// embeddedKind stands in lossy for a type of struct that was read as a part of one which embeds it.
+// Such a struct cannot then be stored by itself. Many types may embed it, and those are not refused.
+type embeddedKind struct{ reflect.Type }
+
+// embeddedStructs lists the structs, at any depth, whose fields are stored as those of record.
+func embeddedStructs(record reflect.Value) (found []reflect.Value) {
+	for _, f := range embeddedIn(record.Type()) {
+		if f.Tag.Get("tessel") == "" && f.Type.Kind() == reflect.Struct && !isHandle(f.Type) {
+			// A copy gives access to the field even if its type is not exported.
+			whole := reflect.New(record.Type()).Elem()
+			whole.Set(record)
+			inner := reflect.NewAt(f.Type, whole.Field(f.Index[0]).Addr().UnsafePointer()).Elem()
+			found = append(append(found, inner), embeddedStructs(inner)...)
+		}
+	}
+	return found
+}
+
+// suspects yields each lossy kind that record may be of, by name, with the part that is of that kind.
+func suspects(record reflect.Value) iter.Seq2[any, reflect.Value] {
+	return func(yield func(any, reflect.Value) bool) {
+		goesOn := func(kind any, part reflect.Value) bool {
+			name, ok := lossy.names.Load(kind)
+			return !ok || yield(name, part)
+		}
+		more := goesOn(record.Type(), record) && goesOn(embeddedKind{record.Type()}, record)
+		for _, inner := range embeddedStructs(record) {
+			more = more && goesOn(inner.Type(), inner)
+		}
+	}
+}
+
+// nameOf gives a type or an embeddedKind a place in lossy.
+func nameOf(kind any) any {
+	name, ok := lossy.names.Load(kind)
+	if !ok {
+		name, _ = lossy.names.LoadOrStore(kind, strconv.FormatInt(lossy.count.Add(1), 10))
+	}
+	return name
+}
+
 // report tells the native library what a request has read, and then what it has stored.
 // It follows the request because an insert reads the value that it replaces.
 func report(e *exchange, tell teller) error {
@@ -49,27 +98,28 @@ func report(e *exchange, tell teller) error {
 		return nil
 	}
 	for _, record := range e.whole {
-		if name, ok := lossy.names.Load(record.Type()); ok {
-			if err := tell.ofRead(name, record, nil); err != nil {
+		for name, part := range suspects(record) {
+			if err := tell.ofRead(name, part, nil); err != nil {
 				return err
 			}
 		}
 	}
 	for _, it := range e.losses {
 		t := it.record.Type()
-		name, ok := lossy.names.Load(t)
-		if !ok {
-			name, _ = lossy.names.LoadOrStore(t, strconv.FormatInt(lossy.count.Add(1), 10))
-		}
 		why := fmt.Sprintf("this would drop the stored field %q, which a %v does not have; keep it in a "+
 			"map[string]any with the tag `tessel:\"*\"`, or call tx.DropUnknownFields() first", it.field, t)
-		if err := tell.ofRead(name, it.record, why); err != nil {
+		if err := tell.ofRead(nameOf(t), it.record, why); err != nil {
 			return err
+		}
+		for _, inner := range embeddedStructs(it.record) {
+			if err := tell.ofRead(nameOf(embeddedKind{inner.Type()}), inner, why); err != nil {
+				return err
+			}
 		}
 	}
 	for _, record := range e.written {
-		if name, ok := lossy.names.Load(record.Type()); ok {
-			if err := tell("stores", name, reflected{record}); err != nil {
+		for name, part := range suspects(record) {
+			if err := tell("stores", name, reflected{part}); err != nil {
 				return err
 			}
 		}
@@ -93,15 +143,22 @@ func (tx *Tx) tell(verb string, arguments ...any) error {
 
 // mayHaveLost reports whether value has a struct of a type that has been read with a loss.
 func mayHaveLost[T any](value T) bool {
-	if lossy.count.Load() == 0 {
+	return lossy.count.Load() > 0 && hasStructThat(value, func(record reflect.Value) bool {
+		for range suspects(record) {
+			return true
+		}
 		return false
-	}
+	})
+}
+
+func hasStruct(value any) bool {
+	return hasStructThat(value, func(reflect.Value) bool { return true })
+}
+
+func hasStructThat(value any, fits func(reflect.Value) bool) bool {
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	return e.write("", nil, []any{value}) == nil && slices.ContainsFunc(e.written, func(it reflect.Value) bool {
-		_, ok := lossy.names.Load(it.Type())
-		return ok
-	})
+	return e.write("", nil, []any{value}) == nil && slices.ContainsFunc(e.written, fits)
 }
 
 // readTarget reads what value is about to replace, as a value of the same type. If that loses a

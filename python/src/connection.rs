@@ -201,13 +201,14 @@ impl Connection {
         map: &Reference,
         keys: Vec<Bound<PyAny>>,
         items: Vec<Bound<PyAny>>,
+        may_replace: bool,
         timeout: Option<f64>,
     ) -> PyResult<Task> {
         let keys = keys.iter().map(values::key_from_python).collect::<PyResult<_>>()?;
         let items = items.iter().map(values::from_python).collect::<PyResult<_>>()?;
         let args = vec![map.handle.to_dynamic(), keys, items].into();
-        self.ask(timeout, |tessel| async {
-            Ok(Reply::Value(tessel_ffi::bulk::load(tessel, args).await?))
+        self.ask(timeout, |tessel| async move {
+            Ok(Reply::Value(tessel_ffi::bulk::load(tessel, args, may_replace).await?))
         })
     }
 

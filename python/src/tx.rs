@@ -13,6 +13,9 @@ use crate::reference::Reference;
 use crate::task::{Caller, Reply, Task};
 use crate::{lock, values, with_thread_locals};
 
+/// Each result is decoded as soon as its operation ends, so all operations can share one token.
+const TOKEN: u64 = 0;
+
 #[pyclass(frozen, module = "tessel._native")]
 pub struct Tx(Local<(Arc<tessel::Tx>, Caller)>);
 
@@ -62,9 +65,15 @@ impl Tx {
     fn apply(&self, target: &Reference, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
         let (target, args) = (target.handle.clone(), arguments(&args)?);
         let is_deferred = verb == "add_later" || verb.ends_with("_result");
-        let task =
-            self.task(|tx| async move { operations::apply(&tx, &target, &verb, args).await })?;
+        let task = self.task(|tx| async move {
+            operations::apply_under(&tx, TOKEN, &target, &verb, args).await
+        })?;
         Ok(if is_deferred { task.seldom_waiting() } else { task })
+    }
+
+    /// Undoes the operation that has just returned what it removed. See [`binding::give_back`].
+    fn give_back(&self) -> PyResult<()> {
+        binding::give_back(self.tx()?, TOKEN).map_err(exception)
     }
 
     /// As [`Self::apply`], for an operation that never waits and has no result. It needs no task.

@@ -242,6 +242,20 @@ class Attempt(Variables):
         """An operation that may have to wait."""
         return self._wait(_encoded(self._native.apply, handle._reference, verb, args), verb, then)
 
+    def _take_out(self, handle: Handle, verb: str, *args: Any, then: Callable[[Any], Any]) -> Any:
+        """An operation that returns what it removes or replaces. It is undone if `then` fails."""
+        native = self._native
+
+        def decode(removed: Any) -> Any:
+            try:
+                return then(removed)
+            except Exception:
+                with suppress(Error, Retry):  # The attempt cannot commit after either.
+                    native.give_back()
+                raise
+
+        return self._ask(handle, verb, *args, then=decode)
+
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
         self._admit()
         if kind in ("var", "mvar") and args:

@@ -434,6 +434,9 @@ class Tessel(Client):
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _load_or(self, load: _native.Task, otherwise: Callable[[], Any]) -> Any:
+        return self._wait(load) or otherwise()
+
     def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:
             self.atomically(map.insert_many, entries, timeout=timeout)

@@ -36,6 +36,11 @@ class _Holder(Handle):
     def _fetch(self, tx: Attempt, verb: str) -> Any:
         return tx._ask(self, verb, then=partial(self._revive, tx) if self._types else None)
 
+    def _take_out(self, tx: Attempt, verb: str) -> Any:
+        if not self._types:
+            return tx._ask(self, verb)
+        return tx._take_out(self, verb, then=partial(self._revive, tx))
+
     def _revive(self, tx: Attempt, value: Any) -> Any:
         return revive(value, self._type())
 
@@ -202,7 +207,7 @@ class TBag(_Holder, Target[T]):
     @operation
     def take(self, tx: Attempt) -> T:
         """Removes the oldest free item, or retries if there is none."""
-        return self._fetch(tx, "take")
+        return self._take_out(tx, "take")
 
     @operation
     def len(self, tx: Attempt) -> int:
@@ -241,7 +246,7 @@ class TBoundedBag(_Holder, Target[T]):
     @operation
     def take(self, tx: Attempt) -> T:
         """Removes the oldest free item, or retries if there is none."""
-        return self._fetch(tx, "take")
+        return self._take_out(tx, "take")
 
     @operation
     def len(self, tx: Attempt) -> int:
@@ -279,7 +284,7 @@ class TQueue(_Holder, Target[T]):
     @operation
     def pop(self, tx: Attempt) -> T:
         """Removes the item at the front, or retries if there is none."""
-        return self._fetch(tx, "pop")
+        return self._take_out(tx, "pop")
 
     @operation
     def peek(self, tx: Attempt) -> T:
@@ -346,7 +351,7 @@ class TMVar(_Cell, Generic[T]):
     @operation
     def take(self, tx: Attempt) -> T:
         """Empties it and returns what it held, or retries if it is empty."""
-        return self._fetch(tx, "take")
+        return self._take_out(tx, "take")
 
     @operation
     def read(self, tx: Attempt) -> T:
@@ -387,7 +392,7 @@ class TChan(_Holder, Generic[T]):
     @operation
     def read(self, tx: Attempt) -> T:
         """This reader's next item, or retries if it has read them all."""
-        return self._fetch(tx, "read")
+        return self._take_out(tx, "read")
 
     @operation
     def peek(self, tx: Attempt) -> T:

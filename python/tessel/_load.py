@@ -15,6 +15,7 @@ from ._maps import TMap, keys_and_values, pairs_in
 from ._running import is_from_signal
 from ._typing import Any
 from ._values.checking import check_writes
+from ._values.hints import is_plain_type
 from ._values.unknown import marked_kinds, outdated_kinds
 
 Progress = Callable[[int], object] | None
@@ -64,24 +65,23 @@ class Load:
         return self.loaded
 
     def _gather(self) -> Chunk | None:
-        # Only `insert_many` can see that a record would replace one that has more fields.
-        may_drop_fields = outdated_kinds or marked_kinds
-        length = _CHECKED_CHUNK if may_drop_fields else self._length
-        keys, values = keys_and_values(islice(self._entries, length))
+        keys, values = keys_and_values(islice(self._entries, self._length))
         if not keys:
             return None
-        client, map = self._client, self._map
+        client, map, hint = self._client, self._map, self._map._type(1)
         timeout = None if self._deadline is None else self._deadline - time.monotonic()
-        if may_drop_fields:
-            entries = list(zip(keys, values, strict=True))
-            return Chunk(len(keys), partial(client._insert_all, map, entries, timeout))
-        keys, values = check_writes(keys, map._type(0)), check_writes(values, map._type(1))
-        task = self._connection.load(map._reference, keys, values, timeout)
-        return Chunk(len(keys), partial(client._wait, task), task)
+        keys, values = check_writes(keys, map._type(0)), check_writes(values, hint)
+        replace = partial(client._insert_all, map, list(zip(keys, values, strict=True)), timeout)
+        if marked_kinds or outdated_kinds:  # Only an attempt refuses a model that has lost fields.
+            self._length = _CHECKED_CHUNK
+            return Chunk(len(keys), replace)
+        # Only `insert_many` can see that a record would replace one that has more fields.
+        may_replace = hint is None or is_plain_type(hint)
+        task = self._connection.load(map._reference, keys, values, may_replace, timeout)
+        return Chunk(len(keys), partial(client._load_or, task, replace), task)
 
-    def note_stored(self, chunk: Chunk, reply: int) -> object:
+    def note_stored(self, chunk: Chunk, reply: int | None) -> object:
         """Reports a chunk, and returns what `progress` does."""
         self.loaded += chunk.length
-        if chunk.task:
-            self._length = reply
+        self._length = reply or _CHECKED_CHUNK
         return self._progress(self.loaded) if self._progress else None

@@ -83,7 +83,7 @@ class TMap(Handle, Generic[K, T]):
         def replaced(found: list[Any]) -> Any:
             return self._replaced(tx, found[0], value) if found else None
 
-        return tx._ask(self, "insert", Key(key), self._prepared(tx, key, value), then=replaced)
+        return tx._take_out(self, "insert", Key(key), self._prepared(tx, key, value), then=replaced)
 
     @operation
     def get_many(self, tx: Attempt, keys: Iterable[K], default: T | None = None) -> list[T | None]:
@@ -116,12 +116,12 @@ class TMap(Handle, Generic[K, T]):
                 self._replaced(tx, old, values[at])
             return len(keys) - len(found)
 
-        return tx._ask(self, "insert_many", Key(keys), stored, then=counted)
+        return tx._take_out(self, "insert_many", Key(keys), stored, then=counted)
 
     @operation_with_default
     def remove(self, tx: Attempt, key: K, default: Any = None) -> T:
         """Removes `key`, and returns the value that it had, or else `default`."""
-        return tx._ask(self, "remove", Key(key), then=self._or(tx, key, default))
+        return tx._take_out(self, "remove", Key(key), then=self._or(tx, key, default))
 
     @operation
     def expire(self, tx: Attempt, key: K, due: Due) -> bool:

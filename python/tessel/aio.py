@@ -468,6 +468,9 @@ class Tessel(Client):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    async def _load_or(self, load: _native.Task, otherwise: Callable[[], Any]) -> Any:
+        return await self._wait(load) or await otherwise()
+
     async def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:
             await self.atomically(map.insert_many, entries, timeout=timeout)

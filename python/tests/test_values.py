@@ -205,8 +205,8 @@ def test_abstract_and_annotated_types_are_read_as_they_say(t):
 def test_what_would_come_back_as_something_else_is_an_error(t):
     with pytest.raises(tessel.BadValue, match="IntFlag"):
         t.var(enum.Flag("Mode", "READ WRITE")(0))
-    with pytest.raises(tessel.WrongType, match="equal in Python"):
-        t.atomically(t.var({Colour.RED: 1, "RED": 2}).read)
+    with pytest.raises(tessel.BadValue, match="two keys"):
+        t.var({Colour.RED: 1, "RED": 2})
 
 
 def back_up_keys_of_handles(folder, as_key, sizes):

@@ -69,3 +69,10 @@
     - tx: [do, [older, $v, $v], [older, $outer, $outer], [older, $m, $m], [older, $b, [let, other, [new.bag]]]]
     - tx: [list, [var.read, $v], [map.wait_for, $m, 0], [bag.take, $other], [var.read, $outer]]
       gives: [&kept { count: 2, parts: [], note: new }, *kept, *kept, { count: 2, parts: [{ count: 0, parts: [] }, *new] }]
+
+- case: an item of the wrong type stays, though the body swallows the error
+  except: { typescript: it has no types at run time }
+  steps:
+    - tx: [do, [bag.put, [let, b, [new.bag]], text], [let, c, [new.counter, 0]]]
+    - { tx: [do, [counter.add, $c, 1], [try, [older, $b, $c]]], gives: WrongType }
+    - { tx: [list, [bag.len, $b], [counter.get, $c]], gives: [1, 1] }

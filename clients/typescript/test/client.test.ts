@@ -7,6 +7,7 @@ import { stat } from "node:fs/promises";
 import { after, test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { type Body, Tessel, type Tx } from "../src/index.js";
+import { Over } from "../src/msgpack.js";
 
 const tessel = await Tessel.connect();
 after(() => tessel.close());
@@ -149,7 +150,7 @@ test("a job that cannot be decoded is claimed, and blocks no other", async () =>
   const jobs = await tessel.atomically((tx) => tx.workQueue<unknown>(1));
   const equalKeys = new Map<unknown, number>([
     [1, 1],
-    [1n, 2],
+    [new Over(1, 1), 2],
   ]);
   await tessel.atomically((tx) => (jobs.put(tx, equalKeys), jobs.put(tx, 7)));
   const bad = await tessel.atomically((tx) => jobs.claim(tx, 3_600_000));

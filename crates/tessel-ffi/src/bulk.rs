@@ -36,21 +36,33 @@ pub(crate) fn found(values: Vec<Option<Dynamic>>) -> Dynamic {
 
 /// Stores one chunk of a [load](Tessel::load), given a map, keys and values. Replies with how many
 /// entries the next chunk should have.
-pub async fn load(tessel: Tessel, mut args: Arguments) -> Result<Dynamic, Error> {
+///
+/// Unless it `may_replace` an entry, it replies nil on meeting one, and may have stored some of the others.
+pub async fn load(
+    tessel: Tessel,
+    mut args: Arguments,
+    may_replace: bool,
+) -> Result<Dynamic, Error> {
     let (map, chunk) = (args.handle()?, args.entries()?);
     let next_len = next_chunk_len(&chunk);
-    match map.kind() {
-        Kind::SpreadMap => store::<TSpreadMap<_, _>>(&tessel, &map, chunk).await?,
-        Kind::RecordMap => store::<TRecordMap<_, _>>(&tessel, &map, chunk).await?,
-        Kind::OrderedMap => store::<TOrderedMap<_, _>>(&tessel, &map, chunk).await?,
-        _ => store::<TMap<_, _>>(&tessel, &map, chunk).await?,
-    }
-    Ok(next_len.into())
+    let is_stored = match map.kind() {
+        Kind::SpreadMap => store::<TSpreadMap<_, _>>(&tessel, &map, chunk, may_replace).await?,
+        Kind::RecordMap => store::<TRecordMap<_, _>>(&tessel, &map, chunk, may_replace).await?,
+        Kind::OrderedMap => store::<TOrderedMap<_, _>>(&tessel, &map, chunk, may_replace).await?,
+        _ => store::<TMap<_, _>>(&tessel, &map, chunk, may_replace).await?,
+    };
+    Ok(if is_stored { next_len.into() } else { Dynamic::Nil })
 }
 
-async fn store<M>(tessel: &Tessel, map: &AnyHandle, chunk: Entries) -> Result<(), Error>
+async fn store<M>(
+    tessel: &Tessel,
+    map: &AnyHandle,
+    chunk: Entries,
+    may_replace: bool,
+) -> Result<bool, Error>
 where
     M: AnyMap<Key = Dynamic, Value = Dynamic> + Send + Sync + 'static,
 {
-    Loader::new(tessel, &map.cast::<M>()?).await?.start(chunk).await
+    let loader = Loader::new(tessel, &map.cast::<M>()?).await?;
+    if may_replace { loader.start(chunk).await.map(|()| true) } else { loader.add(chunk).await }
 }

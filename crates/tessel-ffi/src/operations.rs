@@ -127,6 +127,29 @@ pub async fn apply(
     }
 }
 
+/// Whether an operation returns what it removes or replaces.
+pub fn takes(kind: Kind, verb: &str) -> bool {
+    match kind {
+        Kind::Bag | Kind::BoundedBag | Kind::MVar => verb == "take",
+        Kind::Chan => verb == "read",
+        _ => matches!(verb, "pop" | "insert" | "insert_many" | "remove"),
+    }
+}
+
+/// As [`apply`]. An operation that [`takes`] can then be [undone](binding::give_back) by its `token`.
+pub async fn apply_under(
+    tx: &Tx,
+    token: u64,
+    target: &AnyHandle,
+    verb: &str,
+    args: Arguments,
+) -> Attempt<Dynamic> {
+    match takes(target.kind(), verb) {
+        true => Box::pin(binding::take(tx, token, apply(tx, target, verb, args))).await,
+        false => apply(tx, target, verb, args).await,
+    }
+}
+
 async fn var(tx: &Tx, var: TVar<Dynamic>, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
     match verb {
         "read" => var.read(tx).await,

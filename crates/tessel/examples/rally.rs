@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, NodeOptions, TCounter, TQueue, TVar, Tx};
 
 /// One player's variables, which live in that player's process.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Player {
     /// The ball, from when this player hits it until the other does.
     pub sent: TQueue<u64>,
@@ -33,7 +33,7 @@ impl Player {
             if serves {
                 player.sent.push(tx, 0).await?;
             }
-            tx.register(name, &tx.var(&player)?).await?;
+            tx.register(name, &tx.var(player.clone())?).await?;
             Ok(player)
         };
         tx.or_else(async |tx| Self::called(tx, name).await, create).await

@@ -40,8 +40,8 @@ use crate::NodeOptions;
 use crate::link::Link;
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, Outcome, Result, Schema,
-    TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap, TQueue,
-    TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue,
+    Storable, TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap,
+    TQueue, TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue,
 };
 
 thread_local! {
@@ -176,7 +176,7 @@ impl Tessel {
     forward! { waiting:
         fn resolve(id: &DoubtId) -> Result<Outcome>;
         fn resolve_with_results(id: &DoubtId) -> Result<(Outcome, Vec<crate::AnyResult>)>;
-        fn var<T: Serialize>(value: T) -> Result<TVar<T>>;
+        fn var<T: Storable>(value: T) -> Result<TVar<T>>;
         fn counter(count: i64) -> Result<TCounter>;
         fn bag<T>() -> Result<TBag<T>>;
         fn queue<T>() -> Result<TQueue<T>>;
@@ -184,14 +184,14 @@ impl Tessel {
         fn array<T: Serialize + DeserializeOwned>(len: u64, fill: T) -> Result<TArray<TVar<T>>>;
         fn counters(len: u64, fill: i64) -> Result<TArray<TCounter>>;
         fn tmap<K, V>() -> Result<TMap<K, V>>;
-        fn mvar<T: Serialize>(value: Option<T>) -> Result<TMVar<T>>;
+        fn mvar<T: Storable>(value: Option<T>) -> Result<TMVar<T>>;
         fn chan<T>() -> Result<TChan<T>>;
         fn broadcast_chan<T>() -> Result<TChan<T>>;
         fn sem(units: i64) -> Result<TSem>;
         fn bounded_bag<T>(capacity: u64) -> Result<TBoundedBag<T>>;
         fn timer() -> Result<TTimer>;
         fn work_queue<T>(max_tries: u32) -> Result<TWorkQueue<T>>;
-        fn copied<T: Serialize>(value: T) -> Result<TCopied<T>>;
+        fn copied<T: Storable>(value: T) -> Result<TCopied<T>>;
         fn ordered_map<K, V>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
         fn spread_ordered_map<K, V>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
         fn record_map<K, V>(counters: &[&str]) -> Result<TRecordMap<K, V>>;

@@ -49,6 +49,11 @@ pub(crate) fn inexact(number: impl Display, place: &str) -> String {
     )
 }
 
+/// Whether a `T` keeps whatever is stored: it is a [`Dynamic`], or a map's entries of those.
+pub(crate) fn is_untyped<T>() -> bool {
+    is_dynamic::<T>() || type_name::<T>() == type_name::<Vec<(Dynamic, Dynamic)>>()
+}
+
 fn is_dynamic<T>() -> bool {
     type_name::<T>() == type_name::<Dynamic>()
 }
@@ -58,6 +63,12 @@ pub(crate) struct Exact<T>(pub(crate) T);
 
 /// The visitor of a float, and the function that rounds a number to that float's precision.
 struct Float<V>(V, fn(f64) -> f64);
+
+/// The visitor of the name of a variant or field. `serde`'s own would take a number for a position.
+struct ByName<V>(V);
+
+/// The visitor of a `u128`, to which `rmp_serde` would cast a negative number.
+struct Unsigned<V>(V);
 
 type Name = &'static str;
 
@@ -97,9 +108,9 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     type Error = D::Error;
 
     wrap_visitor! { D::Error:
-        deserialize_identifier() deserialize_bool()
+        deserialize_bool()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
-        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
         deserialize_char() deserialize_str() deserialize_string()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit()
         deserialize_seq() deserialize_tuple(len: usize)
@@ -136,6 +147,18 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         self.0.deserialize_map(Exact(visitor))
     }
 
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        // A struct with a flattened field keeps each key that it does not know, and so may be given any.
+        match std::mem::needs_drop::<V::Value>() {
+            true => self.0.deserialize_identifier(Exact(visitor)),
+            false => self.0.deserialize_identifier(ByName(visitor)),
+        }
+    }
+
+    fn deserialize_u128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_any(Unsigned(visitor))
+    }
+
     fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
         self.0.deserialize_f32(Float(visitor, |number| f64::from(number as f32)))
     }
@@ -146,6 +169,31 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
 
     fn is_human_readable(&self) -> bool {
         self.0.is_human_readable()
+    }
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for ByName<V> {
+    type Value = V::Value;
+
+    pass_on! { visit_str(it: &str) visit_borrowed_str(it: &'de str) visit_bytes(it: &[u8]) }
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("the name of a variant or field")
+    }
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Unsigned<V> {
+    type Value = V::Value;
+
+    pass_on! { visit_i64(it: i64) visit_u64(it: u64) }
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.expecting(formatter)
+    }
+
+    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<V::Value, E> {
+        let bytes = bytes.try_into().map_err(|_| E::invalid_length(bytes.len(), &self))?;
+        self.0.visit_u128(u128::from_be_bytes(bytes))
     }
 }
 
@@ -245,7 +293,7 @@ impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Exact<A> {
         self,
         seed: S,
     ) -> Result<(S::Value, Self::Variant), A::Error> {
-        self.0.variant_seed(seed).map(|(name, content)| (name, Exact(content)))
+        self.0.variant_seed(Exact(seed)).map(|(name, content)| (name, Exact(content)))
     }
 }
 

@@ -29,6 +29,8 @@ const CHUNK: (usize, usize) = (1 << 16, 6 << 20);
 const TRANSACTION: (usize, usize) = (1024, 512 << 10);
 /// How many transactions run at once.
 const THREADS: usize = 16;
+/// What ends a transaction of [`Loader::add`].
+const OCCUPIED: &str = "a key has an entry already";
 
 /// A map of any kind, which [`Tessel::load`] can fill.
 pub trait AnyMap: Handle {
@@ -134,6 +136,7 @@ pub struct Loader<M> {
     tessel: Tessel,
     map: M,
     parts: usize,
+    may_replace: bool,
 }
 
 impl<M> Loader<M>
@@ -146,7 +149,16 @@ where
     pub async fn new(tessel: &Tessel, map: &M) -> Result<Self> {
         let own = map.clone();
         let parts = tessel.atomically(async move |tx| own.part_count(tx).await).await?;
-        Ok(Self { tessel: tessel.clone(), map: map.clone(), parts })
+        Ok(Self { tessel: tessel.clone(), map: map.clone(), parts, may_replace: true })
+    }
+
+    /// Stores `chunk` as far as it can without replacing an entry, and returns whether that was all of it. A binding
+    /// must itself replace an entry, if it has to check that no field is dropped.
+    pub async fn add(self, chunk: Vec<(M::Key, M::Value)>) -> Result<bool> {
+        match (Self { may_replace: false, ..self }).start(chunk).await {
+            Err(Error::Invalid(why)) if why == OCCUPIED => Ok(false),
+            stored => stored.map(|()| true),
+        }
     }
 
     /// Starts to store a chunk on other threads. They stop if the future is dropped.
@@ -208,7 +220,13 @@ where
     ) -> Result<()> {
         while !range.is_empty() {
             let (batch, rest) = range.split_at(range.len().div_ceil(range.len().div_ceil(most)));
-            let insert = async |tx: &Tx| self.map.replace_many(tx, batch).await.map(drop);
+            let insert = async |tx: &Tx| {
+                let replaced = self.map.replace_many(tx, batch).await?;
+                match self.may_replace || replaced.iter().all(Option::is_none) {
+                    true => Ok(()),
+                    false => Err(Error::Invalid(OCCUPIED.into()).into()),
+                }
+            };
             let stopped = async { _ = stop.clone().changed().await };
             match self.tessel.atomically_until(stopped, insert).await {
                 Ok(()) => range = rest,

@@ -80,6 +80,8 @@ def stored_form(value: Any) -> Any:
     """What would be stored. If a part cannot be, the error names the innermost such part."""
     try:
         return _native.as_stored(value)
+    except WrongType:
+        raise BadValue("two keys of a dict would be stored alike; give its keys one type") from None
     except BadValue as error:
         steps, seen, part = [], {id(value)}, value
         while found := next((it for it in _steps(part) if _is_refused(it[1], error)), None):

@@ -46,6 +46,7 @@ mod timers;
 mod timing;
 pub mod tree;
 mod tx;
+mod undo;
 mod view;
 mod work_queue;
 
@@ -75,6 +76,7 @@ pub use self::session::{Anchor, Forking, Hold, Kind};
 pub use self::snapshot::Snapshot;
 pub use self::timing::SNAPSHOT_LIFETIME;
 pub use self::tx::Tx;
+pub use self::undo::Writes;
 pub use self::work_queue::{Claim, JobCounts, JobInfo, JobOptions, Lease, WorkQueue};
 
 /// What a [`Worker`] needs from the world. Only `wake` may call back into the worker.

@@ -127,7 +127,7 @@ impl Client {
                 let question = limit.clone().run_resolving(id, resolving);
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
             }
-            "connect" | "hosts" | "new_host" | "load" | "export" | "import" => {
+            "connect" | "hosts" | "new_host" | "load" | "load_new" | "export" | "import" => {
                 let limit = self.limit(&mut args)?;
                 let question = limit.clone().run(self.question(verb, args)?);
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
@@ -158,7 +158,9 @@ impl Client {
         Ok(match verb {
             "hosts" => async move { Ok(operations::hosts(&tessel).await?) }.boxed(),
             "new_host" => async move { Ok(tessel.new_host().await?.0.into()) }.boxed(),
-            "load" => crate::bulk::load(tessel, args).map(|reply| Ok(reply?)).boxed(),
+            "load" | "load_new" => {
+                crate::bulk::load(tessel, args, verb == "load").map(|reply| Ok(reply?)).boxed()
+            }
             "export" => {
                 let (handle, life) = (args.handle()?, args.seconds()?);
                 async move { Ok(operations::export(&tessel, &handle, life).await?.into()) }.boxed()

@@ -87,7 +87,7 @@ impl Locked<'_> {
         }
         let ended = || Fault::misuse("a `tx` was used after its transaction ended");
         let transaction = transaction.as_mut().ok_or_else(ended)?;
-        match transaction.step(verb, arguments, !waiting.is_empty())? {
+        match transaction.step(token, verb, arguments, !waiting.is_empty())? {
             Step::Done(value) => Poll::Ready(Ok(value)),
             Step::Wait(operation) => self.start(token, self.limited(operation)),
             Step::LeftBranch(reply) => {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tessel::feed::Position;
 use tessel::{AnyHandle, ClusterId, Delay, Dynamic, Kind, binding};
 
 use super::{Reply, unknown};
@@ -34,6 +35,7 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
             binding::note_record_of_result(cluster, &kind, &record, objection);
             Dynamic::Nil
         }
+        "cluster_of" => arguments.text()?.parse::<Position>()?.cluster().0.cast_signed().into(),
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
         "dead_letters" => operations::dead_letters(&arguments.handle()?)?.to_dynamic(),

@@ -116,7 +116,13 @@ impl Transaction {
     }
 
     /// Handles one request. `is_busy` says whether any operation of the attempt is running.
-    pub fn step(&mut self, verb: &str, mut args: Arguments, is_busy: bool) -> Result<Step, Fault> {
+    pub fn step(
+        &mut self,
+        token: u64,
+        verb: &str,
+        mut args: Arguments,
+        is_busy: bool,
+    ) -> Result<Step, Fault> {
         let scope = args.number()?;
         match verb {
             "end" => return self.end(scope, &args.text()?, is_busy),
@@ -147,6 +153,9 @@ impl Transaction {
                 binding::check_record(&tx, &args.text()?, &args.value())?;
                 Step::Done(Dynamic::Nil)
             }
+            "give_back" => {
+                Step::Done(binding::give_back(&tx, args.number()?).map(|()| Dynamic::Nil)?)
+            }
             "retry" => Step::Done(tx.retry()?),
             "is_over" => Step::Done(process::delay(args.number()?).is_over(&tx).into()),
             "new" => {
@@ -169,7 +178,7 @@ impl Transaction {
             }
             "take_later" => wait(async move { later::take(&tx, "take_later", args).await }),
             "claim_later" => wait(async move { later::take(&tx, "claim_later", args).await }),
-            _ => operation(tx, verb, args)?,
+            _ => operation(tx, token, verb, args)?,
         })
     }
 
@@ -277,12 +286,12 @@ impl Transaction {
 /// Whether a request with this verb may have to wait. Any other is always answered at once.
 pub fn may_wait(verb: &str) -> bool {
     !(["admit", "branch", "leave", "refuse", "retry", "is_over", "new"].contains(&verb)
-        || ["drop_unknown_fields", "has_read", "stores"].contains(&verb)
+        || ["drop_unknown_fields", "has_read", "stores", "give_back"].contains(&verb)
         || operations::NEVER_WAIT.contains(&verb))
 }
 
 /// An operation on a name or a variable, such as `name.lookup` or `bag.take`.
-fn operation(tx: Arc<Tx>, request: &str, mut args: Arguments) -> Result<Step, Fault> {
+fn operation(tx: Arc<Tx>, token: u64, request: &str, mut args: Arguments) -> Result<Step, Fault> {
     let (kind, verb) = request.split_once('.').ok_or_else(|| unknown(request))?;
     if kind == "name" {
         let verb = verb.to_owned();
@@ -299,7 +308,7 @@ fn operation(tx: Arc<Tx>, request: &str, mut args: Arguments) -> Result<Step, Fa
         return Ok(Step::Done(result.expect("this operation sends no message")?));
     }
     let verb = verb.to_owned();
-    Ok(wait(async move { operations::apply(&tx, &target, &verb, args).await }))
+    Ok(wait(async move { operations::apply_under(&tx, token, &target, &verb, args).await }))
 }
 
 fn wait(operation: impl Future<Output = Attempt<Dynamic>> + Send + 'static) -> Step {

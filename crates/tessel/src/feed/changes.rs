@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::feed::{self as wire, Form};
 use tessel_wire::jobs::{Job, JobKey, State};
@@ -14,7 +15,7 @@ use super::Position;
 use super::consumers::{PREFIX, is_saved_position};
 use super::selection::{Role, Selection};
 use crate::binding::RecordLayout;
-use crate::{Dynamic, Error, Id, Kind, Result, value};
+use crate::{Dynamic, Error, Id, Kind, Result, unknown, value};
 
 /// What one committed transaction did to the variables that a feed follows.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,6 +46,7 @@ pub struct Change {
     pub value: Dynamic,
     /// What was set over or removed. Nil if there was nothing.
     pub old: Dynamic,
+    cluster: ClusterId,
 }
 
 /// The kinds of [`Change`].
@@ -83,24 +85,24 @@ impl Op {
 
 impl Change {
     /// The key, as a type of the program's.
-    pub fn key_as<K: DeserializeOwned>(&self) -> Result<K> {
+    pub fn key_as<K: Serialize + DeserializeOwned>(&self) -> Result<K> {
         self.typed(&self.key)
     }
 
     /// The value, as a type of the program's.
-    pub fn value_as<T: DeserializeOwned>(&self) -> Result<T> {
+    pub fn value_as<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
         self.typed(&self.value)
     }
 
     /// The old value, as a type of the program's.
-    pub fn old_as<T: DeserializeOwned>(&self) -> Result<T> {
+    pub fn old_as<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
         self.typed(&self.old)
     }
 
-    fn typed<T: DeserializeOwned>(&self, dynamic: &Dynamic) -> Result<T> {
+    fn typed<T: Serialize + DeserializeOwned>(&self, dynamic: &Dynamic) -> Result<T> {
         let bytes =
             rmp_serde::to_vec(dynamic).map_err(|why| Error::Unencodable(why.to_string()))?;
-        value::decode(&bytes[..].into(), self.variable)
+        unknown::decode(&bytes[..].into(), self.variable, self.cluster)
     }
 }
 
@@ -113,6 +115,7 @@ pub(super) fn decode(
     let changes = Vec::with_capacity(stored.changes.len());
     let mut decoder = Decoder { selection, records: Records::of(&stored.changes), changes };
     stored.changes.iter().for_each(|change| decoder.add(change));
+    decoder.changes.iter_mut().for_each(|change| change.cluster = cluster);
     let (position, time) = (Position::new(cluster, stored.position), stored.time.into());
     Some(Transaction { position, time, changes: decoder.changes })
         .filter(|it| !it.changes.is_empty())
@@ -354,7 +357,7 @@ fn entries_in(stored: &Value) -> Vec<(Dynamic, Dynamic)> {
 fn replacement(variable: Id, key: Dynamic, old: Option<Dynamic>, new: Option<Dynamic>) -> Change {
     let op = if new.is_some() { Op::Set } else { Op::Remove };
     let [value, old] = [new, old].map(|it| it.unwrap_or(Dynamic::Nil));
-    Change { variable, op, key, field: None, value, old }
+    Change { variable, op, key, field: None, value, old, cluster: ClusterId::default() }
 }
 
 /// What a cell holds, unless it is empty.

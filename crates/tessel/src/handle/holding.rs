@@ -6,7 +6,7 @@
 //! of its variable, even one that only [lingers](crate::link::anchor), or else it waits for the
 //! variable's host through an [escort](super::escort).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::mem;
 use std::panic::{RefUnwindSafe, UnwindSafe};
@@ -57,6 +57,7 @@ struct Running {
 }
 
 thread_local! {
+    static NEEDS_NO_HOLDS: Cell<bool> = const { Cell::new(false) };
     static DECODING: RefCell<Option<Worker>> = const { RefCell::new(None) };
     static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) };
 }
@@ -95,6 +96,12 @@ pub(crate) fn decoding_for<T>(worker: &Worker, decode: impl FnOnce() -> T) -> T 
     decode()
 }
 
+/// Runs `decode`, whose handles are never used and so need not keep their variables.
+pub(crate) fn without_holds<T>(decode: impl FnOnce() -> T) -> T {
+    let _outer = scopeguard::guard(NEEDS_NO_HOLDS.replace(true), |it| NEEDS_NO_HOLDS.set(it));
+    decode()
+}
+
 /// Runs the body of `tx`. A handle that it takes out of a value that it has read need not wait.
 pub(crate) async fn running<F: Future>(tx: &Tx, mut body: Pin<&mut F>) -> F::Output {
     let (worker, notes) = (tx.core.worker().clone(), tx.notes.clone());
@@ -110,6 +117,9 @@ pub(crate) async fn running<F: Future>(tx: &Tx, mut body: Pin<&mut F>) -> F::Out
 
 /// Holds the variable of a handle that has been decoded. It blocks unless an attempt has read it.
 pub(super) fn hold_decoded(cluster: ClusterId, var: VarId) -> Result<Keeper> {
+    if NEEDS_NO_HOLDS.get() {
+        return Ok(Keeper::Other(Arc::new(())));
+    }
     let reader = DECODING.with_borrow(Clone::clone).or_else(|| {
         RUNNING.with_borrow(|running| {
             let running = running.as_ref().filter(|it| it.cluster == cluster)?;

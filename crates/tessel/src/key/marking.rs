@@ -4,15 +4,20 @@
 //! them from any other. So this serializer looks at those names, and otherwise passes everything on.
 //!
 //! Values that are not keys pass through it too, without marks, since it also refuses a `Some` that
-//! would be read back as `None`, and notes which [records](crate::unknown::records) are written.
+//! would be read back as `None`, sorts hashed collections, and notes which [records](crate::unknown::records) are written.
 
 use std::any::type_name;
 use std::fmt::Display;
 
-use serde::ser::{self, Serialize, SerializeSeq, Serializer};
+use serde::ser::{self, Serialize, SerializeMap, SerializeSeq, Serializer};
 
 use super::Mark;
-use crate::unknown::records::Started;
+use crate::unknown::records::{self, Started};
+use crate::value::flattened::Flattened;
+use crate::value::{self, Addresses};
+
+pub(crate) const SOME_OF_NIL: &str =
+    "a `Some` of `None` or `()` would be read back as `None`; use an enum of your own";
 
 /// Serializes as what it holds does, but with marks if it is a `KEY`.
 pub struct Marked<T, const KEY: bool>(pub T);
@@ -58,6 +63,23 @@ fn is_set<T>() -> bool {
     ["::HashSet", "::BTreeSet", "::IndexSet"].iter().any(|set| path_of::<T>().ends_with(set))
 }
 
+/// Whether the order of a collection differs from one copy of it to the next.
+fn is_hashed<T>() -> bool {
+    type_name::<T>().contains("::Hash")
+        && ["::HashSet", "::HashMap"].iter().any(|it| path_of::<T>().ends_with(it))
+}
+
+/// The members of a hashed collection, in the order of the bytes of their keys.
+fn in_stored_order<T, K: Serialize>(
+    members: impl IntoIterator<Item = T>,
+    key: impl Fn(&T) -> &K,
+) -> Vec<T> {
+    let mut members = Vec::from_iter(members);
+    let bytes = |it: &T| value::pack(key(it)).map(Vec::into_boxed_slice);
+    records::set_aside(|| members.sort_by_cached_key(bytes));
+    members
+}
+
 /// The name of a type without its arguments. For a pointer, it is that of what it points to.
 fn path_of<T: ?Sized>() -> &'static str {
     let is_pointer = |path: &str| ["::Box", "::Rc", "::Arc"].iter().any(|it| path.ends_with(it));
@@ -74,7 +96,14 @@ struct Marking<S, const KEY: bool> {
     is_in_some: bool,
 }
 
-/// Marks each part of a sequence, map, struct or variant.
+/// Marks each entry of a map.
+struct Entries<S, const KEY: bool> {
+    inner: S,
+    record: Started,
+    flattened: Option<Flattened>,
+}
+
+/// Marks each part of a sequence, struct or variant.
 struct Parts<S, const KEY: bool>(S, Started);
 
 macro_rules! pass_on {
@@ -117,13 +146,21 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         serialize_tuple_struct(name: Name, len: usize) -> SerializeTupleStruct;
     }
 
-    type SerializeMap = Parts<S::SerializeMap, KEY>;
+    type SerializeMap = Entries<S::SerializeMap, KEY>;
     type SerializeStruct = Parts<S::SerializeStruct, KEY>;
     type SerializeTupleVariant = Parts<S::SerializeTupleVariant, KEY>;
     type SerializeStructVariant = Parts<S::SerializeStructVariant, KEY>;
 
     fn serialize_map(self, len: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
-        Ok(Parts(self.inner.serialize_map(len)?, Started::by(self.type_name, "")))
+        let addresses =
+            if self.inner.is_human_readable() { Addresses::Text } else { Addresses::Compact };
+        let flattened = (len.is_none() && !KEY).then(|| Flattened::new(addresses));
+        let inner = self.inner.serialize_map(len)?;
+        let record = Started::by(self.type_name, "");
+        if flattened.is_some() {
+            record.note_flattened();
+        }
+        Ok(Entries { inner, record, flattened })
     }
 
     fn serialize_struct(self, name: Name, len: usize) -> Result<Self::SerializeStruct, S::Error> {
@@ -172,6 +209,9 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
 
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<S::Ok, S::Error> {
         let items = items.into_iter().map(Marked::<_, KEY>);
+        if !KEY && is_hashed::<I>() {
+            return self.inner.collect_seq(in_stored_order(items, |it| &it.0));
+        }
         if !KEY || !is_set::<I>() {
             return self.inner.collect_seq(items);
         }
@@ -180,6 +220,21 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         set.serialize_element(&Mark::Set.to_dynamic())?;
         items.iter().try_for_each(|item| set.serialize_element(item))?;
         set.end()
+    }
+
+    fn collect_map<K, V, I>(self, entries: I) -> Result<S::Ok, S::Error>
+    where
+        K: Serialize,
+        V: Serialize,
+        I: IntoIterator<Item = (K, V)>,
+    {
+        let entries = match !KEY && is_hashed::<I>() {
+            true => in_stored_order(entries, |(key, _)| key),
+            false => Vec::from_iter(entries),
+        };
+        let mut map = self.serialize_map(Some(entries.len()))?;
+        entries.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;
+        map.end()
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<S::Ok, S::Error> {
@@ -192,9 +247,7 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
 
     fn serialize_unit(self) -> Result<S::Ok, S::Error> {
         match self.is_in_some {
-            true => Err(ser::Error::custom(
-                "a `Some` of `None` or `()` would be read back as `None`; use an enum of your own",
-            )),
+            true => Err(ser::Error::custom(SOME_OF_NIL)),
             false => self.inner.serialize_unit(),
         }
     }
@@ -220,7 +273,32 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     }
 
     fn is_human_readable(&self) -> bool {
-        self.inner.is_human_readable()
+        self.inner.is_human_readable() && self.type_name.contains("core::net::")
+    }
+}
+
+impl<S: SerializeMap, const KEY: bool> SerializeMap for Entries<S, KEY> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
+        match &mut self.flattened {
+            Some(entries) => entries.add_key(key).map_err(ser::Error::custom),
+            None => self.inner.serialize_key(&Marked::<_, KEY>(key)),
+        }
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), S::Error> {
+        self.record.note_value(value);
+        match &mut self.flattened {
+            Some(entries) => entries.add_value(value).map_err(ser::Error::custom),
+            None => self.inner.serialize_value(&Marked::<_, KEY>(value)),
+        }
+    }
+
+    fn end(mut self) -> Result<S::Ok, S::Error> {
+        self.flattened.map_or(Ok(()), |entries| entries.write_to(&mut self.inner))?;
+        self.inner.end()
     }
 }
 
@@ -235,9 +313,7 @@ macro_rules! mark_parts {
                 $($name: Name,)?
                 part: &T,
             ) -> Result<(), S::Error> {
-                if stringify!($method) != "serialize_key" {
-                    self.1.note_value(part);
-                }
+                self.1.note_value(part);
                 self.0.$method($($name,)? &Marked::<_, KEY>(part))
             })*
 
@@ -258,7 +334,6 @@ mark_parts! {
     SerializeTuple: serialize_element();
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
-    SerializeMap: serialize_key(), serialize_value();
     SerializeStruct: serialize_field(name) and skip_field;
     SerializeStructVariant: serialize_field(name) and skip_field;
 }

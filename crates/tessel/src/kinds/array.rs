@@ -10,7 +10,6 @@ use tessel_wire::{Content, Key, Shape};
 use super::counter::starting_at;
 use crate::handle::typed_handle;
 use crate::snapshot::Page;
-use crate::value;
 use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, TCounter, TVar, Tessel, Tx};
 
 /// Up to 268 million [`TVar`]s or [`TCounter`]s on one host, under one reference.
@@ -153,8 +152,7 @@ impl Tessel {
     where
         T: Serialize + DeserializeOwned,
     {
-        let fill = value::encode(&fill, self.cluster())?;
-        self.atomically(async |tx| tx.filled(len, Content::Value(fill.clone()))).await
+        self.atomically(async |tx| tx.filled(len, Content::Value(tx.encode(&fill)?))).await
     }
 
     /// As [`array`](Self::array), but of counters.

@@ -9,7 +9,7 @@ use tessel_wire::Shape;
 use tessel_worker::Items;
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Kind, Result, Storable, Tessel, Tx};
 
 /// Items that many transactions can put and take at once.
 ///
@@ -41,7 +41,7 @@ impl<T> TBag<T> {
     /// Adds an item. Takes a `T` or a `&T`.
     pub fn put(&self, tx: &Tx, item: impl Borrow<T>) -> Attempt<()>
     where
-        T: Serialize,
+        T: Storable,
     {
         Ok(tx.core.put(self.items(tx)?, tx.encode(item.borrow())?)?)
     }
@@ -51,9 +51,7 @@ impl<T> TBag<T> {
     where
         T: Serialize + DeserializeOwned,
     {
-        tx.operation("`TBag::take`", async move {
-            Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
-        })
+        tx.operation("`TBag::take`", async move { tx.pop(self.items(tx)?, self.id()).await })
     }
 
     /// How many items it holds. This conflicts with every put and take.

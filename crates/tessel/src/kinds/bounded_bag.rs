@@ -10,7 +10,7 @@ use tessel_worker::Items;
 
 use super::queue::as_count;
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Error, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Error, Kind, Result, Storable, Tessel, Tx};
 
 /// A [`TBag`](crate::TBag) that makes producers wait while it is full.
 ///
@@ -41,7 +41,7 @@ impl<T> TBoundedBag<T> {
     /// Adds an item, or [retries](Tx::retry) if the bag is full. Takes a `T` or a `&T`.
     pub fn put(&self, tx: &Tx, item: impl Borrow<T>) -> impl Future<Output = Attempt<()>>
     where
-        T: Serialize,
+        T: Storable,
     {
         tx.operation("`TBoundedBag::put`", async move {
             let (items, item) = (self.items(tx)?, tx.encode(item.borrow())?);
@@ -54,9 +54,7 @@ impl<T> TBoundedBag<T> {
     where
         T: Serialize + DeserializeOwned,
     {
-        tx.operation("`TBoundedBag::take`", async move {
-            Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
-        })
+        tx.operation("`TBoundedBag::take`", async move { tx.pop(self.items(tx)?, self.id()).await })
     }
 
     /// How many items it holds. This conflicts with every put and take.

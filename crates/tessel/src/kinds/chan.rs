@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::{Content, Key, Shape, Value};
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Error, Kind, Result, TVar, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Dynamic, Error, Kind, Result, Storable, TVar, Tessel, Tx, value};
 
 const TAIL: u64 = 0;
 /// The index of the reader's next link. It holds nothing in a channel that is only for writing.
@@ -53,12 +53,13 @@ impl<T> TChan<T> {
     /// Adds an item for every reader. Takes a `T` or a `&T`.
     pub fn write(&self, tx: &Tx, item: impl Borrow<T>) -> impl Future<Output = Attempt<()>>
     where
-        T: Serialize,
+        T: Storable,
     {
         tx.operation("`TChan::write`", async move {
             let tail = self.tail(tx).await?;
             let (last, hole) = (tail.read(tx).await?, tx.on(tail.host()).var(())?);
-            tx.core.write(last.id().key(), tx.encode(&(item.borrow(), &hole))?)?;
+            let item: Dynamic = value::decode(&tx.encode(item.borrow())?, self.id())?;
+            tx.core.write(last.id().key(), value::encode(&(item, &hole), tx.welcome.cluster)?)?;
             tail.write(tx, hole)
         })
     }
@@ -152,7 +153,7 @@ impl Tx {
         // The fill lasts as long as the array, so it must not be a link.
         let fill = Content::Value(self.encode(tail)?);
         let chan: TChan<T> = self.create(Kind::Chan, 0, Shape::Array { len: 2, fill })?;
-        self.core.write(chan.part(self, PLACE)?, self.encode(&place)?)?;
+        self.core.write(chan.part(self, PLACE)?, self.encode(&place.cloned())?)?;
         Ok(chan)
     }
 }

@@ -3,13 +3,12 @@
 use std::borrow::Borrow;
 use std::marker::PhantomData;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::HostId;
 use tessel_worker::Copied;
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Kind, Result, Storable, Tessel, Tx};
 
 /// A variable for a setting, which many transactions read and few write. Each host has a copy.
 ///
@@ -42,7 +41,7 @@ pub struct TCopied<T> {
 
 typed_handle!([T] TCopied<T>, Kind::Copied);
 
-impl<T: Serialize> TCopied<T> {
+impl<T: Storable> TCopied<T> {
     /// Its value, with this transaction's own writes taken into account.
     pub fn read(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
@@ -58,7 +57,7 @@ impl<T: Serialize> TCopied<T> {
     pub fn write(&self, tx: &Tx, value: impl Borrow<T>) -> impl Future<Output = Attempt<()>> {
         tx.operation("`TCopied::write`", async move {
             let id = tx.admit(self)?;
-            let (encoded, records) = tx.encode_over(value.borrow(), Some(id.var))?;
+            let (encoded, records) = tx.encode_over::<T>(value.borrow(), Some(id.var))?;
             let cell = Copied(id.var).write(&tx.core, encoded).await?;
             tx.note_overwrite::<T>(cell, id, records);
             Ok(())
@@ -69,11 +68,11 @@ impl<T: Serialize> TCopied<T> {
 impl Tx {
     /// Creates a variable with a copy on [`home`](Self::home) and on each of `hosts`. It comes to
     /// exist if the transaction commits.
-    pub fn copied<T: Serialize>(&self, hosts: &[HostId], value: T) -> Attempt<TCopied<T>> {
+    pub fn copied<T: Storable>(&self, hosts: &[HostId], value: T) -> Attempt<TCopied<T>> {
         self.copied_from(hosts, &value)
     }
 
-    fn copied_from<T: Serialize>(&self, hosts: &[HostId], value: &T) -> Attempt<TCopied<T>> {
+    fn copied_from<T: Storable>(&self, hosts: &[HostId], value: &T) -> Attempt<TCopied<T>> {
         hosts.iter().try_for_each(|&host| self.on(host).creating_host().map(drop))?;
         let var = Copied::create(&self.core, self.creating_host()?, hosts, &self.encode(value)?)?;
         Ok(self.handle_on(Kind::Copied, var.0, 0))
@@ -82,7 +81,7 @@ impl Tx {
 
 impl Tessel {
     /// Creates a variable with a copy on every host, in a transaction of its own.
-    pub async fn copied<T: Serialize>(&self, value: T) -> Result<TCopied<T>> {
+    pub async fn copied<T: Storable>(&self, value: T) -> Result<TCopied<T>> {
         let hosts = self.hosts().await?;
         self.atomically(async |tx| tx.copied_from(&hosts, &value)).await
     }

@@ -378,7 +378,7 @@ where
     Ok(entries)
 }
 
-impl<V: Serialize> Slot<V> {
+impl<V: Serialize + DeserializeOwned> Slot<V> {
     fn replace(self, tx: &Tx, value: &V) -> Attempt<Option<V>> {
         self.store(tx, Some(value))?;
         if self.value.is_none() {
@@ -396,7 +396,7 @@ impl<V: Serialize> Slot<V> {
         let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();
         let stored = match entries.is_empty() {
             true => Value::default(),
-            false => tx.encode_over(&entries, Some(self.cell.var))?.0,
+            false => tx.encode_over::<Vec<(Dynamic, V)>>(&entries, Some(self.cell.var))?.0,
         };
         Ok(tx.core.write(self.cell, stored)?)
     }

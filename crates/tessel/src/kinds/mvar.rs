@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::{Content, Shape, Value};
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Kind, Result, Storable, Tessel, Tx};
 
 /// A box that holds one value or none: a reply slot, a mailbox, or a token to pass around.
 ///
@@ -46,7 +46,7 @@ impl<T> TMVar<T> {
     }
 }
 
-impl<T: Serialize> TMVar<T> {
+impl<T: Storable> TMVar<T> {
     /// Fills it, or [retries](Tx::retry) if it is full. Takes a `T` or a `&T`.
     pub fn put(&self, tx: &Tx, value: impl Borrow<T>) -> impl Future<Output = Attempt<()>> {
         tx.operation("`TMVar::put`", async move {
@@ -84,11 +84,11 @@ impl<T: Serialize + DeserializeOwned> TMVar<T> {
 impl Tx {
     /// Creates a box on [`home`](Self::home), full or empty. It comes to exist if the transaction
     /// commits.
-    pub fn mvar<T: Serialize>(&self, value: Option<T>) -> Attempt<TMVar<T>> {
+    pub fn mvar<T: Storable>(&self, value: Option<T>) -> Attempt<TMVar<T>> {
         self.mvar_from(value.as_ref())
     }
 
-    fn mvar_from<T: Serialize>(&self, value: Option<&T>) -> Attempt<TMVar<T>> {
+    fn mvar_from<T: Storable>(&self, value: Option<&T>) -> Attempt<TMVar<T>> {
         let value = value.map(|value| self.encode(value)).transpose()?.unwrap_or_default();
         self.create(Kind::MVar, 0, Shape::One(Content::Value(value)))
     }
@@ -96,7 +96,7 @@ impl Tx {
 
 impl Tessel {
     /// Creates a box on [`home`](Self::home), full or empty, in a transaction of its own.
-    pub async fn mvar<T: Serialize>(&self, value: Option<T>) -> Result<TMVar<T>> {
+    pub async fn mvar<T: Storable>(&self, value: Option<T>) -> Result<TMVar<T>> {
         self.atomically(async |tx| tx.mvar_from(value.as_ref())).await
     }
 }

@@ -9,7 +9,7 @@ use tessel_wire::Shape;
 use tessel_worker::Items;
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Error, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Error, Kind, Result, Storable, Tessel, Tx};
 
 /// Items in a strict order, first in and first out, with or without a bound on their number.
 ///
@@ -43,7 +43,7 @@ impl<T> TQueue<T> {
     /// `&T`.
     pub fn push(&self, tx: &Tx, item: impl Borrow<T>) -> impl Future<Output = Attempt<()>>
     where
-        T: Serialize,
+        T: Storable,
     {
         tx.operation("`TQueue::push`", async move {
             let (items, item) = (self.items(tx)?, tx.encode(item.borrow())?);
@@ -59,9 +59,7 @@ impl<T> TQueue<T> {
     where
         T: Serialize + DeserializeOwned,
     {
-        tx.operation("`TQueue::pop`", async move {
-            Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
-        })
+        tx.operation("`TQueue::pop`", async move { tx.pop(self.items(tx)?, self.id()).await })
     }
 
     /// As [`pop`](Self::pop), but leaves the item there.

@@ -21,7 +21,7 @@ use crate::handle::typed_handle;
 use crate::key::Places;
 use crate::{
     AnyHandle, AnyMap, Attempt, Element, Error, Handle, Id, Kind, Result, TArray, TCounter, TMap,
-    TVar, Tessel, Tx, value,
+    TVar, Tessel, Tx,
 };
 
 /// A [`TMap`] whose entries are spread evenly over several hosts, by the hash of their keys.
@@ -346,9 +346,11 @@ impl Tessel {
     where
         T: Serialize + DeserializeOwned,
     {
-        let fill = Content::Value(value::encode(&fill, self.cluster())?);
         let hosts = self.spread_hosts().await?;
-        self.atomically(async |tx| tx.spread_filled(&hosts, len, &fill)).await
+        self.atomically(async |tx| {
+            tx.spread_filled(&hosts, len, &Content::Value(tx.encode(&fill)?))
+        })
+        .await
     }
 
     /// As [`spread_array`](Self::spread_array), but of counters.

@@ -4,11 +4,12 @@ use std::borrow::Borrow;
 use std::marker::PhantomData;
 use std::time::SystemTime;
 
-use serde::Serialize;
 use tessel_wire::{Delivery, Due, Shape, Value, VarId};
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Handle, Kind, Result, TBag, TBoundedBag, TQueue, Tessel, Tx};
+use crate::{
+    AnyHandle, Attempt, Handle, Kind, Result, Storable, TBag, TBoundedBag, TQueue, Tessel, Tx,
+};
 
 /// Puts an item in a bag or queue at a later time, whatever has been restarted by then.
 ///
@@ -54,7 +55,7 @@ pub trait Target: Handle {
 impl TTimer {
     /// Has the timer put `item` in `target` when it is `due`, in place of whatever it was armed to
     /// do. The two must be on one host. Takes an item or a reference to one.
-    pub fn arm<C: Target<Item: Serialize>>(
+    pub fn arm<C: Target<Item: Storable>>(
         &self,
         tx: &Tx,
         target: &C,
@@ -92,7 +93,7 @@ macro_rules! target {
             type Item = T;
         }
 
-        impl<T: Serialize> $name<T> {
+        impl<T: Storable> $name<T> {
             /// Adds an item when it is `due`, by a new [`TTimer`]. Takes a `T` or a `&T`.
             pub fn put_later(
                 &self,
@@ -116,7 +117,7 @@ impl Tx {
         self.create(Kind::Timer, 0, Shape::Timer(Value::default()))
     }
 
-    fn delivery(&self, target: &impl Target, item: &impl Serialize, due: Due) -> Result<Delivery> {
+    fn delivery(&self, target: &impl Target, item: &impl Storable, due: Due) -> Result<Delivery> {
         Ok(Delivery {
             schedule: due.into(),
             target: self.admit(target)?.var,

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::{Content, Shape};
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Kind, Result, Storable, Tessel, Tx};
 
 /// A variable that holds any `serde` value of up to 1 MiB, which may contain other handles.
 ///
@@ -52,7 +52,7 @@ impl<T> TVar<T> {
     /// Sets it, if the transaction commits. Takes a `T` or a `&T`.
     pub fn write(&self, tx: &Tx, value: impl Borrow<T>) -> Attempt<()>
     where
-        T: Serialize,
+        T: Storable,
     {
         tx.overwrite::<T>(tx.admit(self)?, value.borrow())
     }
@@ -70,18 +70,18 @@ impl<T> TVar<T> {
 
 impl Tx {
     /// Creates a variable on [`home`](Self::home). It comes to exist if the transaction commits.
-    pub fn var<T: Serialize>(&self, value: T) -> Attempt<TVar<T>> {
+    pub fn var<T: Storable>(&self, value: T) -> Attempt<TVar<T>> {
         self.var_from(&value)
     }
 
-    fn var_from<T: Serialize>(&self, value: &T) -> Attempt<TVar<T>> {
+    fn var_from<T: Storable>(&self, value: &T) -> Attempt<TVar<T>> {
         self.create(Kind::Var, 0, Shape::One(Content::Value(self.encode(value)?)))
     }
 }
 
 impl Tessel {
     /// Creates a variable on [`home`](Self::home), in a transaction of its own.
-    pub async fn var<T: Serialize>(&self, value: T) -> Result<TVar<T>> {
+    pub async fn var<T: Storable>(&self, value: T) -> Result<TVar<T>> {
         self.atomically(async |tx| tx.var_from(&value)).await
     }
 }

@@ -12,7 +12,7 @@ use tessel_worker as worker;
 
 use crate::handle::sealed::Wrap;
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Error, Id, Kind, Result, TQueue, TTimer, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Error, Id, Kind, Result, Storable, TQueue, TTimer, Tessel, Tx};
 
 /// Jobs that outlive their workers.
 ///
@@ -109,7 +109,7 @@ impl<T> TWorkQueue<T> {
     /// Adds a job that has no [options](Self::submit). Takes a `T` or a `&T`.
     pub fn put(&self, tx: &Tx, job: impl Borrow<T>) -> Attempt<()>
     where
-        T: Serialize,
+        T: Storable,
     {
         Ok(self.core(tx)?.put(&tx.core, &tx.encode(job.borrow())?)?)
     }
@@ -117,7 +117,7 @@ impl<T> TWorkQueue<T> {
     /// Adds a job when it is `due`, by a new [`TTimer`].
     pub fn put_later(&self, tx: &Tx, job: impl Borrow<T>, due: impl Into<Due>) -> Attempt<TTimer>
     where
-        T: Serialize,
+        T: Storable,
     {
         let timer = self.core(tx)?.put_later(&tx.core, &tx.encode(job.borrow())?, due.into())?;
         Ok(tx.handle_on(Kind::Timer, timer, 0))

@@ -19,9 +19,10 @@ pub use self::update::Integer;
 pub(crate) use self::update::bounds;
 use crate::handle::holding;
 use crate::handle::sealed::Wrap;
+use crate::key::marking::SOME_OF_NIL;
 use crate::{
     AnyHandle, Attempt, DoubtId, Error, Id, Kind, Lease, Outcome, Result, TBag, TBoundedBag,
-    TQueue, TVar, Tessel, Tx, value,
+    TQueue, TVar, Tessel, Tx, unknown,
 };
 
 /// The result of an operation that a host runs at the commit, such as [`Tx::take_later`] or
@@ -58,6 +59,8 @@ pub struct Later<T> {
     /// The variable to name if the result is not a `T`, unless it came from another.
     from: Id,
     decode: fn(&Tx, Returned, Id) -> Result<T>,
+    /// Whether nil is a `T`.
+    reads_nil: fn() -> bool,
 }
 
 impl<T> Later<T> {
@@ -86,7 +89,14 @@ impl<T> Later<T> {
 
 impl<T: Serialize + DeserializeOwned> Later<T> {
     fn plain(tx: &Tx, core: worker::Later, from: Id) -> Self {
-        Self { core, tx: tx.share(), from, decode: |tx, result, id| tx.decode(&result.value, id) }
+        let reads_nil = || rmp_serde::from_slice::<T>(&[rmp::Marker::Null.to_u8()]).is_ok();
+        Self {
+            core,
+            tx: tx.share(),
+            from,
+            reads_nil,
+            decode: |tx, result, id| tx.decode(&result.value, id),
+        }
     }
 }
 
@@ -97,9 +107,16 @@ impl<T> fmt::Debug for Later<T> {
 }
 
 /// A type of variable in which a `T` can be stored as it is.
-pub trait Holds<T> {}
+pub trait Holds<T> {
+    #[doc(hidden)]
+    const IS_IN_SOME: bool = false;
+}
+
 impl<T> Holds<T> for T {}
-impl<T> Holds<T> for Option<T> {}
+
+impl<T> Holds<T> for Option<T> {
+    const IS_IN_SOME: bool = true;
+}
 
 impl Tx {
     fn store_later<T>(
@@ -114,15 +131,20 @@ impl Tx {
 
 impl<T> TVar<T> {
     /// Sets it to the result of one of this attempt's operations.
+    ///
+    /// As for [`write`](Self::write), a `Some` of `None` or `()` is refused. So if the variable is an `Option` of a
+    /// type that has such values, the worker runs the operation, and not its host.
     pub fn write_result<U>(&self, tx: &Tx, result: &Later<U>) -> impl Future<Output = Attempt<()>>
     where
         T: Holds<U>,
     {
-        tx.store_later(
-            "`TVar::write_result`",
-            tx.admit(self).map(|id| Store::Cell(id.key())),
-            result,
-        )
+        tx.operation("`TVar::write_result`", async move {
+            let to = Store::Cell(tx.admit(self)?.key());
+            if T::IS_IN_SOME && (result.reads_nil)() && tx.core.is_nil(&result.core)? {
+                return Err(Error::Unencodable(SOME_OF_NIL.into()).into());
+            }
+            Ok(tx.core.store_later(to, &result.core).await?)
+        })
     }
 }
 
@@ -164,10 +186,12 @@ pub struct AnyResult {
 
 impl AnyResult {
     /// The item or job that was taken, or the number after its update.
-    pub fn get<T: DeserializeOwned>(&self) -> Result<T> {
+    pub fn get<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
         let var = self.result.source.unwrap_or(VarId::root(HostId::DIRECTORY));
         let id = Id { kind: Kind::Bag, var, extent: 0 };
-        holding::decoding_for(&self.worker, || value::decode(&self.result.value, id))
+        holding::decoding_for(&self.worker, || {
+            unknown::decode(&self.result.value, id, self.cluster)
+        })
     }
 
     /// The cluster that it came from.

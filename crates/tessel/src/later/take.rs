@@ -60,7 +60,13 @@ impl Tx {
         self.operation("`Tx::claim_later`", async move {
             let supply = |queue: &&TWorkQueue<T>| Ok(Supply::Jobs(queue.core(self)?, duration));
             let core = self.take_first(queues.iter().map(supply).collect::<Result<_>>()?).await?;
-            Ok(Later { core, tx: self.share(), from: queues[0].id(), decode: decode_claim })
+            Ok(Later {
+                core,
+                tx: self.share(),
+                from: queues[0].id(),
+                decode: decode_claim,
+                reads_nil: || false,
+            })
         })
     }
 

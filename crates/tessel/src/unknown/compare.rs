@@ -51,6 +51,19 @@ impl Loss {
             && self.is_cut_by(record)
     }
 
+    /// Whether `record` may be the struct that was read, since put into a flattened field or taken out of one.
+    /// `serde` does not name a flattened struct, so it is known by having the same fields in the same order.
+    pub(super) fn is_reflattened_as(&self, record: &Record) -> bool {
+        let holds = |outer: &Record, inner: &Record| {
+            let is_struct =
+                (inner.is_flattened || !inner.name.is_empty()) && !inner.keys.is_empty();
+            outer.is_flattened
+                && is_struct
+                && outer.keys.windows(inner.keys.len()).any(|it| it == inner.keys)
+        };
+        (holds(&self.record, record) || holds(record, &self.record)) && self.is_cut_by(record)
+    }
+
     fn is_cut_by(&self, record: &Record) -> bool {
         let has = |field| rmp_serde::to_vec(field).is_ok_and(|key| record.keys.contains(&key));
         record.keys.iter().any(|key| self.record.keys.contains(key)) && !self.fields.iter().all(has)
@@ -63,7 +76,7 @@ pub(super) fn losses<T: Serialize + DeserializeOwned>(
     decoded: &T,
 ) -> Result<Vec<Loss>, String> {
     // What cannot be encoded cannot be written back.
-    let again = rmp_serde::to_vec_named(decoded).ok().filter(|it| !is_same(it, stored));
+    let again = value::pack(decoded).ok().filter(|it| !is_same(it, stored));
     let outlines = again.as_ref().and_then(|it| value::outline(stored).zip(value::outline(it)));
     let Some((stored, again)) = outlines else { return Ok(Vec::new()) };
     check_numbers(&stored, &again)?;
@@ -75,7 +88,7 @@ pub(super) fn losses<T: Serialize + DeserializeOwned>(
     let mut search = Search {
         stored: stored.bytes,
         again: again.bytes,
-        round_trip: |bytes| rmp_serde::to_vec_named(&rmp_serde::from_slice::<T>(bytes).ok()?).ok(),
+        round_trip: |bytes| value::pack(&value::parse::<T>(&bytes.into()).ok()?).ok(),
         records,
         answers: HashMap::new(),
         losses: Vec::new(),
@@ -193,18 +206,40 @@ impl Search<'_> {
         let mut fields = Vec::new();
         for (key, old) in missing {
             let field = key.decode().and_then(|it| String::try_from(it).ok());
-            match field.filter(|it| self.ignores(number, it, stored, (key, old))) {
-                Some(field) => fields.push(field),
+            let is_omitted = |field: &str| {
+                self.records.get(number).is_some_and(|it| it.omitted.contains(&field))
+            };
+            let is_left_out = new.is_empty() || field.as_deref().is_some_and(is_omitted);
+            match field {
+                Some(field) if self.ignores(number, &field, stored, (key, old)) => {
+                    fields.push(field)
+                }
+                Some(field) if is_left_out => self.find_ignored(number, &field, old, &mut fields),
                 // It may be under another key now.
-                None if !old.parts.is_empty() => {
+                _ if !old.parts.is_empty() => {
                     let added = again.entries().filter(|(key, _)| new.contains_key(key.bytes));
                     added.take(QUESTIONS).for_each(|(_, new)| self.compare(old, new));
                 }
-                None => {}
+                _ => {}
             }
         }
         if !fields.is_empty() {
             self.losses.push(Loss { record: self.records[number].clone(), fields });
+        }
+    }
+
+    /// Lists the fields that are ignored inside `part`, which the record with this number reads and then leaves out.
+    fn find_ignored(&mut self, number: usize, path: &str, part: &Item, found: &mut Vec<String>) {
+        if part.map.is_none() {
+            return part.parts.iter().for_each(|item| self.find_ignored(number, path, item, found));
+        }
+        for (key, inner) in part.entries() {
+            let name = key.decode().and_then(|it| String::try_from(it).ok());
+            let path = format!("{path}.{}", name.as_deref().unwrap_or("*"));
+            match name.is_some() && self.ignores(number, &path, part, (key, inner)) {
+                true => found.push(path),
+                false => self.find_ignored(number, &path, inner, found),
+            }
         }
     }
 

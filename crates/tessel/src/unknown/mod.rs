@@ -27,7 +27,8 @@ use tessel_worker as worker;
 use self::compare::Loss;
 use self::records::Record;
 use crate::handle::holding;
-use crate::{Attempt, Dynamic, Error, Id, Result, Tx, exact, value};
+use crate::value::read_back;
+use crate::{Attempt, ClusterId, Error, Id, Result, Storable, Tx, exact, value};
 
 /// Decodes a value as one type, and gives what that loses.
 type Reader = fn(&Value, Id) -> Option<Vec<Loss>>;
@@ -54,7 +55,7 @@ pub(crate) struct Unknown {
     pub(crate) memory: memory::OfAttempt,
     /// One loss for each type of record in each variable.
     by_var: BTreeMap<VarId, BTreeMap<String, Loss>>,
-    /// One loss for each name that `serde` gives a struct, and for whether another type wrapped it.
+    /// One loss for each [family](Record::family) of structs, and for whether another type wrapped it.
     by_name: BTreeMap<(&'static str, bool), Loss>,
     /// The latest write to each cell, if its target has yet to be read.
     overwrites: BTreeMap<Key, (Id, Readers, Vec<Record>)>,
@@ -76,43 +77,26 @@ impl Tx {
         T: Serialize + DeserializeOwned,
         Item: Serialize + DeserializeOwned,
     {
-        let (decoded, losses) = self.holding_handles(value, || read(value, id))?;
-        if may_have_lost(&decoded) {
-            let lossy = BTreeSet::from_iter(losses.iter().map(|it| it.record.digest));
-            let records =
-                records::of(&decoded, &rmp_serde::to_vec_named(&decoded).unwrap_or_default());
-            for whole in records.iter().filter(|it| !lossy.contains(&it.digest)) {
-                self.forget_loss(self.fingerprint(whole.label(), whole.digest));
-            }
-        }
-        if !losses.is_empty() {
-            let reader: Reader = |value, id| Some(read::<Item>(value, id).ok()?.1);
-            let is_bare = type_name::<T>() == type_name::<Item>();
-            let outermost = records::types_in(&decoded).first().map(|it| it.owner);
-            let mut lossy = LOSSY.get_or_init(RwLock::default).write();
-            for name in outermost.filter(|_| is_bare).into_iter().chain([type_name::<Item>()]) {
-                lossy.readers.entry(name).or_default().insert(type_name::<Item>(), reader);
-            }
-            lossy.families.extend(losses.iter().map(|it| it.record.family()));
-            drop(lossy);
-            self.note_losses(id.var, losses);
-        }
+        let cluster = self.welcome.cluster;
+        let (decoded, losses) =
+            self.holding_handles(value, || read_and_remember::<T, Item>(value, id, cluster))?;
+        self.note_losses(id.var, losses);
         Ok(decoded)
     }
 
     /// Encodes a value that is to be stored. It fails the attempt if that would drop a field.
-    pub(crate) fn encode(&self, value: &impl Serialize) -> Result<Value> {
-        Ok(self.encode_over(value, None)?.0)
+    pub(crate) fn encode<T: Storable>(&self, value: &T) -> Result<Value> {
+        Ok(self.encode_over::<T>(value, None)?.0)
     }
 
-    /// As [`Self::encode`], for a value that replaces one in the variable `over`, if that is given.
-    /// It also gives the value's records, unless they needed no check.
-    pub(crate) fn encode_over(
+    /// As [`Self::encode`], for a value that is read as a `T`, and that replaces one in the variable `over` if that
+    /// is given. It also gives the value's records, unless they needed no check.
+    pub(crate) fn encode_over<T: Storable>(
         &self,
         value: &impl Serialize,
         over: Option<VarId>,
     ) -> Result<(Value, Vec<Record>)> {
-        let encoded = value::encode(value, self.welcome.cluster)?;
+        let encoded = read_back::encode::<T>(value, self.welcome.cluster)?;
         if LOSSY.get().is_none() {
             return Ok((encoded, Vec::new()));
         }
@@ -122,8 +106,8 @@ impl Tx {
     }
 
     /// Sets the cell `id`, which the attempt may not have read.
-    pub(crate) fn overwrite<T: Serialize>(&self, id: Id, value: &T) -> Attempt<()> {
-        let (encoded, records) = self.encode_over(value, Some(id.var))?;
+    pub(crate) fn overwrite<T: Storable>(&self, id: Id, value: &T) -> Attempt<()> {
+        let (encoded, records) = self.encode_over::<T>(value, Some(id.var))?;
         self.core.write(id.key(), encoded)?;
         self.note_overwrite::<T>(id.key(), id, records);
         Ok(())
@@ -175,11 +159,10 @@ impl Tx {
     fn note_losses(&self, var: VarId, losses: Vec<Loss>) {
         for loss in losses {
             let record = &loss.record;
-            let fingerprint = self.fingerprint(record.label(), record.digest);
-            self.remember_loss(&record.kind, fingerprint, &loss.objection());
             let unknown = &mut self.notes.lock().unknown;
-            if !record.name.is_empty() {
-                let name = (record.name, record.is_wrapped());
+            unknown.memory.note_kind(&record.kind, &loss.objection());
+            if !record.name.is_empty() || record.is_flattened {
+                let name = (record.family(), record.is_wrapped());
                 unknown.by_name.entry(name).or_insert_with(|| loss.clone());
             }
             unknown.by_var.entry(var).or_default().insert(record.kind.clone(), loss);
@@ -194,7 +177,9 @@ impl Tx {
             let unknown = &self.notes.lock().unknown;
             let losses = over.and_then(|var| unknown.by_var.get(&var));
             let mut losses = losses.into_iter().flat_map(BTreeMap::values);
-            let is_moved = |loss: &&Loss| records.iter().any(|it| loss.is_rewrapped_as(it));
+            let is_moved = |loss: &&Loss| {
+                records.iter().any(|it| loss.is_rewrapped_as(it) || loss.is_reflattened_as(it))
+            };
             let loss = losses.find(|loss| loss.is_replaced_by(records));
             let loss = loss.or_else(|| unknown.by_name.values().find(is_moved));
             loss.filter(|_| !unknown.memory.may_drop).map(Loss::objection)
@@ -207,6 +192,46 @@ impl Tx {
         self.core.fail(worker::Error::Refused(why.clone()));
         Error::Misuse(why)
     }
+}
+
+/// Decodes a value that no attempt has read, such as one from the feed.
+pub(crate) fn decode<T: Serialize + DeserializeOwned>(
+    value: &Value,
+    id: Id,
+    cluster: ClusterId,
+) -> Result<T> {
+    Ok(read_and_remember::<T, T>(value, id, cluster)?.0)
+}
+
+/// Every value that a program gets is decoded here, so that the process remembers what it has lost.
+fn read_and_remember<T, Item>(value: &Value, id: Id, cluster: ClusterId) -> Result<(T, Vec<Loss>)>
+where
+    T: Serialize + DeserializeOwned,
+    Item: Serialize + DeserializeOwned,
+{
+    let (decoded, losses) = read::<T>(value, id)?;
+    let fingerprint = |record: &Record| memory::fingerprint(cluster, record.label(), record.digest);
+    if may_have_lost(&decoded) {
+        let lossy = BTreeSet::from_iter(losses.iter().map(|it| it.record.digest));
+        let records = records::of(&decoded, &value::pack(&decoded).unwrap_or_default());
+        for whole in records.iter().filter(|it| !lossy.contains(&it.digest)) {
+            memory::note(fingerprint(whole), None);
+        }
+    }
+    if !losses.is_empty() {
+        let reader: Reader = |value, id| Some(read::<Item>(value, id).ok()?.1);
+        let is_bare = type_name::<T>() == type_name::<Item>();
+        let outermost = records::types_in(&decoded).first().map(|it| it.owner);
+        let mut lossy = LOSSY.get_or_init(RwLock::default).write();
+        for name in outermost.filter(|_| is_bare).into_iter().chain([type_name::<Item>()]) {
+            lossy.readers.entry(name).or_default().insert(type_name::<Item>(), reader);
+        }
+        lossy.families.extend(losses.iter().map(|it| it.record.family()));
+    }
+    for loss in &losses {
+        memory::note(fingerprint(&loss.record), Some(&loss.objection()));
+    }
+    Ok((decoded, losses))
 }
 
 /// The types that may have read, with a loss, a variable to which a `T` of these records is written.
@@ -227,10 +252,9 @@ fn may_have_lost(value: &impl Serialize) -> bool {
 
 /// Decodes a value, and finds the fields that this loses. It fails if a number would change.
 fn read<T: Serialize + DeserializeOwned>(value: &Value, id: Id) -> Result<(T, Vec<Loss>)> {
-    let dynamic = [type_name::<Dynamic>(), type_name::<Vec<(Dynamic, Dynamic)>>()];
     let (decoded, needs_comparing) = exact::watch(|| value::decode::<T>(value, id));
     let decoded = decoded?;
-    if !needs_comparing || dynamic.contains(&type_name::<T>()) {
+    if !needs_comparing || exact::is_untyped::<T>() {
         return Ok((decoded, Vec::new()));
     }
     match compare::losses(value.bytes(), &decoded) {

@@ -23,6 +23,8 @@ pub(crate) struct Record {
     pub(super) keys: Vec<Vec<u8>>,
     /// The fields that its type has, and has left out.
     pub(super) omitted: Vec<&'static str>,
+    /// Whether it is a struct with a flattened field.
+    pub(super) is_flattened: bool,
 }
 
 impl Record {
@@ -69,6 +71,22 @@ pub(super) fn types_in(value: &impl Serialize) -> Vec<Record> {
     STARTED.take().unwrap_or_default()
 }
 
+/// Runs `encode`, and returns the records that it starts instead of listing them.
+pub(crate) fn set_aside<T>(encode: impl FnOnce() -> T) -> (T, Vec<Record>) {
+    let before = STARTED.with_borrow(|all| all.as_ref().map_or(0, Vec::len));
+    (
+        encode(),
+        STARTED
+            .with_borrow_mut(|all| all.as_mut().map(|it| it.split_off(before)))
+            .unwrap_or_default(),
+    )
+}
+
+/// Lists records that were [set aside](set_aside).
+pub(crate) fn resume(records: Vec<Record>) {
+    STARTED.with_borrow_mut(|all| all.as_mut().map(|it| it.extend(records)));
+}
+
 fn describe(item: &Item, records: &mut [Record]) {
     if let Some(record) = item.map.and_then(|number| records.get_mut(number)) {
         record.digest = memory::digest(item.bytes);
@@ -108,6 +126,10 @@ impl Started {
                 }
             });
         }
+    }
+
+    pub(crate) fn note_flattened(self) {
+        self.change(|record| record.is_flattened = true);
     }
 
     pub(crate) fn note_omitted(self, field: &'static str) {

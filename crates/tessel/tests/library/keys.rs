@@ -79,9 +79,9 @@ async fn text_is_not_respelled_because_its_type_has_a_name_like_a_decimals() {
 
 #[tokio::test]
 async fn a_some_that_would_be_read_as_none_is_refused_in_a_value_and_in_a_key() {
-    #[derive(Clone, Serialize)]
+    #[derive(Clone, Serialize, serde::Deserialize)]
     struct Nickname(Option<String>);
-    async fn is_refused<T: Serialize + Clone>(tessel: &Tessel, it: T) -> bool {
+    async fn is_refused<T: tessel::Storable + Clone>(tessel: &Tessel, it: T) -> bool {
         let as_value = tessel.atomically(async |tx| tx.var(it.clone()).map(drop)).await;
         let as_key = tessel.atomically(async |tx| tx.tmap::<T, u8>()?.get(tx, &it).await).await;
         assert_eq!(as_value.is_ok(), as_key.is_ok());

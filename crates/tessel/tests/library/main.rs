@@ -31,3 +31,4 @@ mod toolbox;
 mod unchecked;
 mod unknown_fields;
 mod unknown_fields_moved;
+mod values;

@@ -167,7 +167,7 @@ async fn equal_keys_find_one_entry() {
 
 #[tokio::test]
 async fn an_entry_that_was_stored_under_an_unsorted_key_is_still_found() {
-    #[derive(Clone, Serialize)]
+    #[derive(Clone, Serialize, serde::Deserialize)]
     struct Place {
         y: u8,
         x: u8,

@@ -138,11 +138,11 @@ pub async fn parked(tessel: &Tessel, count: u64) {
     eventually(async || tessel.status().await.unwrap().gateway.parked == count).await;
 }
 
-pub async fn get<T: serde::Serialize + DeserializeOwned>(tessel: &Tessel, var: &TVar<T>) -> T {
+pub async fn get<T: Serialize + DeserializeOwned>(tessel: &Tessel, var: &TVar<T>) -> T {
     tessel.atomically(async |tx| var.read(tx).await).await.unwrap()
 }
 
-pub async fn set<T: Serialize>(tessel: &Tessel, var: &TVar<T>, value: T) {
+pub async fn set<T: tessel::Storable>(tessel: &Tessel, var: &TVar<T>, value: T) {
     tessel.atomically(async |tx| var.write(tx, &value)).await.unwrap();
 }
 

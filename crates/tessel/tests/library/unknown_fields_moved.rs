@@ -52,7 +52,7 @@ fn is_refusal<T>(result: Result<T, Error>) -> bool {
 async fn cannot_move<T, U>(t: &Tessel, stored: Dynamic, change: fn(T) -> U) -> bool
 where
     T: Serialize + DeserializeOwned,
-    U: Serialize,
+    U: tessel::Storable,
 {
     let var = typed::<T>(t, stored).await;
     is_refusal(t.atomically(async |tx| tx.var(change(var.read(tx).await?))).await)
@@ -152,8 +152,7 @@ async fn each_member_of_a_large_set_keeps_its_unknown_fields() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_that_leaves_a_flattened_field_keeps_its_unknown_fields() {
+async fn a_record_that_enters_or_leaves_a_flattened_field_keeps_its_unknown_fields() {
     #[derive(Serialize, Deserialize)]
     struct Flat {
         #[serde(flatten)]
@@ -161,6 +160,64 @@ async fn known_issue_a_record_that_leaves_a_flattened_field_keeps_its_unknown_fi
     }
     let (t, _folder) = alone().await;
     assert!(cannot_move(&t, newer(1), |it: Flat| it.pick).await, "the field was dropped");
+    assert!(cannot_move(&t, newer(2), |pick| Flat { pick }).await, "the field was dropped");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_that_is_changed_and_moved_later_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let pick = get(&t, &typed::<Pick>(&t, newer(1)).await).await;
+    assert!(is_refusal(t.var(Pick { count: pick.count + 1 }).await), "the field was dropped");
+}
+
+#[tokio::test]
+async fn a_record_that_is_left_out_as_a_default_keeps_its_unknown_fields() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default)]
+    struct Options {
+        count: i64,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Order {
+        #[serde(default, skip_serializing_if = "is_default")]
+        options: Options,
+    }
+    fn is_default(options: &Options) -> bool {
+        *options == Options::default()
+    }
+    let (t, _folder) = alone().await;
+    let rewrite = async |options| {
+        let var = typed::<Order>(&t, Dynamic::Map(vec![("options".into(), options)])).await;
+        t.atomically(async |tx| var.modify(tx, |same| same).await).await
+    };
+    let refusal = rewrite(newer(0)).await.unwrap_err().to_string();
+    assert!(refusal.contains("options.note") && !refusal.contains("options.count"), "{refusal}");
+    rewrite(Dynamic::Map(vec![("count".into(), 0.into())])).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_record_from_the_feed_or_from_a_result_keeps_its_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    struct Followed {
+        count: i64,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Taken {
+        count: i64,
+    }
+    let (t, _folder) = alone().await;
+    let (var, bag) = (typed::<Followed>(&t, newer(1)).await, t.bag::<Dynamic>().await.unwrap());
+    let feed = t.feed("all", [var.erase()]).await.unwrap();
+    set(&t, &var.erase().cast().unwrap(), newer(2)).await;
+    let read: Followed = in_time(feed.next()).await.unwrap()[0].changes[0].value_as().unwrap();
+    let changed = Followed { count: read.count + 1 };
+    assert!(is_refusal(t.atomically(async |tx| var.write(tx, &changed)).await));
+    assert!(is_refusal(t.array(3, read).await));
+
+    t.atomically(async |tx| bag.put(tx, newer(3))).await.unwrap();
+    let taken = t.atomically(async |tx| tx.take_later(&[&bag]).await).await.unwrap();
+    assert!(is_refusal(t.var(taken.untyped().unwrap().get::<Taken>().unwrap()).await));
 }
 
 #[tokio::test]

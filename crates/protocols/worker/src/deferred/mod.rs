@@ -222,6 +222,17 @@ impl Tx {
         self.defer_or_run(Action::Store(to), result).await
     }
 
+    /// Whether a result is nil. If a host was to choose it, the body is run again with its operations in place.
+    pub fn is_nil(&self, result: &Later) -> Result<bool, Stop> {
+        self.with(|state| {
+            let deferred = &mut state.attempt.changes.deferred;
+            if deferred.operations().any(|it| it.result == *result) {
+                deferred.abandon();
+            }
+            Ok(result.provisional().is_some_and(|it| it.value.bytes() == [0xc0]))
+        })
+    }
+
     /// Has the attempt's later operations run in place, since its caller must hear of any retry.
     pub fn stop_deferring(&self) {
         _ = self.with(|state| {

@@ -244,7 +244,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
 
     /// A record that is about to be stored.
     pub(super) fn untyped(&self, tx: &Tx, record: &V) -> Result<Dynamic> {
-        value::decode(&tx.encode_over(record, Some(self.id().var))?.0, self.id())
+        value::decode(&tx.encode_over::<V>(record, Some(self.id().var))?.0, self.id())
     }
 
     /// See [`TMap::len`](crate::TMap::len). It involves every host of the map.
@@ -347,7 +347,8 @@ impl Tx {
         hosts: &[HostId],
         counters: &[&str],
     ) -> Attempt<TRecordMap<K, V>> {
-        let layout = self.encode(&(self.record_tables(hosts)?, BTreeSet::from_iter(counters)))?;
+        let layout = self
+            .encode(&(self.record_tables(hosts)?, BTreeSet::from_iter(counters.iter().copied())))?;
         self.create(Kind::RecordMap, 0, Shape::One(Content::Value(layout)))
     }
 

@@ -198,6 +198,9 @@ impl<'a> Slot<'a> {
             true => Value::default(),
             false => value::encode(&entries, self.tx.welcome.cluster)?,
         };
+        if is_there {
+            value::repeats::refuse(self.key.stored.bytes())?;
+        }
         self.tx.core.write_record(self.cell, stored, &counts)?;
         if was_there != is_there {
             note_turnover(self.tx, self.cell.var, was_there)?;

@@ -213,8 +213,8 @@ impl Mover<'_> {
 
     fn new_layout(&self, tx: &Tx) -> Result<Value> {
         match self.collection.kind() {
-            Kind::RecordMap => tx.encode(&(self.new, &self.old.counters)),
-            _ => tx.encode(&self.new),
+            Kind::RecordMap => tx.encode(&(self.new.to_vec(), self.old.counters.clone())),
+            _ => tx.encode(&self.new.to_vec()),
         }
     }
 }

@@ -35,16 +35,7 @@ final class Attempt implements UnknownFields.Teller {
   /** Makes a request in the innermost scope. */
   <T> T ask(Type result, String verb, Object... arguments) {
     UnknownFields unknown = new UnknownFields();
-    T reply;
-    try {
-      reply = send(unknown, result, verb, arguments);
-    } catch (TesselException e) {
-      // An insert that cannot decode the value which it replaces has stored its own all the same.
-      if (e.kind() == TesselException.Kind.WRONG_TYPE) {
-        unknown.report(this);
-      }
-      throw e;
-    }
+    T reply = send(unknown, result, verb, arguments);
     unknown.report(this);
     return reply;
   }
@@ -68,7 +59,22 @@ final class Attempt implements UnknownFields.Teller {
     request[1] = call;
     request[2] = scope;
     System.arraycopy(arguments, 0, request, 3, arguments.length);
-    return connection.askNoting(unknown, call, connection.newToken(), result, request);
+    long token = connection.newToken();
+    try {
+      return connection.askNoting(unknown, call, token, result, request);
+    } catch (TesselException e) {
+      giveBack(token);
+      throw e;
+    }
+  }
+
+  /** Undoes a request that has failed, if it removed a value which then could not be decoded. */
+  private void giveBack(long token) {
+    try {
+      connection.ask(call, connection.newToken(), Object.class, "give_back", call, scope, token);
+    } catch (TesselException | Retry e) {
+      // The attempt cannot commit, and the request's own error says more.
+    }
   }
 
   /** Returns the next attempt, or null if this one's result stands. */

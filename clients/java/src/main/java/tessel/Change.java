@@ -11,8 +11,10 @@ public final class Change {
   private static final int OLD = 5;
 
   private final List<?> parts;
+  private final Object cluster;
 
-  Change(List<?> parts) {
+  Change(List<?> parts, Object cluster) {
+    this.cluster = cluster;
     this.parts = parts;
   }
 
@@ -62,6 +64,6 @@ public final class Change {
   }
 
   private <T> T decode(int part, Type type) {
-    return Decoder.reply((byte[]) parts.get(part), type, new UnknownFields());
+    return UnknownFields.decode((byte[]) parts.get(part), type, UnknownFields.tellerFor(cluster));
   }
 }

@@ -164,6 +164,9 @@ final class Decoder {
     for (int i = 0; i < count; i++) {
       items.add(value(argument(type, 0)));
     }
+    if (items.size() < count) {
+      throw mismatch("an array with items that are equal in Java", type);
+    }
     return items;
   }
 

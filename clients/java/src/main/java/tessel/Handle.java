@@ -5,6 +5,7 @@ import static tessel.TesselException.Kind.MISUSE;
 
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
@@ -65,9 +66,16 @@ public abstract sealed class Handle implements AutoCloseable
 
   Handle(byte[] bytes, Type type) {
     this.packed = new Encoder.Packed(bytes);
-    this.type = Decoder.raw(type) == getClass() ? type : getClass();
+    this.type = ownType(type);
     long hold = Native.askProcess(Long.class, "hold", packed);
     release = CLEANER.register(this, () -> Native.askProcess(Object.class, "release", hold));
+  }
+
+  /** Its class, with the arguments of {@code type}. A generic supertype has the same ones. */
+  private Type ownType(Type type) {
+    return type instanceof ParameterizedType generic
+        ? TypeOf.generic(getClass(), generic.getActualTypeArguments())
+        : getClass();
   }
 
   static Handle of(byte[] bytes, Type type) {

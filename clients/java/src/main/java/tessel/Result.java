@@ -3,10 +3,8 @@ package tessel;
 import java.lang.ref.Reference;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** What one operation of a committed transaction gave, of whatever type. See {@link Later}. */
 public final class Result {
@@ -62,14 +60,9 @@ public final class Result {
 
   <T> T decode(Type type) {
     try {
-      return UnknownFields.decode(item, type, this::tell);
+      return UnknownFields.decode(item, type, UnknownFields.tellerFor(cluster));
     } finally {
       Reference.reachabilityFence(this);
     }
-  }
-
-  private void tell(String verb, Object... arguments) {
-    Object[] request = Stream.concat(Stream.of(verb, cluster), Arrays.stream(arguments)).toArray();
-    Native.askProcess(Object.class, request);
   }
 }

@@ -187,7 +187,11 @@ public final class Tessel implements AutoCloseable {
     try {
       List<?> values = TMap.valuesOf(chunk);
       if (!UnknownFields.mayHaveLost(values)) {
-        return ask(Integer.class, "load", map, TMap.keysOf(chunk), values);
+        String verb = UnknownFields.recordsIn(values).isEmpty() ? "load" : "load_new";
+        Integer next = ask(Integer.class, verb, map, TMap.keysOf(chunk), values);
+        if (next != null) {
+          return next;
+        }
       }
       // Only this package can see that a record would replace one that has more fields.
       atomically(tx -> map.insertMany(tx, chunk));

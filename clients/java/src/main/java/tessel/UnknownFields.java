@@ -8,6 +8,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * The records that one request stores, and those of its reply that lack a stored field.
@@ -43,6 +44,13 @@ final class UnknownFields {
   final List<Loss> losses = new ArrayList<>();
   final List<Record> written = new ArrayList<>();
 
+  /** The teller for what is read from a cluster outside any attempt. */
+  static Teller tellerFor(Object cluster) {
+    return (verb, arguments) ->
+        Native.askProcess(
+            Object.class, Stream.concat(Stream.of(verb, cluster), Stream.of(arguments)).toArray());
+  }
+
   /** Decodes a reply that came inside another. */
   static <T> T decode(byte[] reply, Type result, Teller teller) {
     UnknownFields unknown = new UnknownFields();
@@ -76,12 +84,13 @@ final class UnknownFields {
 
   /** Whether a value has a record of a class that has been read with a loss. */
   static boolean mayHaveLost(Object value) {
-    if (LOSSY.get() == 0) {
-      return false;
-    }
+    return LOSSY.get() > 0 && recordsIn(value).stream().anyMatch(it -> numberOf(it) > 0);
+  }
+
+  static List<Record> recordsIn(Object value) {
     List<Record> records = new ArrayList<>();
     Encoder.storing(records, new Object[] {value});
-    return records.stream().anyMatch(it -> numberOf(it) > 0);
+    return records;
   }
 
   /**

@@ -4,6 +4,10 @@
 //! found by walking the encoded bytes, which is right however a handle came to be in them. The same
 //! walk bounds the nesting, so no value can exhaust the stack of whoever decodes it.
 
+pub(crate) mod flattened;
+pub(crate) mod read_back;
+pub(crate) mod repeats;
+
 use std::any::type_name;
 
 use rmp::Marker;
@@ -30,12 +34,44 @@ enum Flaw {
     Garbled,
     #[error("it uses the extension type {EXTENSION} for something other than a handle")]
     FalseHandle,
+    #[error("two keys of one map would both be stored as {0}; give its keys one type")]
+    RepeatedKey(String),
 }
 
+/// Encodes a value that the library has made or read. One that a program writes is [read back](read_back) too.
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T, cluster: ClusterId) -> Result<Value> {
-    let mut bytes = Vec::with_capacity(USUAL_BYTES);
-    rmp_serde::encode::write_named(&mut bytes, &Marked::<_, false>(value))
-        .map_err(|error| Error::Unencodable(error.to_string()))?;
+    encode_with(value, Addresses::Compact, cluster)
+}
+
+/// How the addresses of `std::net` are stored.
+#[derive(Clone, Copy)]
+pub(crate) enum Addresses {
+    Compact,
+    /// The only form that `serde` reads in a tagged or untagged enum, or in a flattened field.
+    Text,
+}
+
+/// The bytes that a value is stored as.
+pub(crate) fn pack<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, String> {
+    pack_with(value, Addresses::Compact)
+}
+
+fn pack_with<T: Serialize + ?Sized>(value: &T, addresses: Addresses) -> Result<Vec<u8>, String> {
+    let (mut bytes, value) = (Vec::with_capacity(USUAL_BYTES), Marked::<_, false>(value));
+    let mut packer = rmp_serde::Serializer::new(&mut bytes).with_struct_map();
+    let packed = match addresses {
+        Addresses::Compact => value.serialize(&mut packer),
+        Addresses::Text => value.serialize(&mut packer.with_human_readable()),
+    };
+    packed.map(|()| bytes).map_err(|error| error.to_string())
+}
+
+fn encode_with<T: Serialize + ?Sized>(
+    value: &T,
+    addresses: Addresses,
+    cluster: ClusterId,
+) -> Result<Value> {
+    let bytes = pack_with(value, addresses).map_err(Error::Unencodable)?;
     let mut walk = Walk::over(&bytes);
     walk.item(0).map_err(|flaw| Error::Unencodable(flaw.to_string()))?;
     bloat::check(value, bytes.len(), walk.wide_bytes);
@@ -83,6 +119,10 @@ pub fn readdress(value: Value, cluster: ClusterId, host: impl Fn(HostId) -> Host
     let mut refs: Vec<_> = value.refs().iter().copied().map(moved).collect();
     refs.sort_unstable();
     Value::new(&bytes, refs)
+}
+
+fn is_map(item: &[u8]) -> bool {
+    matches!(item, [0x80..=0x8f | 0xde | 0xdf, ..])
 }
 
 fn handles_in(bytes: &[u8]) -> Result<Vec<AnyHandle>, Flaw> {
@@ -158,15 +198,20 @@ impl<'a> Walk<'a> {
 
     fn outline(&mut self, all: &'a [u8], maps: &mut usize) -> Result<Item<'a>, Flaw> {
         let start = all.len() - self.rest.len();
-        let count = match self.header()? {
-            Body::Bytes(len) => self.take(len).map(|_| 0)?,
-            Body::Extension(len) => self.take(1 + len).map(|_| 0)?,
-            Body::Items(count) => count,
-        };
-        let map = matches!(all[start], 0x80..=0x8f | 0xde | 0xdf).then_some(*maps);
+        let map = is_map(self.rest).then_some(*maps);
+        let count = self.enter()?;
         *maps += usize::from(map.is_some());
         let parts = (0..count).map(|_| self.outline(all, maps)).collect::<Result<_, _>>()?;
         Ok(Item { start, bytes: &all[start..all.len() - self.rest.len()], map, parts })
+    }
+
+    /// Passes the header of an array or map, or the whole of any other item. Returns how many parts follow.
+    fn enter(&mut self) -> Result<usize, Flaw> {
+        match self.header()? {
+            Body::Bytes(len) => self.take(len).map(|_| 0),
+            Body::Extension(len) => self.take(1 + len).map(|_| 0),
+            Body::Items(count) => Ok(count),
+        }
     }
 
     fn header(&mut self) -> Result<Body, Flaw> {

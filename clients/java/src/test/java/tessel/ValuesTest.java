@@ -1,0 +1,69 @@
+package tessel;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static tessel.TesselException.Kind.MISUSE;
+import static tessel.TesselException.Kind.WRONG_TYPE;
+
+import java.time.DayOfWeek;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/** A value keeps what it holds, by whichever route it is read and written. */
+class ValuesTest {
+  private static final Object NEWER = Map.of("count", 1, "note", "new");
+
+  private final Tessel tessel = Tessel.connect();
+
+  @AfterEach
+  void close() {
+    tessel.close();
+  }
+
+  private static void assertFails(TesselException.Kind kind, Executable call) {
+    assertEquals(kind, assertThrows(TesselException.class, call).kind());
+  }
+
+  @Test
+  void aLoadKeepsUnknownFields() {
+    record Older(int count) {}
+    TMap<String, Object> stored = tessel.atomically(tx -> tx.map(String.class, Object.class));
+    tessel.run(tx -> stored.insert(tx, "tea", NEWER));
+    var map = stored.as(new TypeOf<TMap<String, Older>>() {});
+    for (int count = 0; count < 2; count++) {
+      assertEquals(1, tessel.load(map, Map.of("jam", new Older(count)).entrySet(), _ -> {}));
+    }
+    assertFails(MISUSE, () -> tessel.load(map, Map.of("tea", new Older(2)).entrySet(), _ -> {}));
+  }
+
+  @Test
+  void aRecordFromTheFeedKeepsUnknownFields() {
+    record Older(int count) {}
+    var stored = tessel.atomically(tx -> tx.var(0)).as(new TypeOf<TVar<Object>>() {});
+    try (Feed feed = tessel.feed(null, stored)) {
+      tessel.run(tx -> stored.write(tx, NEWER));
+      Older read = feed.next().getFirst().changes().getFirst().value(Older.class);
+      var typed = stored.as(new TypeOf<TVar<Older>>() {});
+      assertFails(MISUSE, () -> tessel.run(tx -> typed.write(tx, new Older(read.count + 1))));
+    }
+  }
+
+  @Test
+  void aMapKeepsItsTypesWhenItIsReadAsASupertype() {
+    var days = tessel.atomically(tx -> tx.orderedMap(String.class, DayOfWeek.class, new Schema()));
+    tessel.run(tx -> days.insert(tx, "first", DayOfWeek.MONDAY));
+    var map = days.as(new TypeOf<TMap<String, DayOfWeek>>() {});
+    assertEquals(DayOfWeek.MONDAY, tessel.atomically(tx -> map.waitFor(tx, "first")));
+  }
+
+  @Test
+  void aListWithRepeatsIsNoSet() {
+    var list = tessel.atomically(tx -> tx.var(List.of(3, 1, 1)));
+    var set = list.as(new TypeOf<TVar<Set<Integer>>>() {});
+    assertFails(WRONG_TYPE, () -> tessel.atomically(set::read));
+  }
+}
