@@ -1,10 +1,11 @@
 package tessel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
-	"slices"
+	"reflect"
 )
 
 const (
@@ -29,15 +30,18 @@ func (m Map[K, V]) GetMany(tx *Tx, keys []K) (values []V, found []bool, err erro
 // For more than fit in a transaction, use [Map.Load].
 func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
 	keys, values := keysAndValues(entries)
+	return m.insertAll(tx, keys, values)
+}
+
+func (m Map[K, V]) insertAll(tx *Tx, keys mapKey, values []any) (int, error) {
 	replaced, err := get[[]Entry[int, V]](tx, "map.insert_many", m.Handle, keys, values)
 	if err != nil {
 		return 0, err
 	}
-	return len(entries) - len(replaced), nil
+	return len(values) - len(replaced), nil
 }
 
-// Load inserts any number of entries, in many transactions. It keeps them for a while, so the sequence
-// must not change those that it has yielded.
+// Load inserts any number of entries, in many transactions.
 //
 // It returns how many of the first entries are on disk, and meanwhile tells that to progress, which may
 // be nil. A load is not atomic. If it fails, those entries stay, and so may some later ones. It is safe
@@ -46,7 +50,7 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 	if err := refuseNesting(ctx); err != nil {
 		return 0, err
 	}
-	var chunk []Entry[K, V]
+	var chunk []Entry[encoded, encoded]
 	length := firstChunk
 	flush := func() {
 		if length, err = m.store(ctx, c, chunk); err == nil {
@@ -56,7 +60,11 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 		}
 	}
 	for key, value := range entries {
-		if chunk = append(chunk, Entry[K, V]{key, value}); len(chunk) == length {
+		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}), encodeNow(value)}
+		if err := cmp.Or(entry.Key.err, entry.Value.err); err != nil {
+			return loaded, err
+		}
+		if chunk = append(chunk, entry); len(chunk) == length {
 			if flush(); err != nil {
 				return loaded, err
 			}
@@ -69,11 +77,16 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 }
 
 // store stores one chunk of a load, and returns how many entries the next should have.
-func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[K, V]) (next int, err error) {
+func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[encoded, encoded]) (next int, err error) {
 	var asked *int
-	if keys, values := keysAndValues(chunk); !slices.ContainsFunc(values, hasStruct) {
+	var records []reflect.Value
+	for _, entry := range chunk {
+		records = append(records, entry.Value.records...)
+	}
+	keys, values := keysAndValues(chunk)
+	if len(records) == 0 {
 		err = c.ask(ctx, &asked, "load", m.Handle, keys, values)
-	} else if !slices.ContainsFunc(values, mayHaveLost) {
+	} else if !hasSuspect(records) {
 		err = c.ask(ctx, &asked, "load_new", m.Handle, keys, values)
 	}
 	if asked != nil {
@@ -81,7 +94,7 @@ func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[K, V]) (n
 	} else if err == nil {
 		// Only this package can see that a struct would replace one that has more fields.
 		next = checkedChunk
-		_, err = Atomically(ctx, c, func(tx *Tx) (int, error) { return m.InsertMany(tx, chunk) })
+		_, err = Atomically(ctx, c, func(tx *Tx) (int, error) { return m.insertAll(tx, keys, values) })
 	}
 	if half := len(chunk) / 2; half > 0 && errors.Is(err, ErrTooLarge) {
 		if _, err = m.store(ctx, c, chunk[:half]); err == nil {

@@ -41,6 +41,22 @@ type mapKey struct{ key any }
 // A reflected is encoded as the value that it holds.
 type reflected struct{ value reflect.Value }
 
+// An encoded is a value as it was at one moment. Later changes to the value do not reach it.
+type encoded struct {
+	bytes   []byte
+	records []reflect.Value
+	handles []Handle // They keep their variables until it is stored.
+	err     error
+}
+
+func encodeNow(value any) encoded {
+	e := exchanges.Get().(*exchange)
+	defer e.release()
+	e.request.Reset()
+	err := e.encode(value)
+	return encoded{bytes.Clone(e.request.Bytes()), slices.Clone(e.written), slices.Clone(e.handles), err}
+}
+
 // A span is a [time.Duration] as every language stores it. Nanos is never negative.
 type span struct {
 	Secs  int64 `tessel:"secs"`
@@ -302,6 +318,12 @@ func (e *exchange) encodeMap(v reflect.Value, depth int) error {
 }
 
 func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
+	if v.Type() == reflect.TypeFor[encoded]() {
+		it := v.Interface().(encoded)
+		e.request.Write(it.bytes)
+		e.written = append(e.written, it.records...)
+		return nil
+	}
 	if isHandle(v.Type()) {
 		return e.encodeHandle(v.Interface().(Variable).Untyped())
 	}
@@ -372,6 +394,7 @@ func (e *exchange) encodeHandle(h Handle) error {
 	if h.ref.closed.Load() {
 		return fmt.Errorf("%w: the handle %v has been closed", ErrMisuse, h)
 	}
+	e.handles = append(e.handles, h)
 	return e.encodePacked(&h.ref.packed)
 }
 

@@ -41,7 +41,7 @@ type Change struct {
 
 	field           *string
 	key, value, old []byte
-	position Position
+	position        Position
 }
 
 func (c *Change) fields() tuple {

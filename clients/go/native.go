@@ -81,6 +81,7 @@ type exchange struct {
 	written []reflect.Value
 	whole   []reflect.Value
 	losses  []loss
+	handles []Handle // Those of the request.
 	// The pump sends the reply here if the request has to wait.
 	completed chan []byte
 }
@@ -93,6 +94,8 @@ var exchanges = sync.Pool{New: func() any {
 
 func (e *exchange) release() {
 	clear(e.written)
+	clear(e.handles)
+	e.handles = e.handles[:0]
 	e.written, e.whole, e.losses = e.written[:0], nil, nil
 	exchanges.Put(e)
 }

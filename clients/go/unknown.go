@@ -143,22 +143,16 @@ func (tx *Tx) tell(verb string, arguments ...any) error {
 
 // mayHaveLost reports whether value has a struct of a type that has been read with a loss.
 func mayHaveLost[T any](value T) bool {
-	return lossy.count.Load() > 0 && hasStructThat(value, func(record reflect.Value) bool {
+	return lossy.count.Load() > 0 && hasSuspect(encodeNow(value).records)
+}
+
+func hasSuspect(records []reflect.Value) bool {
+	return lossy.count.Load() > 0 && slices.ContainsFunc(records, func(record reflect.Value) bool {
 		for range suspects(record) {
 			return true
 		}
 		return false
 	})
-}
-
-func hasStruct(value any) bool {
-	return hasStructThat(value, func(reflect.Value) bool { return true })
-}
-
-func hasStructThat(value any, fits func(reflect.Value) bool) bool {
-	e := exchanges.Get().(*exchange)
-	defer e.release()
-	return e.write("", nil, []any{value}) == nil && slices.ContainsFunc(e.written, fits)
 }
 
 // readTarget reads what value is about to replace, as a value of the same type. If that loses a

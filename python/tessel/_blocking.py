@@ -30,7 +30,7 @@ from ._kinds import (
 )
 from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
 from ._lending import pauses
-from ._load import Load, Progress
+from ._load import Load, Progress, in_background
 from ._retries import Retries
 from ._running import is_from_signal, running
 from ._snapshot import admit_any_thread, next_page, revive_and_forget
@@ -362,25 +362,16 @@ class Tessel(Client):
 
         Now and then it calls `progress` with how many of the first entries are on disk. A load is
         not atomic. If it fails, those entries stay, and so may some later ones. It is safe to go on
-        from that count. If a key comes twice, its last value wins.
+        from that count, which the error has as `loaded`. If a key comes twice, its last value wins.
         """
-        from concurrent.futures import ThreadPoolExecutor  # Most programs never need it.
-
-        load = Load(self, map, entries, progress, timeout)
-        following = load.gather()
-        with ThreadPoolExecutor(1, "tessel-load") as pool:
+        with Load(self, map, entries, progress, timeout) as load:
+            following = load.gather()
             while chunk := following:
-                if not chunk.task:  # Only this thread could interrupt its transactions.
-                    load.note_stored(chunk, chunk.store())
+                with in_background(self._wait, chunk.task) as stored:
                     following = load.gather()
-                    continue
-                try:
-                    storing = pool.submit(chunk.store)
-                    following = load.gather()
-                    load.note_stored(chunk, storing.result())
-                finally:
-                    chunk.interrupt()
-        return load.finish()
+                    reply = stored()
+                load.note_stored(chunk, reply or chunk.insert())
+            return load.finish()
 
     def feed(
         self,
@@ -433,9 +424,6 @@ class Tessel(Client):
 
     def __exit__(self, *_: object) -> None:
         self.close()
-
-    def _load_or(self, load: _native.Task, otherwise: Callable[[], Any]) -> Any:
-        return self._wait(load) or otherwise()
 
     def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:

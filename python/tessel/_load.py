@@ -5,8 +5,10 @@ This gathers and encodes chunks of entries, and the native library stores them.
 
 from __future__ import annotations
 
+import threading
 import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import islice
 
@@ -25,14 +27,46 @@ _CHECKED_CHUNK = 1000
 
 
 class Chunk:
-    def __init__(self, length: int, store: Callable[[], Any], task: Any = None) -> None:
-        #: It blocks or returns a coroutine, as its connection's calls do.
-        self.store = store
-        self.length, self.task = length, task
+    """Some entries. The native library tries `task` first, if there is one.
 
-    def interrupt(self) -> None:
-        if self.task:
-            self.task.interrupt()
+    If that gives None, `insert` must store them. It blocks or returns a coroutine, as its
+    connection's calls do.
+    """
+
+    def __init__(self, length: int, insert: Callable[[], Any], task: Any = None) -> None:
+        self.length, self.insert, self.task = length, insert, task
+
+
+@contextmanager
+def in_background(wait: Callable[[Any], Any], task: Any) -> Iterator[Callable[[], Any]]:
+    """Has another thread wait for a task, if there is one. Gives a function for its result."""
+    from queue import SimpleQueue  # Most programs never need it.
+
+    outcome: SimpleQueue[Any] = SimpleQueue()
+
+    def run() -> None:
+        try:
+            outcome.put(task and wait(task))
+        except BaseException as error:
+            outcome.put(error)
+
+    def result() -> Any:
+        if not thread.ident:
+            run()
+        if isinstance(found := outcome.get(), BaseException):
+            raise found
+        return found
+
+    thread = threading.Thread(target=run, name="tessel-load")
+    try:
+        with suppress(RuntimeError):  # No thread can be started while the interpreter exits.
+            thread.start()
+        yield result
+    finally:
+        if task:
+            task.interrupt()
+        if thread.ident:
+            thread.join()
 
 
 class Load:
@@ -48,6 +82,15 @@ class Load:
         self._length = _FIRST_CHUNK
         self._errors: list[Exception] = []
         self.loaded = 0
+
+    def __enter__(self) -> Load:
+        return self
+
+    def __exit__(self, _: object, error: Any, __: object) -> None:
+        """Has any error say how far the load got."""
+        with suppress(AttributeError):  # There may be no error, and Python 3.10 has no notes.
+            error.loaded = self.loaded
+            error.add_note(f"The load has stored its first {self.loaded} entries, and maybe more.")
 
     def gather(self) -> Chunk | None:
         """The next chunk, if there is one. An error is kept until the last has been stored."""
@@ -78,7 +121,7 @@ class Load:
         # Only `insert_many` can see that a record would replace one that has more fields.
         may_replace = hint is None or is_plain_type(hint)
         task = self._connection.load(map._reference, keys, values, may_replace, timeout)
-        return Chunk(len(keys), partial(client._load_or, task, replace), task)
+        return Chunk(len(keys), replace, task)
 
     def note_stored(self, chunk: Chunk, reply: int | None) -> object:
         """Reports a chunk, and returns what `progress` does."""

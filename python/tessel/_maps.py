@@ -8,12 +8,13 @@ from functools import partial
 from ._errors import Misuse
 from ._handle import Handle
 from ._jobs import _due_argument, _time
-from ._native import Key
+from ._native import Key, as_stored, is_plain
 from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
-from ._values import check_write, revive
-from ._values.checking import check_writes
+from ._values import check_write, revive, type_of
+from ._values.checking import check_writes, stored_form
 from ._values.overwriting import possible_loss
+from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
     from datetime import datetime
@@ -28,19 +29,36 @@ L = TypeVar("L")
 
 
 def pairs_in(entries: Mapping[K, T] | Iterable[tuple[K, T]]) -> Iterator[tuple[K, T]]:
-    return iter(entries.items() if isinstance(entries, Mapping) else entries)
+    """Each key and value as it is when it is yielded, since a generator may refill one row."""
+    pairs = map(_pair, entries.items() if isinstance(entries, Mapping) else entries)
+    if type(entries) in (dict, list, tuple):
+        return pairs
+    return ((_snapshot(key), _snapshot(value)) for key, value in pairs)
+
+
+def _pair(entry: Any) -> tuple[Any, Any]:
+    match entry:  # Unlike an assignment, this does not take a string of two letters for a pair.
+        case (key, value):
+            return key, value
+    raise Misuse(f"an entry must be a key and a value, and {entry!r:.80} is not")
+
+
+def _snapshot(value: Any) -> Any:
+    if is_plain(value, int(type(value) is tuple)):
+        return value
+    if is_plain(value, DEPTH):
+        return as_stored(value)
+    import copy
+
+    try:
+        return copy.deepcopy(value)
+    except TypeError:  # A class with a codec may allow no copies.
+        return revive(stored_form(value), type_of(value))
 
 
 def keys_and_values(pairs: Iterable[tuple[K, T]]) -> tuple[list[K], list[T]]:
-    keys, values = [], []
-    for pair in pairs:
-        match pair:  # Unlike an assignment, this does not take a string of two letters for a pair.
-            case (key, value):
-                keys.append(key)
-                values.append(value)
-            case _:
-                raise Misuse(f"an entry must be a key and a value, and {pair!r:.80} is not")
-    return keys, values
+    pairs = list(pairs)
+    return [key for key, _ in pairs], [value for _, value in pairs]
 
 
 class TMap(Handle, Generic[K, T]):

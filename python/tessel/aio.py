@@ -424,10 +424,11 @@ class Tessel(Client):
         timeout: float | None = None,
     ) -> int:
         """See `tessel.Tessel.load`. `progress` may be async too."""
-        load = Load(self, map, entries, progress, timeout)
-        while chunk := load.gather():
-            await _settle(load.note_stored(chunk, await chunk.store()))
-        return load.finish()
+        with Load(self, map, entries, progress, timeout) as load:
+            while chunk := load.gather():
+                reply = (chunk.task and await self._wait(chunk.task)) or await chunk.insert()
+                await _settle(load.note_stored(chunk, reply))
+            return load.finish()
 
     async def feed(
         self,
@@ -467,9 +468,6 @@ class Tessel(Client):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
-
-    async def _load_or(self, load: _native.Task, otherwise: Callable[[], Any]) -> Any:
-        return await self._wait(load) or await otherwise()
 
     async def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:

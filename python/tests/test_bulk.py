@@ -4,6 +4,8 @@ import contextlib
 import dataclasses
 import datetime
 import itertools
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -34,9 +36,9 @@ def test_typed_keys_and_records_are_loaded_and_read_back(t):
 )
 def test_a_bad_entry_ends_a_load_once_the_chunk_before_it_is_reported(t, bad, error):
     numbers, reported = t.map(of=(int, int)), []
-    with pytest.raises(error):
+    with pytest.raises(error) as failure:
         t.load(numbers, [*((n, n) for n in range(1000)), bad], progress=reported.append)
-    assert t.atomically(numbers.len) == reported[-1] > 0
+    assert t.atomically(numbers.len) == reported[-1] == failure.value.loaded > 0
     with pytest.raises(error):
         t.atomically(numbers.insert_many, [bad])
 
@@ -55,6 +57,28 @@ def test_a_load_that_is_cut_off_can_be_timed_out_or_interrupted(lone):
                 t.load(numbers, interrupted())
         assert not any(it.name.startswith("tessel-load") for it in threading.enumerate())
         assert t.atomically(numbers.len) == 0
+
+
+@pytest.mark.parametrize("row", [{}, {"day": datetime.date(2031, 1, 1)}])
+def test_a_generator_may_refill_one_row(t, row):
+    def refilled():
+        key = row["parts"] = [0]
+        for key[0] in range(100):
+            yield key, row
+
+    for store in (t.load, lambda map, rows: t.atomically(lambda tx: map.insert_many(tx, rows))):
+        store(rows := t.map(), refilled())
+        stored = {key: it["parts"] for key, it in t.atomically(rows.items)}
+        assert stored == {(n,): [n] for n in range(100)}
+
+
+def test_a_load_works_once_the_main_thread_has_ended(t, cluster):
+    program = """
+import atexit, sys, tessel
+t = tessel.connect(sys.argv[1])
+atexit.register(lambda: print(t.load(t.map(), dict.fromkeys(range(100), 0))))
+"""
+    assert subprocess.check_output([sys.executable, "-c", program, cluster.address]) == b"100\n"
 
 
 def test_a_load_does_not_drop_the_fields_that_its_class_lacks(t):

@@ -115,8 +115,8 @@ export class Tessel {
    * Inserts any number of entries, in many transactions, and resolves to how many there were.
    *
    * Now and then it tells `progress` how many of the first entries are on disk. A load is not atomic.
-   * If it fails, those entries stay, and so may some later ones. It is safe to go on from that count.
-   * If a key comes twice, its last value wins.
+   * If it fails, those entries stay, and so may some later ones. It is safe to go on from that count,
+   * which the error has as `loaded`. If a key comes twice, its last value wins.
    */
   async load<K, V>(
     map: TMap<K, V>,

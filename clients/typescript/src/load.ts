@@ -1,6 +1,7 @@
 // Gathering the entries of a load into chunks, which the native library stores.
 
 import { TesselError } from "./errors.js";
+import { snapshot } from "./msgpack.js";
 
 const FIRST_CHUNK = 64;
 
@@ -35,14 +36,20 @@ export async function load(
     loaded += chunk.splice(0).length;
     await progress?.(loaded);
   };
-  // To await each entry of a plain iterable would cost more than to store it.
-  if (Symbol.asyncIterator in entries) {
-    for await (const entry of entries) if (chunk.push(entry) === length) await flush();
-  } else {
-    for (const entry of entries) if (chunk.push(entry) === length) await flush();
+  try {
+    // A generator may refill one row, so each entry is copied as it comes.
+    // To await each entry of a plain iterable would cost more than to store it.
+    if (Symbol.asyncIterator in entries) {
+      for await (const entry of entries) if (chunk.push(snapshot(entry)) === length) await flush();
+    } else {
+      for (const entry of entries) if (chunk.push(snapshot(entry)) === length) await flush();
+    }
+    if (chunk.length > 0) await flush();
+    return loaded;
+  } catch (error) {
+    if (error instanceof Error) Reflect.set(error, "loaded", loaded);
+    throw error;
   }
-  if (chunk.length > 0) await flush();
-  return loaded;
 }
 
 async function storeInParts(chunk: Entry[], store: Store): Promise<number> {

@@ -170,6 +170,25 @@ export class Writer {
   }
 }
 
+/** A value as it is now, with the same handles and whole floats. */
+export function snapshot<T>(value: T, copies = new Map<unknown, unknown>()): T {
+  if (typeof value !== "object" || value === null || packed in value) return value;
+  if (copies.has(value)) return copies.get(value) as T;
+  copies.set(value, value); // One that holds itself is left for the writer to refuse.
+  const part = (it: unknown) => snapshot(it, copies);
+  let copy: object;
+  if (Array.isArray(value)) copy = value.map(part);
+  else if (value instanceof Uint8Array) copy = new Uint8Array(value);
+  else if (value instanceof Map)
+    copy = new Map([...value].map(([key, it]) => [part(key), part(it)]));
+  else
+    copy = Object.fromEntries(Object.entries(plain(value)).map(([name, it]) => [name, part(it)]));
+  const floats = floatsIn.get(value);
+  if (floats) floatsIn.set(copy, floats);
+  copies.set(value, copy);
+  return copy as T;
+}
+
 function plain(value: object): Record<string, unknown> {
   const prototype = Object.getPrototypeOf(value);
   if (prototype === Object.prototype || prototype === null) return value as Record<string, unknown>;

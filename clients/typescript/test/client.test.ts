@@ -18,6 +18,17 @@ async function appliesNothing(body: Body<unknown>, code = "Misuse", signal?: Abo
   assert.deepEqual(await tessel.atomically((tx) => tx.readMany([source, target])), [9, 0]);
 }
 
+test("a generator may refill one row, and its failure says how far the load got", async () => {
+  function* refilled(): Generator<[number, number[]]> {
+    for (const row: [number] = [0]; row[0] < 100; row[0]++) yield [row[0], row];
+    throw new Error("no more");
+  }
+  const rows = await tessel.atomically((tx) => tx.map<number, number[]>());
+  await assert.rejects(tessel.load(rows, refilled()), { message: "no more", loaded: 64 });
+  const stored = await tessel.atomically((tx) => rows.entries(tx));
+  assert.equal(stored.filter(([key, row]) => key === row[0]).length, 64);
+});
+
 test("a helper that is not awaited applies nothing, wherever it has got to", async () => {
   for (const take of ["take", "deduct"] as const) {
     const helper = async (tx: Tx) => {

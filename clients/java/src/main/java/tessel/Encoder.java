@@ -30,7 +30,17 @@ final class Encoder {
   /** A map's key. It is encoded with marks on its sets, times and decimals. See docs/abi.md. */
   record Key(Object value) {}
 
+  /** A value as it was at one moment. Its handles keep their variables until it is stored. */
+  record Encoded(byte[] bytes, List<Record> records, List<Handle> handles) {
+    static Encoded of(Object value) {
+      Encoder encoder = new Encoder(new ArrayList<>());
+      encoder.value(value, 0);
+      return new Encoded(encoder.packer.toBytes(), encoder.records, encoder.handles);
+    }
+  }
+
   private final Packer packer = new Packer();
+  private final List<Handle> handles = new ArrayList<>();
   private boolean isInKey;
 
   /** Gets each record that is not part of a key. It may be null. */
@@ -63,7 +73,16 @@ final class Encoder {
       case null -> packer.nil();
       case Long number -> packer.signed(number);
       case String text -> string(text);
-      case Handle handle -> value(handle.packed(), depth);
+      case Handle handle -> {
+        handles.add(handle);
+        value(handle.packed(), depth);
+      }
+      case Encoded encoded -> {
+        packer.item(encoded.bytes);
+        if (records != null) {
+          records.addAll(encoded.records);
+        }
+      }
       case Packed(byte[] bytes) -> packer.handle(bytes);
       case Key(Object key) -> {
         isInKey = true;

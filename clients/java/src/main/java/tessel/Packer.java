@@ -59,6 +59,11 @@ final class Packer {
     start(0xd4, 2).put(MARK_EXTENSION).put((byte) letter);
   }
 
+  /** Adds an item that is encoded already. */
+  void item(byte[] bytes) {
+    start(bytes[0], bytes.length - 1).put(bytes, 1, bytes.length - 1);
+  }
+
   void array(int items) {
     start(0xdd, 4).putInt(items);
   }

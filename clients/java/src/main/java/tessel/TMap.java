@@ -45,6 +45,10 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
    * than fit in a transaction, use {@link Tessel#load}.
    */
   public int insertMany(Tx tx, Collection<? extends Map.Entry<K, V>> entries) {
+    return insertAll(tx, entries);
+  }
+
+  int insertAll(Tx tx, Collection<? extends Map.Entry<?, ?>> entries) {
     List<?> replaced =
         tx.ask(foundList(), "map.insert_many", this, keysOf(entries), valuesOf(entries));
     return entries.size() - replaced.size();

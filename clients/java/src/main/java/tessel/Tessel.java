@@ -6,7 +6,6 @@ import static tessel.TesselException.Kind.MISUSE;
 import java.lang.reflect.Type;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import tessel.Encoder.Encoded;
 
 /**
  * A connection to a Tessel cluster: distributed, durable software transactional memory.
@@ -161,18 +161,32 @@ public final class Tessel implements AutoCloseable {
    *
    * <p>Now and then it tells {@code progress} how many of the first entries are on disk. A load is
    * not atomic. If it fails, those entries stay, and so may some later ones. It is safe to go on
-   * from that count. If a key comes twice, its last value wins.
+   * from that count, which the exception has in a suppressed {@link PartlyLoaded}. If a key comes
+   * twice, its last value wins.
    */
   public <K, V> long load(
       TMap<K, V> map, Iterable<Map.Entry<K, V>> entries, LongConsumer progress) {
     refuseNesting();
+    long[] loaded = {0};
+    try {
+      return loadChunks(map, entries, count -> progress.accept(loaded[0] = count));
+    } catch (RuntimeException e) {
+      e.addSuppressed(new PartlyLoaded(loaded[0]));
+      throw e;
+    }
+  }
+
+  private <K, V> long loadChunks(
+      TMap<K, V> map, Iterable<Map.Entry<K, V>> entries, LongConsumer progress) {
     long start = System.nanoTime();
     long loaded = 0;
     int length = FIRST_CHUNK;
     for (var rest = entries.iterator(); rest.hasNext(); ) {
-      List<Map.Entry<K, V>> chunk = new ArrayList<>();
+      List<Map.Entry<Encoded, Encoded>> chunk = new ArrayList<>();
       while (chunk.size() < length && rest.hasNext()) {
-        chunk.add(new SimpleImmutableEntry<>(rest.next())); // An iterator may reuse its entry.
+        Map.Entry<K, V> entry = rest.next(); // An iterator may refill this, or any part of it.
+        chunk.add(
+            Map.entry(Encoded.of(new Encoder.Key(entry.getKey())), Encoded.of(entry.getValue())));
       }
       Tessel timed = timeout == null ? this : within(timeout.minusNanos(System.nanoTime() - start));
       length = timed.store(map, chunk);
@@ -183,7 +197,7 @@ public final class Tessel implements AutoCloseable {
   }
 
   /** Stores one chunk of a load, and returns how many entries the next should have. */
-  private <K, V> int store(TMap<K, V> map, List<Map.Entry<K, V>> chunk) {
+  private int store(TMap<?, ?> map, List<Map.Entry<Encoded, Encoded>> chunk) {
     try {
       List<?> values = TMap.valuesOf(chunk);
       if (!UnknownFields.mayHaveLost(values)) {
@@ -194,7 +208,7 @@ public final class Tessel implements AutoCloseable {
         }
       }
       // Only this package can see that a record would replace one that has more fields.
-      atomically(tx -> map.insertMany(tx, chunk));
+      atomically(tx -> map.insertAll(tx, chunk));
       return CHECKED_CHUNK;
     } catch (TesselException e) {
       if (e.kind() != TesselException.Kind.TOO_LARGE || chunk.size() == 1) {

@@ -6,9 +6,12 @@ import static tessel.TesselException.Kind.MISUSE;
 import static tessel.TesselException.Kind.WRONG_TYPE;
 
 import java.time.DayOfWeek;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -38,6 +41,26 @@ class ValuesTest {
       assertEquals(1, tessel.load(map, Map.of("jam", new Older(count)).entrySet(), _ -> {}));
     }
     assertFails(MISUSE, () -> tessel.load(map, Map.of("tea", new Older(2)).entrySet(), _ -> {}));
+  }
+
+  @Test
+  void anIteratorMayRefillOneRowAndItsFailureSaysHowFarTheLoadGot() {
+    var rows = tessel.atomically(tx -> tx.map(Long.class, Object.class));
+    List<Long> row = Arrays.asList(0L);
+    var refilled =
+        LongStream.range(0, 100)
+            .mapToObj(
+                number -> {
+                  row.set(0, Objects.checkIndex(number, 99));
+                  return Map.<Long, Object>entry(number, row);
+                });
+    var failure =
+        assertThrows(
+            IndexOutOfBoundsException.class, () -> tessel.load(rows, refilled::iterator, _ -> {}));
+    var stored = tessel.atomically(rows::entries);
+    assertEquals(64, stored.size());
+    assertEquals(64, ((PartlyLoaded) failure.getSuppressed()[0]).loaded());
+    stored.forEach(it -> assertEquals(List.of(it.getKey()), it.getValue()));
   }
 
   @Test
