@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import AsyncIterator, Iterable, Iterator
 
 from ._attempt import Attempt
@@ -78,47 +79,81 @@ def listed(of: Handle | Iterable[Handle]) -> list[Handle]:
     return [of] if isinstance(of, Handle) else list(of)
 
 
-def _transactions(reply: list[Any]) -> list[Transaction]:
-    return [
-        Transaction(position, time, [Change(*change) for change in changes])
-        for position, time, changes in reply
-    ]
-
-
 class _Open:
+    """Threads and tasks may share a feed, and a signal's handler may raise at any call.
+
+    The native feed keeps a batch until the next is asked for, so a reply may be lost or repeated.
+    CPython switches threads and runs handlers only at calls and loops. So each change of `_batch`
+    makes no call, and nor does anything between taking transactions and returning them.
+    """
+
     def __init__(self, client: Client, number: int) -> None:
         self._client, self._number = client, number
-        #: What an iteration has fetched and not yet yielded, last first, and the position before.
-        self._unread: list[Transaction] = []
+        #: The latest batch's number, and what is unread of it, last first.
+        self._batch: tuple[int, list[Transaction]] = (0, [])
+        #: The position before the unread transactions.
         self._read_to = ""
 
     def _save_in(self, tx: Attempt, position: str) -> Any:
         tx._admit_thread()
         return tx._wait(tx._native.save_feed([self._number, position]), "save_in", None)
 
-    def _take_one(self) -> Transaction:
-        self._read_to = self._unread[-1].position
-        return self._unread.pop()
+    def _fetch(self, deadline: float | None) -> Any:
+        """Asks for the next batch, unless another reader has just done so."""
+        timeout = None if deadline is None else max(deadline - time.monotonic(), 0)
+        has, unread = self._batch
+        wants = has if unread else has + 1
+        return ask(self._client, "feed.batch", timeout, self._number, has, wants)
 
-    def _take_unread(self) -> list[Transaction]:
-        unread, self._unread = self._unread, []
-        return unread[::-1]
+    def _latest(self) -> Any:
+        return ask(self._client, "feed.batch", None, self._number, self._batch[0], 0)
+
+    def _keep(self, reply: list[Any]) -> str:
+        """Keeps a batch if it is new, and returns the feed's position."""
+        number, before, after, transactions = reply
+        unread = [
+            Transaction(position, seconds, [Change(*change) for change in changes])
+            for position, seconds, changes in reversed(transactions)
+        ]
+        if number > self._batch[0]:
+            self._batch, self._read_to = (number, unread), before
+        return self._read_to if self._batch[1] else after
+
+    def _take_one(self) -> Transaction | None:
+        if not (unread := self._batch[1]):
+            return None
+        first = unread[-1]
+        del unread[-1]
+        self._read_to = first.position
+        return first
+
+    def _take_all(self) -> list[Transaction]:
+        unread = self._batch[1]
+        taken = unread[::-1]
+        del unread[:]
+        return taken
+
+
+def _deadline(timeout: float | None) -> float | None:
+    return None if timeout is None else time.monotonic() + timeout
 
 
 class Feed(_Open):
-    """A consumer that is open, from `Tessel.feed`. Iterate over it to get each transaction."""
+    """A consumer that is open, from `Tessel.feed`. Iterate over it to get each transaction.
+
+    Threads may share it, and each transaction then goes to one of them.
+    """
 
     def next(self, *, timeout: float | None = None) -> list[Transaction]:
         """Waits for the next transactions, through outages too. A `Timeout` loses nothing."""
-        return self._take_unread() or _transactions(
-            ask(self._client, "feed.next", timeout, self._number)
-        )
+        deadline = _deadline(timeout)
+        while not (taken := self._take_all()):
+            self._keep(self._fetch(deadline))
+        return taken
 
     def position(self) -> str:
         """Every transaction up to here has been returned. It advances while nothing changes."""
-        if self._unread:
-            return self._read_to
-        return str(ask(self._client, "feed.position", None, self._number))
+        return self._keep(self._latest())
 
     def save(self, position: str, *, timeout: float | None = None) -> None:
         """Records that the consumer is done up to `position`, and is to resume there."""
@@ -131,7 +166,7 @@ class Feed(_Open):
     def seek(self, position: str, *, timeout: float | None = None) -> None:
         """Saves `position` and goes on from there. It may be a snapshot's, or be kept elsewhere."""
         ask(self._client, "feed.seek", timeout, self._number, position)
-        self._unread = []
+        self._keep(self._latest())
 
     def close(self) -> None:
         """Stops reading. A consumer that has a name stays, until `Tessel.drop_feed`."""
@@ -141,8 +176,9 @@ class Feed(_Open):
         return self
 
     def __next__(self) -> Transaction:
-        self._unread = self._unread or self.next()[::-1]
-        return self._take_one()
+        while (first := self._take_one()) is None:
+            self._keep(self._fetch(None))
+        return first
 
     def __enter__(self) -> Feed:
         return self
@@ -156,15 +192,14 @@ class AsyncFeed(_Open):
 
     async def next(self, *, timeout: float | None = None) -> list[Transaction]:
         """See `tessel.Feed.next`. Cancelling it loses nothing."""
-        return self._take_unread() or _transactions(
-            await ask(self._client, "feed.next", timeout, self._number)
-        )
+        deadline = _deadline(timeout)
+        while not (taken := self._take_all()):
+            self._keep(await self._fetch(deadline))
+        return taken
 
     async def position(self) -> str:
         """See `tessel.Feed.position`."""
-        if self._unread:
-            return self._read_to
-        return str(await ask(self._client, "feed.position", None, self._number))
+        return self._keep(await self._latest())
 
     async def save(self, position: str, *, timeout: float | None = None) -> None:
         """See `tessel.Feed.save`."""
@@ -177,7 +212,7 @@ class AsyncFeed(_Open):
     async def seek(self, position: str, *, timeout: float | None = None) -> None:
         """See `tessel.Feed.seek`."""
         await ask(self._client, "feed.seek", timeout, self._number, position)
-        self._unread = []
+        self._keep(await self._latest())
 
     async def close(self) -> None:
         """See `tessel.Feed.close`."""
@@ -187,8 +222,9 @@ class AsyncFeed(_Open):
         return self
 
     async def __anext__(self) -> Transaction:
-        self._unread = self._unread or (await self.next())[::-1]
-        return self._take_one()
+        while (first := self._take_one()) is None:
+            self._keep(await self._fetch(None))
+        return first
 
     async def __aenter__(self) -> AsyncFeed:
         return self

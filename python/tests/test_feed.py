@@ -1,5 +1,6 @@
 """The blocking form of the feed, and the example that keeps a SQLite table."""
 
+import asyncio
 import dataclasses
 import os
 import random
@@ -11,7 +12,8 @@ import threading
 from contextlib import closing, suppress
 
 import pytest
-from conftest import ROOT, cluster_of, eventually
+from conftest import PATIENCE, ROOT, cluster_of, eventually
+from test_aio import asynchronous
 
 import tessel
 
@@ -35,6 +37,40 @@ def test_an_iteration_can_be_left_and_a_timeout_loses_nothing(t):
         second = feed.next()[0]
         assert first.position <= position < second.position
         assert second.changes[0].value == {"count": 1}
+
+
+@asynchronous
+async def test_readers_that_share_a_feed_get_every_transaction_between_them(t, cluster):
+    var = await t.var(0)
+    async with await t.feed(of=var) as feed:
+        readers = asyncio.gather(*(anext(feed) for _ in range(5)))
+        written = 0
+        while not readers.done():
+            await t.atomically(var.write, written := written + 1)
+        await t.atomically(var.write, written := written + 1)
+        seen = [it.changes[0].value for it in await readers]
+        while written not in seen:
+            seen += [it.changes[0].value for it in await feed.next()]
+    assert sorted(seen) == list(range(1, written + 1))
+
+
+def test_a_batch_whose_reply_is_interrupted_comes_again(t, monkeypatch):
+    wait = type(t)._wait
+
+    def interrupted(client, task):
+        wait(client, task)
+        raise KeyboardInterrupt  # A signal's handler runs as soon as the native wait returns.
+
+    var = t.var(0)
+    with t.feed(of=var) as feed:
+        t.atomically(var.write, 1)
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(type(t), "_wait", interrupted)
+            feed.next()
+        position = feed.position()
+        t.atomically(var.write, 2)
+        first = feed.next(timeout=PATIENCE)[0]
+        assert first.changes[0].value == 1 and position < first.position
 
 
 def test_a_position_moves_with_its_transaction(t):

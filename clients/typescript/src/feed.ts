@@ -59,6 +59,8 @@ export class Feed {
   /** What an iteration has fetched and not yet yielded, last first, and the position before. */
   #unread: Transaction[] = [];
   #readTo = "";
+  /** The number of their batch. The library keeps each batch until it is asked for the next. */
+  #batch = 0;
 
   /** @internal */
   constructor(ask: Ask, number: number) {
@@ -68,24 +70,29 @@ export class Feed {
 
   /** Waits for the next transactions, through outages too. A timeout or an abort loses nothing. */
   async next(options?: Options): Promise<Transaction[]> {
-    if (this.#unread.length > 0) return this.#unread.splice(0).reverse();
-    const reply = await this.#ask<[string, number, ChangeReply[]][]>(
-      options,
-      "feed.next",
-      this.#number,
-    );
-    return reply.map(([position, seconds, changes]) => ({
-      position,
-      time: new Date(1000 * seconds),
-      changes: changes.map((change) => new Change(change)),
-    }));
+    while (this.#unread.length === 0) await this.#fetch(options, this.#batch + 1);
+    return this.#unread.splice(0).reverse();
+  }
+
+  /** Waits for a batch with at least this number, keeps it if it is new, and gives the position. */
+  async #fetch(options: Options | undefined, wanted: number): Promise<string> {
+    const [batch, before, after, transactions] = await this.#ask<
+      [number, string, string, [string, number, ChangeReply[]][]]
+    >(options, "feed.batch", this.#number, this.#batch, wanted);
+    if (batch > this.#batch) {
+      [this.#batch, this.#readTo] = [batch, before];
+      this.#unread = transactions.reverse().map(([position, seconds, changes]) => ({
+        position,
+        time: new Date(1000 * seconds),
+        changes: changes.map((change) => new Change(change)),
+      }));
+    }
+    return this.#unread.length > 0 ? this.#readTo : after;
   }
 
   /** Every transaction up to here has been returned. It advances while nothing changes, too. */
   async position(): Promise<string> {
-    return this.#unread.length > 0
-      ? this.#readTo
-      : this.#ask(undefined, "feed.position", this.#number);
+    return this.#fetch(undefined, 0);
   }
 
   /** Records that the consumer is done up to `position`, and is to resume there. */
@@ -103,7 +110,7 @@ export class Feed {
   async seek(position: string, options?: Options): Promise<void> {
     refuseNesting();
     await this.#ask(options, "feed.seek", this.#number, position);
-    this.#unread = [];
+    await this.#fetch(undefined, 0);
   }
 
   /** Stops reading. A consumer that has a name stays, until `Tessel.dropFeed`. */
@@ -117,7 +124,7 @@ export class Feed {
 
   async *[Symbol.asyncIterator](): AsyncIterator<Transaction> {
     for (;;) {
-      if (this.#unread.length === 0) this.#unread = (await this.next()).reverse();
+      while (this.#unread.length === 0) await this.#fetch(undefined, this.#batch + 1);
       const transaction = this.#unread.pop()!;
       this.#readTo = transaction.position;
       yield transaction;

@@ -354,3 +354,29 @@ test("a body that returns its claim, but also uses it or does more, gets an ordi
   assert.equal(seen, 1);
   await appliesNothing((tx) => (jobs.claim(tx, 60_000), target.add(tx)));
 });
+
+test("readers that share a feed get every transaction, and its position passes none", async () => {
+  const cell = await tessel.atomically((tx) => tx.var(0));
+  const feed = await tessel.feed(null, [cell]);
+  const seen: unknown[] = [];
+  let [written, passed] = [0, ""];
+  const read = async () => {
+    for await (const { position, changes } of feed) {
+      return seen.push(position > passed ? changes[0]!.value : "passed");
+    }
+  };
+  const write = (value: number) => tessel.atomically((tx) => cell.write(tx, value));
+  const readers = Promise.all([read(), read(), read(), read(), read()]);
+  while (seen.length < 5) {
+    await write(++written);
+    passed = await feed.position();
+  }
+  await write(++written);
+  await readers;
+  while (!seen.includes(written)) await read();
+  assert.deepEqual(
+    seen,
+    Array.from({ length: written }, (_, at) => at + 1),
+  );
+  await feed.close();
+});

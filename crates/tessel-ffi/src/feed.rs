@@ -15,7 +15,64 @@ use crate::{Arguments, Fault};
 
 /// The feeds that one connection has open. Each keeps the connection open until this is cleared.
 #[derive(Clone, Default)]
-pub struct Feeds(Arc<Mutex<BTreeMap<u64, Feed>>>);
+pub struct Feeds(Arc<Mutex<BTreeMap<u64, Arc<Open>>>>);
+
+/// A feed, and the last batch that `feed.batch` fetched from it.
+///
+/// A client that hands out one transaction at a time may lose a reply to an interruption, and several
+/// of its readers may ask at once. So a batch stays here until the client asks for the one after it.
+struct Open {
+    feed: Feed,
+    /// Held from the start of a fetch or a seek until `batch` shows its result.
+    turn: tokio::sync::Mutex<()>,
+    batch: Mutex<Batch>,
+}
+
+struct Batch {
+    number: u64,
+    /// The feed's positions before and after the transactions.
+    span: [Position; 2],
+    transactions: Vec<Dynamic>,
+}
+
+impl Open {
+    fn new(feed: Feed) -> Self {
+        let batch = Batch { number: 0, span: [feed.position(); 2], transactions: Vec::new() };
+        Self { feed, turn: ().into(), batch: batch.into() }
+    }
+
+    /// Asks the hosts once, unless there is a batch after the one that the client `has`.
+    async fn fetch(&self, has: u64) -> Result<(), Error> {
+        let _turn = self.turn.lock().await;
+        if self.batch.lock().number <= has {
+            let transactions = self.feed.poll().await?;
+            let batch = &mut *self.batch.lock();
+            if !transactions.is_empty() {
+                (batch.number, batch.span[0]) = (batch.number + 1, batch.span[1]);
+            }
+            batch.span[1] = self.feed.position();
+            batch.transactions = transactions.into_iter().map(transaction).collect();
+        }
+        Ok(())
+    }
+
+    /// A seek makes an empty batch, which replaces whatever the client has not handed out.
+    async fn seek<E>(&self, seek: impl Future<Output = Result<(), E>>) -> Result<(), E> {
+        let _turn = self.turn.lock().await;
+        seek.await?;
+        let (batch, span) = (&mut *self.batch.lock(), [self.feed.position(); 2]);
+        *batch = Batch { number: batch.number + 1, span, transactions: Vec::new() };
+        Ok(())
+    }
+}
+
+impl Batch {
+    fn to_dynamic(&self, has: u64) -> Dynamic {
+        let [before, after] = self.span.map(|it| it.to_string().into());
+        let new = if self.number > has { self.transactions.clone() } else { Vec::new() };
+        Dynamic::Array(vec![self.number.into(), before, after, Dynamic::Array(new)])
+    }
+}
 
 /// No two connections give a feed the same number.
 static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
@@ -43,24 +100,29 @@ impl Feeds {
                 async move { done(tessel.drop_feed(&name).await) }.boxed()
             }
             "feed.close" => match self.0.lock().remove(&args.number()?) {
-                Some(feed) => feed.close().map(done).boxed(),
+                Some(open) => open.feed.clone().close().map(done).boxed(),
                 None => async { Ok(Dynamic::Nil) }.boxed(),
             },
             "feed.next" => {
                 let (feeds, number) = (self.clone(), args.number()?);
                 async move { feeds.next(number).await }.boxed()
             }
+            "feed.batch" => {
+                let (feeds, number, has) = (self.clone(), args.number()?, args.number()?);
+                let wants = args.number()?;
+                async move { feeds.batch(number, has, wants).await }.boxed()
+            }
             "feed.position" => {
-                let position = self.get(args.number()?)?.position();
+                let position = self.get(args.number()?)?.feed.position();
                 async move { Ok(position.to_string().into()) }.boxed()
             }
             "feed.save" => {
-                let (feed, position) = self.with_position(args)?;
-                async move { done(feed.save(position).await) }.boxed()
+                let (open, position) = self.with_position(args)?;
+                async move { done(open.feed.save(position).await) }.boxed()
             }
             "feed.seek" => {
-                let (feed, position) = self.with_position(args)?;
-                async move { done(feed.seek(position).await) }.boxed()
+                let (open, position) = self.with_position(args)?;
+                async move { done(open.seek(open.feed.seek(position)).await) }.boxed()
             }
             _ => return Err(Fault::misuse(format!("there is no request `{verb}`"))),
         })
@@ -68,8 +130,8 @@ impl Feeds {
 
     /// Saves a feed's position as part of a transaction.
     pub async fn save_in(&self, tx: &Tx, args: Arguments) -> Attempt<Dynamic> {
-        let (feed, position) = self.with_position(args)?;
-        feed.save_in(tx, position).await.map(|()| Dynamic::Nil)
+        let (open, position) = self.with_position(args)?;
+        open.feed.save_in(tx, position).await.map(|()| Dynamic::Nil)
     }
 
     /// Lets go of every feed.
@@ -80,25 +142,39 @@ impl Feeds {
     /// Looks the feed up for each poll, so that closing it ends the wait.
     async fn next(&self, number: u64) -> Reply {
         loop {
-            let transactions = self.get(number)?.poll().await?;
+            let transactions = self.get(number)?.feed.poll().await?;
             if !transactions.is_empty() {
                 return Ok(transactions.into_iter().map(transaction).collect());
             }
         }
     }
 
+    /// Waits until the latest batch has at least the number that the client `wants`.
+    async fn batch(&self, number: u64, has: u64, wants: u64) -> Reply {
+        if wants > has.saturating_add(1) {
+            return Err(Fault::misuse("`feed.batch` cannot skip a batch".to_owned()));
+        }
+        loop {
+            let open = self.get(number)?;
+            if let Some(batch) = Some(open.batch.lock()).filter(|it| it.number >= wants) {
+                return Ok(batch.to_dynamic(has));
+            }
+            open.fetch(has).await?;
+        }
+    }
+
     fn add(&self, feed: Feed) -> u64 {
         let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
-        self.0.lock().insert(number, feed);
+        self.0.lock().insert(number, Arc::new(Open::new(feed)));
         number
     }
 
-    fn get(&self, number: u64) -> Result<Feed, Error> {
+    fn get(&self, number: u64) -> Result<Arc<Open>, Error> {
         let why = "this feed has been closed, or was opened by another connection";
         self.0.lock().get(&number).cloned().ok_or_else(|| Error::Misuse(why.into()))
     }
 
-    fn with_position(&self, mut args: Arguments) -> Result<(Feed, Position), Error> {
+    fn with_position(&self, mut args: Arguments) -> Result<(Arc<Open>, Position), Error> {
         Ok((self.get(args.number()?)?, args.text()?.parse()?))
     }
 }
