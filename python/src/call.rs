@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::FutureExt;
 use pyo3::prelude::*;
-use tessel::{Dynamic, Tessel, blocking};
+use tessel::{ClusterId, DoubtId, Dynamic, Tessel, binding, blocking};
 use tessel_ffi::{GaveUp, Limit};
 use tokio::task::coop::unconstrained;
 
@@ -20,6 +20,9 @@ struct State {
     call: tessel_ffi::Call,
     /// Kept while the call may have a claim at a host, so that it can withdraw that after `close`.
     connection: Option<blocking::Tessel>,
+    cluster: ClusterId,
+    /// The id that it has been given, if it was cut short after its commit.
+    committed: Option<DoubtId>,
 }
 
 #[pymethods]
@@ -35,7 +38,7 @@ impl Call {
         }
         let reply = |attempt: Option<_>| attempt.map_or(Reply::Value(Dynamic::Nil), Reply::Attempt);
         let work = poll_fn(move |cx| {
-            let State { call, connection } = &mut *lock(&state);
+            let State { call, connection, .. } = &mut *lock(&state);
             let poll = call.poll_attempt(cx);
             connection.take_if(|_| poll.is_ready() || !call.has_operations());
             poll.map_ok(reply)
@@ -58,8 +61,8 @@ impl Call {
             .then(|| Task::new(caller, work.map(|_| Ok(Reply::Value(Dynamic::Nil))).boxed())))
     }
 
-    /// Ends the call. Returns the id of a commit that is left in doubt, or else whether a commit has
-    /// just succeeded.
+    /// Ends the call. Returns the id of a commit that may have been applied, and whether it is known
+    /// to have been.
     fn give_up(&self, py: Python) -> (Option<String>, bool) {
         let Ok((caller, state)) = self.0.get() else { return (None, false) };
         let ending = unconstrained(poll_fn(|cx| lock(state).call.poll_give_up(cx)));
@@ -80,7 +83,11 @@ impl Call {
         };
         match ended {
             GaveUp::InDoubt(id) => (Some(id.to_string()), false),
-            GaveUp::Committed => (None, true),
+            GaveUp::Committed => {
+                let State { cluster, committed, .. } = &mut *lock(state);
+                let id = committed.get_or_insert_with(|| binding::id_of_committed(*cluster));
+                (Some(id.to_string()), true)
+            }
             GaveUp::NotApplied => (None, false),
         }
     }
@@ -92,7 +99,8 @@ impl Call {
         start: impl FnOnce(Tessel, Limit) -> tessel_ffi::Call,
     ) -> PyResult<Self> {
         let tessel = caller.session.tessel()?.as_async().clone();
-        let call = start(tessel, caller.limit.clone());
-        Ok(Self(Local::new((caller, Arc::new(Mutex::new(State { call, connection: None }))))))
+        let (cluster, call) = (tessel.cluster(), start(tessel, caller.limit.clone()));
+        let state = State { call, connection: None, cluster, committed: None };
+        Ok(Self(Local::new((caller, Arc::new(Mutex::new(state))))))
     }
 }

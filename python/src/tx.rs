@@ -35,6 +35,11 @@ impl Tx {
         Ok(self.tx()?.attempt())
     }
 
+    /// See [`tessel::binding::withdrawing`].
+    fn withdrawing(&self) -> PyResult<Option<String>> {
+        Ok(tessel::binding::withdrawing(self.tx()?).map(|id| id.to_string()))
+    }
+
     fn retry(&self) -> PyResult<()> {
         self.tx()?.retry().map_err(exception)
     }

@@ -12,6 +12,7 @@ from types import CoroutineType, FunctionType, MethodType
 from . import _native
 from ._errors import BadValue, Error, Misuse, Retry, WrongType
 from ._handle import Handle, reference_of
+from ._iterators import Drawn
 from ._jobs import _seconds
 from ._later import Later, expect, type_of_items
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
@@ -64,6 +65,7 @@ class Attempt(Variables):
     __slots__ = (
         "__weakref__",
         "_actions",
+        "_drawn",
         "_ended",
         "_inexact",
         "_is_lent",
@@ -96,6 +98,8 @@ class Attempt(Variables):
         self._inexact: dict[object, Any] = twin._inexact if twin else {}
         #: The results that its commit will give, by number.
         self._laters: dict[int, Later[Any]] = twin._laters if twin else {}
+        #: Every attempt of one call has the same. A snapshot is never rerun, and has none.
+        self._drawn: Drawn | None = twin._drawn if twin else None
 
     def unchecked(self: A) -> A:
         """The same `tx`, for an object that outlives the body, such as a service or a mock.
@@ -188,7 +192,7 @@ class Attempt(Variables):
         return self._wait(task, verb, expect(self, type_of_items(sources)))
 
     def _read_many(self, cells: Iterable[Handle]) -> Any:
-        cells = list(cells)
+        cells = self._listed(cells)
 
         def revive_all(values: list[Any]) -> list[Any]:
             return [cell._revive(self, value) for value, cell in zip(values, cells, strict=True)]
@@ -272,6 +276,9 @@ class Attempt(Variables):
         import logging  # Few programs get here, and the others should not pay for it.
 
         logging.getLogger("tessel").exception("an action failed after its transaction committed")
+
+    def _listed(self, items: Iterable[Any]) -> list[Any]:
+        return list(items) if self._drawn is None else self._drawn.listed(items)
 
     def _lend(self: A) -> A:
         twin = type(self)(self._native, self)

@@ -14,6 +14,7 @@ from ._client import Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse, TooLarge
 from ._feed import Feed, ask, listed
 from ._handle import Handle
+from ._iterators import Drawn
 from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
     TArray,
@@ -297,13 +298,14 @@ class Tessel(Client):
         way. A body that is running by then gets `Timeout` from its next operation. Without a
         timeout this waits for as long as the outcome is unknown.
         """
-        call, faster = self._call(body, timeout), as_claim_later(body)
+        call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn()
         try:
             with Trace(body) as trace:
                 try:
                     attempt = _block(call.advance(None))
                     while attempt is not None:
                         tx = Tx(attempt)
+                        tx._drawn = drawn
                         trace.start_attempt(tx)
                         result, error = _run(faster or body, tx, args, kwargs)
                         trace.end_attempt(error)
@@ -399,9 +401,7 @@ class Tessel(Client):
 
         Raises `Forgotten` if the process that made the commit has been gone for some minutes.
         """
-        return results_of_committed(id) is not None or _block(
-            self._connection().resolve(id, timeout)
-        )
+        return _block(self._connection().resolve(id, timeout))
 
     def resolve_with_results(
         self, id: str, *, timeout: float | None = None
@@ -411,7 +411,7 @@ class Tessel(Client):
         They are in the order in which the body made them, and `of` gives each its type. Ask the
         connection that made the commit: any other may get an empty list.
         """
-        if (results := results_of_committed(id)) is None:
+        if (results := results_of_committed.get(id)) is None:
             results = _block(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 
@@ -468,6 +468,8 @@ def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any,
             result.close()
             raise Misuse("an async body needs a connection from `tessel.aio`")
         tx._ended = True
+        if tx._drawn:
+            tx._drawn.forget_unreachable()
         if tx._is_held():
             for seconds in pauses(tx):
                 time.sleep(seconds)

@@ -21,7 +21,7 @@ from ._attempt import Attempt, Then
 from ._errors import Closed, Error, InDoubt, Misuse, Stopped
 from ._handle import Handle, reference_of
 from ._kinds import Delay
-from ._later import id_of_committed
+from ._later import results_of_committed
 from ._running import in_body, running
 from ._typing import Any, Concatenate, ParamSpec, TypeVar
 from ._variables import Variables
@@ -180,11 +180,18 @@ def routes(addresses: Addresses | None) -> list[str]:
     return [addresses] if isinstance(addresses, str) else list(addresses)
 
 
+def doubt_of(call: _native.Call) -> str | None:
+    """Ends a call, and returns an id to resolve if its commit may have been applied."""
+    id, committed = call.give_up()
+    if id and committed and (results := call.results()):
+        results_of_committed[id] = results
+    return id
+
+
 def give_up(call: _native.Call, stop: BaseException) -> None:
     """Ends a call that `stop` has cut short. If its commit may have been applied, raises an
     `InDoubt` that still stops the program if `stop` would have."""
-    id, committed = call.give_up()
-    id = id_of_committed(call) if committed else id
+    id = doubt_of(call)
     # A coroutine that is being closed may raise nothing else, and has no caller to tell.
     if id is None or isinstance(stop, GeneratorExit) or getattr(stop, "id", None) == id:
         return

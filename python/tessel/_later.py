@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 from collections.abc import Callable, Sequence
 from types import MethodType
 
@@ -18,14 +17,9 @@ if TYPE_CHECKING:
 
 T = TypeVar("T", covariant=True)
 
-#: The id of a commit that succeeded just as its caller stopped waiting. No host remembers it.
-COMMITTED = "committed"
-
-#: Tells this process from others with the same pid.
-_SALT = os.urandom(8).hex()
-
-#: The results of such commits. Each that has any gets an id of its own.
-_of_committed: dict[str, list[Any]] = {}
+#: The results of each commit that succeeded just as its caller stopped waiting, by its doubt's id.
+#: No host remembers them.
+results_of_committed: dict[str, list[Any]] = {}
 
 
 class Later(Generic[T]):
@@ -110,21 +104,6 @@ def as_claim_later(body: Any) -> Callable[..., Any] | None:
     if type(body) is not MethodType or body.__func__ is not vars(TWorkQueue)["claim"]:
         return None
     return lambda tx, seconds: tx.claim_later(body.__self__, seconds=seconds)
-
-
-def id_of_committed(call: _native.Call) -> str:
-    if not (results := call.results()):
-        return COMMITTED
-    id = f"{COMMITTED}-{_SALT}-{os.getpid()}-{results[0][0]}"
-    _of_committed[id] = results
-    return id
-
-
-def results_of_committed(id: str) -> list[Any] | None:
-    """None, unless `id` is from `id_of_committed`."""
-    return (
-        _of_committed.get(id, []) if id.partition("-")[0] == COMMITTED and " " not in id else None
-    )
 
 
 def untyped(results: list[Any] | None) -> list[Later[Any]] | None:

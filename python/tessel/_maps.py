@@ -106,7 +106,7 @@ class TMap(Handle, Generic[K, T]):
     @operation
     def get_many(self, tx: Attempt, keys: Iterable[K], default: T | None = None) -> list[T | None]:
         """The value for each of `keys`, or else `default`, in one round trip."""
-        keys = list(keys)
+        keys = tx._listed(keys)
 
         def placed(found: list[Any]) -> list[Any]:
             values = [default] * len(keys)
@@ -122,7 +122,7 @@ class TMap(Handle, Generic[K, T]):
 
         For more than fit in a transaction, use `Tessel.load`.
         """
-        keys, values = keys_and_values(pairs_in(entries))
+        keys, values = keys_and_values(tx._listed(pairs_in(entries)))
         check_writes(keys, self._type(0))
         if tx._inexact:
             stored = list(map(partial(self._prepared, tx), keys, values))
@@ -249,4 +249,4 @@ class TRecordMap(TMap[K, T]):
     def field_many(self, tx: Attempt, keys: Iterable[K], field: str, of: Any = None) -> list[Any]:
         """The same field of several records, in one request."""
         then = of and (lambda found: [revive(it, of) for it in found])
-        return tx._ask(self, "field_many", Key(list(keys)), field, then=then)
+        return tx._ask(self, "field_many", Key(tx._listed(keys)), field, then=then)

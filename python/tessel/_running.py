@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import _signal  # type: ignore[import-not-found]  # `signal.getsignal` is far slower.
 from contextvars import ContextVar
+from types import CodeType
 
 from ._errors import Retry
 from ._typing import TYPE_CHECKING
@@ -21,7 +22,7 @@ def in_body() -> bool:
 
 
 def is_from_signal(error: BaseException) -> bool:
-    """Whether a signal's handler raised `error`.
+    """Whether a signal's handler raised `error`, or gevent threw it into a waiting greenlet.
 
     What a body raises is discarded with a branch or an attempt that has retried. But a handler will
     not raise its error again when the body reruns, so that must end the call.
@@ -31,6 +32,8 @@ def is_from_signal(error: BaseException) -> bool:
     codes, trace = set(), error.__traceback__
     while trace:
         codes.add(id(trace.tb_frame.f_code))
+        if not trace.tb_next and _is_greenlet_switch(trace.tb_frame.f_code):
+            return True
         trace = trace.tb_next
     for handler in filter(callable, map(_signal.getsignal, range(1, _signal.NSIG))):
         function = getattr(handler, "func", handler)  # It may be a `partial`.
@@ -38,3 +41,7 @@ def is_from_signal(error: BaseException) -> bool:
             if id(getattr(it, "__code__", None)) in codes:
                 return True
     return False
+
+
+def _is_greenlet_switch(code: CodeType) -> bool:
+    return "gevent" in code.co_filename and code.co_name.endswith("switch")

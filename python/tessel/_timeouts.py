@@ -17,6 +17,7 @@ from types import CoroutineType, FrameType, GeneratorType, coroutine
 from typing import Any
 
 from ._errors import InDoubt, Interruption, Misuse
+from ._running import in_body
 
 #: For how many turns of the loop a cancelled `gather` lets the cancellation spread. It needs one or
 #: two to pass through each nested `TaskGroup` or `wait_for`.
@@ -37,6 +38,21 @@ class Cancelled(InDoubt, asyncio.CancelledError, metaclass=Interruption):
 
 class _Tasks(list[Any]):
     """The tasks that a wrapper is waiting for. A search for doubts finds them in its frame."""
+
+
+class Ending:
+    """A call that may have committed, and that waits once more before it tells its caller.
+
+    It is withdrawing a claim, or running its actions. A search for doubts finds this in its frame.
+    """
+
+    def __init__(
+        self, doubt: Callable[[], str | None], soon: asyncio.Future[None] | None = None
+    ) -> None:
+        #: Gives the commit's id, if one was sent.
+        self.doubt = doubt
+        #: Is done when the wait ends, if that wait is short.
+        self.soon = soon
 
 
 def show_doubts() -> None:
@@ -187,7 +203,7 @@ def _inside(it: Any) -> Iterable[Any]:
     elif isinstance(it, _Tasks):
         inner = it
     elif isinstance(it, (CoroutineType, GeneratorType, FrameType)):
-        kinds = (asyncio.CancelledError, _Tasks, CoroutineType, GeneratorType, FrameType)
+        kinds = (asyncio.CancelledError, _Tasks, Ending, CoroutineType, GeneratorType, FrameType)
         inner = [part for part in gc.get_referents(it) if isinstance(part, kinds)]
     elif asyncio.isfuture(it):
         inner = [*getattr(it, "_children", ()), *_state_of(it)]
@@ -206,15 +222,25 @@ def _is_group(error: BaseException) -> bool:
     return any(kind.__name__ == "BaseExceptionGroup" for kind in type(error).__mro__)
 
 
-def _doubts_in(*places: Any) -> list[InDoubt]:
-    """One doubt for each call."""
+def _search(*places: Any) -> Iterable[Any]:
     seen: dict[int, Any] = {}
     pending = list(reversed(places))
     while pending:
         if id(it := pending.pop()) not in seen:
             seen[id(it)] = it
             pending += reversed(list(_inside(it)))
-    return [it for it in seen.values() if isinstance(it, InDoubt) and not hasattr(it, "_parts")]
+    return seen.values()
+
+
+def _doubts_in(*places: Any) -> list[InDoubt]:
+    """One doubt for each call."""
+    doubts: dict[str, InDoubt] = {}
+    for it in _search(*places):
+        if isinstance(it, InDoubt) and not hasattr(it, "_parts"):
+            doubts.setdefault(it.id, it)
+        elif isinstance(it, Ending) and (id := it.doubt()):
+            doubts.setdefault(id, InDoubt(id))
+    return list(doubts.values())
 
 
 def _join(kind: type[InDoubt], doubts: list[InDoubt]) -> InDoubt:
@@ -236,19 +262,49 @@ def _raise_doubts(error: BaseException, *places: Any) -> None:
 
 def _add_doubts(failures: Any, *places: Any) -> None:
     """Raises an exception group with a doubt added, unless it shows all in `places` already."""
-    shown = _doubts_in(failures)
-    if hidden := [it for it in _doubts_in(*places) if it not in shown]:
+    shown = {it.id for it in _doubts_in(failures)}
+    if hidden := [it for it in _doubts_in(*places) if it.id not in shown]:
         raise failures.derive([*failures.exceptions, _join(InDoubt, hidden)]) from None
 
 
 @coroutine
-def _spread(gathering: Any) -> Generator[None, None, None]:
-    """A cancelled `gather` ends with its first task, when the others may not have heard yet."""
-    children = _Tasks(getattr(gathering, "_children", ()))
+def _spread(cancelled: Any) -> Generator[Any, None, None]:
+    """Lets a cancellation reach every call inside a task or a `gather`, and claims be withdrawn.
+
+    A cancelled `gather` ends with its first task, when the others may not have heard yet.
+    """
+    children = _Tasks(getattr(cancelled, "_children", [cancelled]))
+    yield from _take_turns(children)
+    endings = [it for it in _search(children) if isinstance(it, Ending)] if unsettled else []
+    if withdrawals := [it.soon for it in endings if it.soon]:
+        yield from asyncio.wait(withdrawals).__await__()
+        yield from _take_turns(children)
+
+
+def _take_turns(children: _Tasks) -> Generator[None, None, None]:
+    """A further cancellation is raised only at the end, when the calls have made their doubts."""
+    again = []
     for _ in range(_TURNS):
         if not unsettled or all(child.done() for child in children):
-            return
-        yield
+            break
+        try:
+            yield
+        except asyncio.CancelledError as error:
+            again = [error]
+    if again:
+        raise again.pop()
+
+
+def cancellations() -> int:
+    """How many cancellations of this task are not yet dealt with. Python 3.10 does not count."""
+    return int(getattr(asyncio.current_task(), "cancelling", int)())
+
+
+async def raise_lost_cancellation() -> None:
+    """Raises a cancellation that a body has swallowed, or has replaced with an error of its own."""
+    for _ in range(2):
+        await asyncio.sleep(0)  # anyio cancels again, with a message that its scope looks for.
+    raise asyncio.CancelledError
 
 
 def _wrap_gathering(original: Any) -> Any:
@@ -263,6 +319,8 @@ def _wrap_gathering(original: Any) -> Any:
                     _raise_doubts(again, error, gathering)
                     raise
                 _raise_doubts(error, gathering)
+                if not isinstance(error, asyncio.CancelledError) and in_body():
+                    raise asyncio.CancelledError from error  # An error may go with its attempt.
             raise
         # With `return_exceptions`, a task that was cancelled by itself gives a new, plain error.
         for index, child in enumerate(gathering._children):
@@ -289,6 +347,7 @@ def _wrap_abort(original: Any) -> Any:
 def _wrap_group(original: Any) -> Any:
     async def exit(group: Any, kind: Any, error: BaseException | None, traceback: Any) -> Any:
         aborted = vars(group).setdefault("_tessel_aborted", _Tasks())
+        had_failed = group._parent_cancel_requested
         try:
             return await original(group, _plain(kind), error, traceback)
         except asyncio.CancelledError as stop:
@@ -298,6 +357,11 @@ def _wrap_group(original: Any) -> Any:
             _add_doubts(failures, error, aborted)
             raise
         finally:
+            # Before Python 3.13, a task that fails during the exit leaves its parent counted as
+            # cancelled. A call goes by that count.
+            is_miscounted = sys.version_info < (3, 13) and group._parent_cancel_requested
+            if is_miscounted and not had_failed and in_body():
+                asyncio.current_task().uncancel()  # type: ignore[union-attr]
             aborted.clear()
             del error, traceback  # They hold this frame.
 
@@ -321,7 +385,11 @@ def _wrap_cancel(original: Any) -> Any:
         kind = Cancelled if isinstance(sys.exc_info()[1], asyncio.CancelledError) else InDoubt
         watched = _Tasks([task])
         try:
-            await original(task, *args, **options)
+            try:
+                await original(task, *args, **options)
+            except asyncio.CancelledError:
+                await _spread(task)
+                raise
             await _spread(task)
         except asyncio.CancelledError as again:
             _raise_doubts(again, watched)

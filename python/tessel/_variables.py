@@ -183,7 +183,7 @@ class Variables(ABC):
 
         With `None`, it lies on every host, and follows the cluster as that grows.
         """
-        return self._create("spread_map", None, [_listed(hosts)], *of)
+        return self._create("spread_map", None, [self._hosts(hosts)], *of)
 
     def spread_array(
         self, hosts: Iterable[int] | None, length: int, fill: Any = None, *, of: Any = None
@@ -191,13 +191,15 @@ class Variables(ABC):
         """As `array`, but spread over `hosts`, or over the cluster if that is `None`."""
         of = of or type_of(fill)
         check_write(fill, of, is_first=True)
-        return self._create("spread_array", None, [_listed(hosts), length, fill], of and TVar[of])
+        return self._create(
+            "spread_array", None, [self._hosts(hosts), length, fill], of and TVar[of]
+        )
 
     def spread_counters(
         self, hosts: Iterable[int] | None, length: int, fill: int = 0
     ) -> TSpreadArray[TCounter]:
         """As `counters`, but spread over `hosts`, or over the cluster if that is `None`."""
-        return self._create("spread_counters", None, [_listed(hosts), length, fill])
+        return self._create("spread_counters", None, [self._hosts(hosts), length, fill])
 
     @overload
     def copied(self, hosts: Iterable[int], value: Any, *, of: type[T]) -> TCopied[T]: ...
@@ -212,7 +214,7 @@ class Variables(ABC):
         """
         of = of or type_of(value)
         check_write(value, of, is_first=True)
-        return self._create("copied", None, [list(hosts), value], of)
+        return self._create("copied", None, [self._listed(hosts), value], of)
 
     def record_map(
         self, counters: list[str], *, of: tuple[Any, ...] = (), host: int | None = None
@@ -224,7 +226,7 @@ class Variables(ABC):
         self, hosts: Iterable[int] | None, counters: list[str], *, of: tuple[Any, ...] = ()
     ) -> TRecordMap[Any, Any]:
         """As `record_map`, but spread over `hosts`, or over the cluster if that is `None`."""
-        return self._create("spread_record_map", None, [_listed(hosts), counters], *of)
+        return self._create("spread_record_map", None, [self._hosts(hosts), counters], *of)
 
     def ordered_map(
         self,
@@ -250,7 +252,7 @@ class Variables(ABC):
         of: tuple[Any, ...] = (),
     ) -> TOrderedMap[Any, Any]:
         """As `ordered_map`, but spread over `hosts`, or over the cluster if that is `None`."""
-        arguments = [_listed(hosts), dict(indexes or {}), counters]
+        arguments = [self._hosts(hosts), dict(indexes or {}), counters]
         return self._create("spread_ordered_map", None, arguments, *of)
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
@@ -305,9 +307,11 @@ class Variables(ABC):
         then: Callable[[Any], Any] | None = None,
     ) -> Any: ...
 
+    def _listed(self, items: Iterable[Any]) -> list[Any]:
+        return list(items)
 
-def _listed(hosts: Iterable[int] | None) -> list[int] | None:
-    return None if hosts is None else list(hosts)
+    def _hosts(self, hosts: Iterable[int] | None) -> list[int] | None:
+        return None if hosts is None else self._listed(hosts)
 
 
 def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:

@@ -39,12 +39,13 @@ import tessel
 from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
-from ._client import Addresses, Client, Folder, give_up, routes, transactional
+from ._client import Addresses, Client, Folder, doubt_of, give_up, routes, transactional
 from ._deferred import Deferred
 from ._errors import Closed, InDoubt, TooLarge
 from ._feed import AsyncFeed as Feed
 from ._feed import ask, listed
 from ._handle import Handle
+from ._iterators import Drawn
 from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
     TArray,
@@ -65,7 +66,16 @@ from ._load import Load, Progress
 from ._running import is_from_signal, running
 from ._scope import Scopes
 from ._snapshot import next_page, revive_and_forget
-from ._timeouts import Cancelled, refuse_anyio_3, show_doubts, unsettled, watch_anyio
+from ._timeouts import (
+    Cancelled,
+    Ending,
+    cancellations,
+    raise_lost_cancellation,
+    refuse_anyio_3,
+    show_doubts,
+    unsettled,
+    watch_anyio,
+)
 from ._tracing import Trace
 from ._values.overwriting import Loss
 
@@ -361,7 +371,7 @@ class Tessel(Client):
         `asyncio.wait_for` and `asyncio.timeout` then raise an `InDoubt`, not a `TimeoutError`.
         """
         refuse_anyio_3()
-        call, faster = self._call(body, timeout), as_claim_later(body)
+        call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn()
         unsettled.add(id(call))
         try:
             with Trace(body) as trace:
@@ -369,13 +379,14 @@ class Tessel(Client):
                     attempt = await complete(call.advance(None))
                     while attempt is not None:
                         tx = Tx(attempt)
+                        tx._drawn = drawn
                         trace.start_attempt(tx)
                         result, error = await _run(faster or body, tx, args, kwargs)
                         trace.end_attempt(error)
                         attempt = await complete(call.advance(error is None))
                 except BaseException as stop:
-                    if isinstance(stop, asyncio.CancelledError):
-                        await _withdraw(call)
+                    if isinstance(stop, asyncio.CancelledError) and (task := call.withdraw()):
+                        await _withdraw(task, tx)
                     give_up(call, stop)  # The trace must see the doubt.
                     raise
                 if error is not None:
@@ -386,7 +397,7 @@ class Tessel(Client):
             if tx._laters:
                 deliver(call, tx)
             if tx._actions:
-                await _run_actions(tx)
+                await _run_actions(tx, Ending(lambda: doubt_of(call)))
             return result.get() if faster else result
         except BaseException as stop:
             give_up(call, stop)
@@ -447,15 +458,13 @@ class Tessel(Client):
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
-        return results_of_committed(id) is not None or await complete(
-            self._connection().resolve(id, timeout)
-        )
+        return await complete(self._connection().resolve(id, timeout))
 
     async def resolve_with_results(
         self, id: str, *, timeout: float | None = None
     ) -> list[Later[Any]] | None:
         """See `tessel.Tessel.resolve_with_results`."""
-        if (results := results_of_committed(id)) is None:
+        if (results := results_of_committed.get(id)) is None:
             results = await complete(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 
@@ -486,17 +495,23 @@ class Tessel(Client):
         return complete(task)
 
 
-async def _withdraw(call: _native.Call) -> None:
+async def _withdraw(task: _native.Task, tx: Tx) -> None:
     """Waits a moment for a claim to leave its host. If this is cut short, `give_up` blocks."""
+    withdrawn: asyncio.Future[None] = asyncio.Future()
+    _ending = Ending(tx._native.withdrawing, withdrawn)
     try:
-        if task := call.withdraw():
-            await complete(task)
+        await complete(task)
     except (asyncio.CancelledError, Closed):
         return
+    finally:
+        withdrawn.set_result(None)
 
 
-async def _run_actions(tx: Tx) -> None:
-    """An interruption or a cancellation ends one action, and is raised once the others have run."""
+async def _run_actions(tx: Tx, ending: Ending | None = None) -> None:
+    """An interruption or a cancellation ends one action, and is raised once the others have run.
+
+    Whoever stops waiting before then finds `ending` in this frame.
+    """
     interruption = None
     for action in tx._actions:
         try:
@@ -514,7 +529,7 @@ async def _run_actions(tx: Tx) -> None:
 async def _run(
     body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
 ) -> tuple[Any, Exception | None]:
-    token = None
+    token, cancelled = None, cancellations()
     try:
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
         result = await _settle(body(tx._lend(), *args, **kwargs))
@@ -522,14 +537,20 @@ async def _run(
         if tx._deferred.writes:
             await tx._deferred.finish()
         tx._scopes.require_finished()
+        if tx._drawn:
+            tx._drawn.forget_unreachable()
         if tx._is_held():
             for seconds in pauses(tx):
                 await asyncio.sleep(seconds)
             tx._scopes.require_finished()
+        if cancellations() > cancelled:
+            await raise_lost_cancellation()
         return result, None
     except Exception as error:
         if is_from_signal(error):
             raise
+        if cancellations() > cancelled:
+            await raise_lost_cancellation()
         return None, error
     finally:
         tx._ended = True

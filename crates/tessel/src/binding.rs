@@ -66,6 +66,19 @@ pub fn committed_at(tx: &Tx) -> Option<u64> {
     tx.notes.lock().committed_at.map(|timestamp| timestamp.0)
 }
 
+/// The id of a [shared](share) attempt's claim, once its call has been given up and has begun to
+/// withdraw that claim.
+pub fn withdrawing(tx: &Tx) -> Option<crate::DoubtId> {
+    tx.notes.lock().withdrawing.clone().map(crate::DoubtId)
+}
+
+/// A new id that any program resolves as committed. It is for a call that has succeeded, but whose
+/// caller was interrupted before it could hear that.
+pub fn id_of_committed(cluster: crate::ClusterId) -> crate::DoubtId {
+    let unique = getrandom::u64().expect("the system has random numbers");
+    crate::DoubtId(worker::InDoubt::committed(cluster, unique))
+}
+
 /// Ends an attempt whose call has passed its limit. Its operations fail from now on, and no
 /// [`Branch`] can catch that.
 pub fn time_out(tx: &Tx) {

@@ -52,6 +52,8 @@ pub struct Tx {
 pub(crate) struct Notes {
     pub(crate) actions: Vec<Action>,
     pub(crate) committed_at: Option<tessel_wire::Timestamp>,
+    /// The attempt's claim, once its call has begun to withdraw that.
+    pub(crate) withdrawing: Option<worker::InDoubt>,
     /// When the attempt first looked at a [`Delay`](crate::Delay).
     pub(crate) now: Option<Instant>,
     /// When the first of the delays that it found running ends.

@@ -22,6 +22,14 @@ pub struct InDoubt {
     pub hosts: Vec<HostId>,
 }
 
+impl InDoubt {
+    /// An id for a commit that is known to have succeeded, and that its hosts may have forgotten. It
+    /// names no participants, so it is resolved without asking anyone.
+    pub fn committed(cluster: ClusterId, unique: u64) -> Self {
+        Self { cluster, id: TxId::new(Timestamp(0), SessionId(unique), []), hosts: Vec::new() }
+    }
+}
+
 impl std::error::Error for InDoubt {}
 
 impl fmt::Display for InDoubt {
@@ -51,7 +59,10 @@ fn parse(text: &str) -> Option<InDoubt> {
             session: SessionId(hex(session)?),
             seal: hex(seal)?,
         },
-        hosts: hosts.split('.').map(|host| host.parse().ok().map(HostId)).collect::<Option<_>>()?,
+        hosts: hosts
+            .split_terminator('.')
+            .map(|host| host.parse().ok().map(HostId))
+            .collect::<Option<_>>()?,
     };
     doubt.id.is_sealed_to(doubt.hosts.iter().copied()).then_some(doubt)
 }

@@ -52,6 +52,9 @@ impl Worker {
         if found != doubt.cluster {
             return Err(Error::WrongCluster { expected: doubt.cluster, found });
         }
+        if doubt.hosts.is_empty() {
+            return Ok((Resolution::Committed(doubt.id.born), Vec::new()));
+        }
         let ask = || self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() });
         let resolution = match through_outages(ask).await? {
             Response::Returned(it) => {

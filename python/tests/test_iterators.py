@@ -1,0 +1,70 @@
+"""An iterator that an operation is given has the same items in every attempt and branch."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+from test_aio import asynchronous
+
+import tessel
+
+
+@pytest.fixture
+def twice(t):
+    """Runs a body whose first attempt loses a conflict."""
+    version = t.var(0)
+
+    def conflicting(tx, body):
+        version.write(tx, version.read(tx) + 1)
+        if tx.attempt == 1:
+            pool.submit(t.atomically, version.modify, lambda it: it + 1).result()
+        return body(tx), tx.attempt
+
+    def run(body):
+        result, attempts = t.atomically(conflicting, body)
+        assert attempts > 1
+        return result
+
+    with ThreadPoolExecutor(1) as pool:
+        yield run
+
+
+def test_a_rerun_gets_the_items_again(t, twice):
+    lots = t.record_map(["count"])
+    pairs = zip("ab", [{"count": 1}, {"count": 2}], strict=True)
+    assert twice(lambda tx: lots.insert_many(tx, pairs)) == 2
+    keys = iter("ba")
+    assert twice(lambda tx: lots.get_many(tx, keys)) == [{"count": 2}, {"count": 1}]
+    keys = iter("ba")
+    assert twice(lambda tx: lots.field_many(tx, keys, "count")) == [2, 1]
+    cells = iter([t.var(3)])
+    assert twice(lambda tx: tx.read_many(cells)) == [3]
+
+
+@asynchronous
+async def test_a_later_branch_gets_the_items_again(t, cluster):
+    lots, pairs = await t.map(), enumerate("ab")
+
+    async def abandoned(tx):
+        await lots.insert_many(tx, pairs)
+        tx.retry()
+
+    await t.atomically(lambda tx: tx.or_else(abandoned, lambda tx: lots.insert_many(tx, pairs)))
+    assert await t.atomically(lots.len) == 2
+
+
+def test_an_iterator_that_the_body_makes_may_hold_its_tx(t):
+    lots, cells = t.map(), [t.var("a")]
+    assert t.atomically(lambda tx: lots.get_many(tx, map(tx.read, cells))) == [None]
+
+
+def test_the_rest_of_an_iterator_that_failed_is_not_taken_for_the_whole(t):
+    lots, keys = t.map(), map(int, "1x2")
+
+    def body(tx):
+        with suppress(ValueError):
+            lots.get_many(tx, keys)
+        return lots.get_many(tx, keys)
+
+    with pytest.raises(tessel.Misuse, match="failed part of the way"):
+        t.atomically(body)
