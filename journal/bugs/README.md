@@ -75,6 +75,12 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Transactions in the clients
 
+- [A timeout around `gather` hid an applied take](timeout-hides-a-deferred-take.md).
+- [A timeout around `gather` hid a commit whose actions were running](timeout-hides-a-commit-with-actions.md).
+- [A timeout of asyncio or gevent was lost with a retry](cancellation-lost-with-a-retry.md).
+- [Only Python could resolve a call that was interrupted after its commit](doubt-only-python-resolves.md).
+- [`insert_many` of an iterator stored nothing after a conflict](iterator-used-up-by-an-attempt.md).
+- [A feed that was shared or interrupted skipped transactions](shared-feed-skips-transactions.md).
 - [A call that left a batch had seen a later commit without an earlier one](attempt-saw-commits-out-of-order.md).
 - [Two calls of `modify` in one body committed one change](concurrent-modify.md).
 - [Tasks and joined futures in a Rust body lost writes, or kept undone ones](tasks-in-a-rust-body.md).
