@@ -12,7 +12,7 @@ from types import CoroutineType, FunctionType, MethodType
 from . import _native
 from ._errors import BadValue, Error, Misuse, Retry, WrongType
 from ._handle import Handle, reference_of
-from ._iterators import Drawn
+from ._iterators import Draw, Drawn
 from ._jobs import _seconds
 from ._later import Later, expect, type_of_items
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
@@ -277,8 +277,8 @@ class Attempt(Variables):
 
         logging.getLogger("tessel").exception("an action failed after its transaction committed")
 
-    def _listed(self, items: Iterable[Any]) -> list[Any]:
-        return list(items) if self._drawn is None else self._drawn.listed(items)
+    def _listed(self, items: Iterable[Any], draw: Draw = iter) -> list[Any]:
+        return list(draw(items)) if self._drawn is None else self._drawn.listed(items, draw)
 
     def _lend(self: A) -> A:
         twin = type(self)(self._native, self)

@@ -8,12 +8,13 @@ that iterator. It behaves as a list would.
 from __future__ import annotations
 
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from ._errors import Misuse
-from ._typing import Any, TypeVar
+from ._typing import Any
 
-T = TypeVar("T")
+#: How an operation goes through what it is given.
+Draw = Callable[[Any], Iterator[Any]]
 
 
 class _Entry:
@@ -34,12 +35,12 @@ _ONLY_THE_ENTRY = _Entry(iter([])).holders()
 class Drawn(dict[int, _Entry]):
     """What one call has drawn from each iterator, by the iterator's `id`."""
 
-    def listed(self, items: Iterable[T]) -> list[T]:
+    def listed(self, items: Iterable[Any], draw: Draw) -> list[Any]:
         if not isinstance(items, Iterator):
-            return list(items)
+            return list(draw(items))
         if (entry := self.get(id(items))) is None:
             entry = self[id(items)] = _Entry(items)
-            entry.items = list(items)
+            entry.items = list(draw(items))
         if entry.items is None:
             raise Misuse("this iterator failed part of the way, earlier in the same call")
         return list(entry.items)

@@ -122,7 +122,7 @@ class TMap(Handle, Generic[K, T]):
 
         For more than fit in a transaction, use `Tessel.load`.
         """
-        keys, values = keys_and_values(tx._listed(pairs_in(entries)))
+        keys, values = keys_and_values(tx._listed(entries, pairs_in))
         check_writes(keys, self._type(0))
         if tx._inexact:
             stored = list(map(partial(self._prepared, tx), keys, values))
