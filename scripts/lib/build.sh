@@ -42,11 +42,12 @@ build_next() {
     RUSTFLAGS="${RUSTFLAGS:-} --cfg next_format -D warnings" build_unoptimised "$target/next"
 }
 
-has_released() {
-    git cat-file -e "$RELEASED^{commit}" 2>/dev/null
-}
-
 build_released() {
+    if ! git cat-file -e "$RELEASED^{commit}" 2>/dev/null; then
+        echo "The last release is built from commit $RELEASED, which this checkout lacks." >&2
+        echo "Use a full clone, or run: git fetch --unshallow" >&2
+        return 1
+    fi
     mkdir -p "$target/released/source"
     git archive "$RELEASED" | tar --extract --directory "$target/released/source"
     TESSEL_COMMIT=$RELEASED build_unoptimised "$target/released" \

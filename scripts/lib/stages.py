@@ -74,10 +74,6 @@ def shell(command: str) -> list[str]:
     return ["sh", "-euc", f". scripts/lib/build.sh; . scripts/lib/tools.sh; {command}"]
 
 
-def holds(condition: str) -> bool:
-    return subprocess.run(shell(condition), cwd=ROOT).returncode == 0
-
-
 def execute(name: str, kind: Kind, command: str) -> tuple[bool, float]:
     """Returns whether the command passed, and the seconds of CPU that it took."""
     with log_of(name).open("w") as log:
