@@ -333,6 +333,23 @@ fn a_claim_that_no_one_waits_for_takes_no_item() {
     }
 }
 
+/// A call is dropped while its claim's result is on its way. The question that was to withdraw the
+/// claim is delayed until the host has forgotten the commit.
+#[test]
+fn withdrawal_ends_before_release() {
+    needs(rules::WithdrawalEndsBeforeRelease, &[Promise::Saved], |world| {
+        let [jobs] = queues(world, [1])?;
+        world.keep_in_place(1);
+        world.call_with(1, [claim(&[jobs])], Patience::WalksAway(ms(50)));
+        world.run_for(ms(30));
+        world.inflict(Fault::StallConnection(1, ms(30)));
+        world.hold(|packet| matches!(packet.request(), Some(Request::QueryAndFence(_))));
+        transact(world, 0, [Put(jobs)])?;
+        world.run_for(ms(2000));
+        release(world)
+    });
+}
+
 /// The claim's own undecided put keeps its guard from being seen to be empty.
 #[test]
 fn a_claim_that_moves_its_item_into_its_guard_is_prompt() {

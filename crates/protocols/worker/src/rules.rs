@@ -112,6 +112,8 @@ tessel_base::rules! {
     DeferredStepsComeLast,
     /// A commit whose results hold references is released only on a connection that its decider has enrolled.
     ReleasesFollowHolds,
+    /// The request that withdraws a claim is cancelled before that claim's commit is released.
+    WithdrawalEndsBeforeRelease,
 
     // The feed.
 

@@ -4,6 +4,8 @@
 //! - A commit is sent only once. After that, a `Resolve` is sent wherever it would be repeated.
 //! - A commit that has been sent ends in its outcome or in doubt, never in an error.
 //! - A commit is released only if it succeeded and no `InDoubt` for it was returned.
+//! - No request for a commit's outcome is open when it is released. A host that has forgotten the
+//!   commit would answer that it was never applied.
 
 mod credits;
 mod deferred;
@@ -239,6 +241,7 @@ impl Session {
                     self.last_id.0 += 1;
                     let request = Request::Resolve { id: *commit, hosts: hosts.to_vec() };
                     self.notices.push(FromWorker { id: self.last_id, request });
+                    open.withdrawal = Some(self.last_id);
                 }
             }
             _ => drop(self.cancel(id)),
@@ -301,10 +304,15 @@ impl Session {
 
     /// Forgets a request that has ended, and returns its response.
     pub fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
-        let Some(Open { stage: Stage::Ended(result), left, wanted, .. }) = self.open.remove(&id)
+        let Some(Open { stage: Stage::Ended(result), left, wanted, withdrawal, .. }) =
+            self.open.remove(&id)
         else {
             unreachable!("only a request that has ended is retired");
         };
+        if let Some(id) = withdrawal.filter(|_| crate::rules::WithdrawalEndsBeforeRelease.kept()) {
+            // Notices are sent before releases.
+            self.notices.push(FromWorker { id, request: Request::Cancel });
+        }
         if let (Some((id, hosts)), Ok(response)) = (left, &result)
             && let Some(timestamp) = response.committed_at()
         {
@@ -364,6 +372,7 @@ impl Session {
         self.credits.forget_set_aside();
         self.releases.disconnected();
         for (&id, open) in self.open.iter_mut() {
+            open.withdrawal = None;
             if !matches!(open.stage, Stage::Ended(_)) {
                 open.unsend();
                 self.unsent.push_back(id);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessel_wire::deferred::Unmet;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, Format, HostId, Part, Query, Refusal, TxId};
+use tessel_wire::{Answer, Format, HostId, Part, Query, Refusal, RequestId, TxId};
 
 use super::holds::Holds;
 use super::room::Need;
@@ -28,6 +28,8 @@ pub struct Open {
     resolving: bool,
     /// Whether it is a claim that may be waiting for an item. Until it is in doubt it counts as a park.
     pub stands: bool,
+    /// The second request for its outcome, if its call was dropped while it stood.
+    pub withdrawal: Option<RequestId>,
     had_operations: bool,
     /// Whether a call still wants the response. Only a commit outlives its call.
     pub wanted: bool,
@@ -46,6 +48,7 @@ impl Open {
         Self {
             need,
             stands: request.may_stand(),
+            withdrawal: None,
             had_operations,
             request,
             enrolled_at,
