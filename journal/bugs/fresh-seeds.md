@@ -45,9 +45,7 @@ looked for a cause only among commits that ended after the call began, and so re
 
 ## The last run
 
-With the release's protocols, 100,500 seeds ran from 60,000,000, in eleven mixes of modes. Three failed, and still do.
+With the release's protocols, 100,500 seeds ran from 60,000,000, in eleven mixes of modes. Three failed.
 
-- **`--deferred --kinds`, 60009021:** a commit "has two outcomes". A call was dropped while its claim stood, so its session asked for the outcome, which withdraws a claim. The claim had just committed, and the session released it.
-  The host forgot it before the question was repeated, and then answered that it had no record. A session ignores the answer to that question, so no caller was told. The session should hold the release back until then.
-- **`--deferred --kinds`, 60003752** has the same sequence of messages. Both seeds fail at `edadd03d` too.
-- **`--deferred --sponsors`, 60009058:** a body "read on past" a deferred step. It counted a queue from which it had taken its own item. That take had already shown it the count, so the check is probably wrong.
+- **`--deferred --kinds`, 60009021 and 60003752:** a commit "has two outcomes". [The session was wrong](released-while-being-asked-about.md).
+- **`--deferred --sponsors`, 60009058:** a body "read on past" a deferred step. [The check was wrong](own-pop-was-no-read.md).

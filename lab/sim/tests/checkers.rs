@@ -267,6 +267,22 @@ fn a_new_read_after_a_deferred_take_that_would_have_retried_is_noticed() {
     }
 }
 
+/// The pop shows that the queue was empty. The count shows nothing more, so it may follow a deferred
+/// take that would have retried. The pop may not.
+#[test]
+fn popping_ones_own_item_counts_as_reading_the_queue() {
+    tells_apart(Promise::Consistent, |story, flawed| {
+        let bag = VarId { serial: 2, ..THING.var };
+        let queue = Op::On(THING, Act::Create(Thing::Queue([].into(), None)));
+        story.commit(0, 5, &[queue, Op::On(bag.head(), Act::Create(Thing::Bag(Vec::new())))]);
+        let ops = [put("a"), pop("a"), Op::On(THING, Act::Count(0))];
+        let call = story.call(10, &ops[..if flawed { 2 } else { 3 }], End::Abandoned);
+        let take = Deferred::Take(vec![Items::Bag(bag)], Vec::new());
+        call.attempts[0].deferred.push((take, Later::default()));
+        story.0.deferred_after.insert((1, 0), if flawed { 1 } else { 2 });
+    });
+}
+
 #[test]
 fn write_skew_is_noticed() {
     tells_apart(Promise::InOrder, |story, flawed| {

@@ -83,15 +83,16 @@ fn reads_past_deferral(history: &History, id: AttemptId) -> Option<(&[Op], &[Op]
     let attempt = history.attempt(id);
     let own = &attempt.ops[..attempt.returned.map_or(attempt.ops.len(), |it| it.1)];
     let (before, after) = own.split_at(*history.deferred_after.get(&id)?);
-    // A body may read what it has created, and take what it has added or put, without asking a host.
+    // A body may read what it has created, and take what it has added to a counter, without asking a
+    // host. It pops its own item only once it has read that no other is there.
     let made = model::keys(own, |act| matches!(act, Act::Create(_)));
     let read = |ops| {
         let (mut ops, mut fed) = (without_reads_of_own_writes(ops), BTreeSet::new());
         ops.retain(|op| {
-            if let Op::On(key, Act::Add(_) | Act::Put(_)) = op {
+            if let Op::On(key, Act::Add(_)) = op {
                 fed.insert(*key);
             }
-            !matches!(op, Op::On(key, Act::Take(_) | Act::Pop(_) | Act::Overflow(_)) if fed.contains(key))
+            !matches!(op, Op::On(key, Act::Take(_) | Act::Overflow(_)) if fed.contains(key))
         });
         ops.retain(
             |op| !matches!(op, Op::On(key, act) if made.contains(key) && *act != Act::NotFound),
