@@ -41,7 +41,8 @@ simulator's check nearly does. Any later change must wake it, and so must every 
 ## A range that a deposed leader answered
 
 In `--trees`, seed 3663, a call read an empty range from a deposed leader and parked. It was woken once its node reached the new leader, where the range had entries. The check
-looked for a cause only among commits that ended after the call began, and so reported a wake for nothing. It now also accepts a wake if the parked answer was once true, and a commit has made it false.
+looked for a cause only among commits that ended after the call began, and so reported a wake for nothing. It now also accepts a wake if the parked answer was once true, and a commit has made it false,
+[but only if a deposed leader did answer](range-wakeup-excused.md).
 
 ## The last run
 

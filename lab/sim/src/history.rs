@@ -77,6 +77,10 @@ pub struct History {
     pub(crate) copied: CopiedVariables,
     /// The tables that have trees. Their own checker judges the calls on them, so only those calls' commits are noted here.
     pub(crate) trees: Vec<VarId>,
+    /// In runs with trees, which workers were sent an answer by a leader that had a successor, and when.
+    pub(crate) deposed_answers: Vec<(usize, Time)>,
+    /// In those runs, the hosts that each worker's unanswered request reads from.
+    read_from: FxHashMap<(usize, RequestId), Vec<HostId>>,
     /// The latest term in which each host has had a leader.
     terms: FxHashMap<HostId, Term>,
     /// When each worker was last sent anything.
@@ -385,6 +389,10 @@ impl History {
                     self.note_own_call(worker, *priority);
                 }
                 self.queried.insert((worker, message.id), *priority);
+                if !self.trees.is_empty() {
+                    let hosts = queries.iter().map(|(host, _)| *host).collect();
+                    self.read_from.insert((worker, message.id), hosts);
+                }
                 match queries.first() {
                     Some((_, Query::Confirm { .. })) => {
                         // A host that was extended may be asked from before the view's start.
@@ -446,7 +454,18 @@ impl History {
         }
     }
 
+    fn note_if_deposed(&mut self, worker: usize, message: &ToWorker) {
+        let Some(hosts) = self.read_from.remove(&(worker, message.id)) else { return };
+        let Response::Answers(answers) = &message.response else { return };
+        for (host, answer) in hosts.iter().zip(answers) {
+            if matches!(answer, Answer::Read { term, .. } if Some(term) < self.terms.get(host)) {
+                self.deposed_answers.push((worker, self.now));
+            }
+        }
+    }
+
     pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {
+        self.note_if_deposed(worker, message);
         self.heard.insert(worker, self.now);
         if let Some(priority) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response

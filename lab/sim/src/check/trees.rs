@@ -4,6 +4,7 @@
 //! - A call that changed nothing must have seen one of those states, and missed no commit that had returned.
 //! - A call that is still parked at the end must have seen the final state.
 //! - A call is woken only if some commit has changed a key that it read, or one in a range that it read.
+//!   A commit that had returned before the call began counts only if a deposed leader answered the call's worker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -156,7 +157,7 @@ pub(crate) fn judge(
     }
     let mut paths = vec!["tree: parked to the end"; parked.len()];
     for call in calls {
-        paths.extend(judge_reruns(call, &commits)?);
+        paths.extend(judge_reruns(call, &commits, &history.deposed_answers)?);
     }
     Ok(paths)
 }
@@ -164,6 +165,7 @@ pub(crate) fn judge(
 fn judge_reruns(
     call: &TreeCall,
     commits: &[(&Commit, &TreeCall, &TreeAttempt)],
+    deposed_answers: &[(usize, Time)],
 ) -> Verdict<Option<&'static str>> {
     if call.attempts.split(|it| it.retried).any(|reruns| reruns.len() > MAX_ATTEMPTS) {
         return Promise::Progress
@@ -178,6 +180,8 @@ fn judge_reruns(
             is_timely && attempt.changed_keys().any(|key| before.has_read(key))
         };
         // A deposed leader may have hidden a change that was made before the call began.
+        let met_deposed_leader = (deposed_answers.iter())
+            .any(|(worker, at)| *worker == call.worker && (call.began..=woken.began).contains(at));
         let was_overtaken = || {
             let (mut set, mut has_fitted) = (BTreeSet::new(), false);
             for (.., attempt) in commits.iter().filter(|it| it.0.sent <= woken.began) {
@@ -186,7 +190,8 @@ fn judge_reruns(
             }
             has_fitted && !before.fits(&mut set)
         };
-        if !commits.iter().any(is_cause) && !was_overtaken() {
+        let was_misled = met_deposed_leader && was_overtaken();
+        if !commits.iter().any(is_cause) && !was_misled {
             return Promise::Woken.broken(format!(
                 "nothing that this attempt read has changed, but it was woken: {before:?}"
             ));
@@ -194,4 +199,27 @@ fn judge_reruns(
         path = Some("tree: woken");
     }
     Ok(path)
+}
+
+/// Key 1 is inserted, and that call returns. A later call finds its range empty, parks, and is woken.
+#[test]
+fn only_a_deposed_leader_excuses_a_wakeup_for_an_earlier_commit() {
+    use tessel_wire::{SessionId, Timestamp};
+
+    let priority = Priority { drawn: Timestamp(1), session: SessionId(1) };
+    let attempt =
+        |reason, at, deeds| TreeAttempt { priority, reason, began: Time(at), deeds, retried: true };
+    let insert =
+        attempt(Reason::First, 0, vec![Deed::Set { key: 1, was_there: false, is_there: true }]);
+    let writer = TreeCall { ended: Time(5), is_done: true, ..TreeCall::new(0, Time(0)) };
+    let (hosts, verdicts, shown, evaluated) = Default::default();
+    let commit = Commit { attempt: (0, 0), hosts, sent: Time(1), verdicts, shown, evaluated };
+    let nothing = Deed::Found(Query { keys: 0..9, is_reverse: false, limit: 1 }, Vec::new());
+    let attempts =
+        vec![attempt(Reason::First, 10, vec![nothing]), attempt(Reason::Woken, 20, Vec::new())];
+    let call = TreeCall { attempts, ..TreeCall::new(1, Time(10)) };
+    let passes = |answers| judge_reruns(&call, &[(&commit, &writer, &insert)], answers).is_ok();
+    assert!(passes(&[(1, Time(11))]));
+    assert!(!passes(&[]));
+    assert!(!passes(&[(0, Time(11)), (1, Time(9)), (1, Time(21))]));
 }
