@@ -159,7 +159,7 @@ impl Demand {
                     self.add_ask(&Ask { key, want, lock: Lock::None })
                 });
             }
-            Request::Read(.., Read::Scan(_)) | Request::Close => 0,
+            Request::Read(.., Read::Scan(_) | Read::DelayClock) | Request::Close => 0,
         };
         let is_allowed = u128::from(life_ms) <= limits::SNAPSHOT_LIFETIME.as_millis();
         require(is_allowed, "a snapshot's lifetime may be an hour at most")

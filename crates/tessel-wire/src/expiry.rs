@@ -26,6 +26,11 @@ pub fn split(cell: &[u8]) -> Option<(&[u8], Option<Schedule>)> {
     Some((entry, Some(Schedule::read(header)?)))
 }
 
+/// How many entries a table's cell holds.
+pub fn count_entries(cell: &Value) -> i64 {
+    rmp::decode::read_array_len(&mut cell.bytes()).unwrap_or(0).into()
+}
+
 /// When the entry in `cell` expires, if it does.
 #[inline]
 pub fn of(cell: &Value) -> Option<Schedule> {

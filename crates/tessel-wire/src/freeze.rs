@@ -7,6 +7,8 @@ use crate::{HostId, Key, Value, VarId, frame};
 
 /// No MessagePack value begins with this byte.
 const MARK: &[u8] = b"\xc1freeze";
+/// This begins a record that has a forward. Since format 0.4.
+const FORWARDING_MARK: &[u8] = b"\xc1forward";
 
 /// It is an ordinary cell of the host's root, so one transaction can change it on several hosts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,18 +21,34 @@ pub struct Freeze {
     pub writes: u64,
     /// The latest variables to have been deleted. Moving a frozen one here deletes it.
     pub deleted: Vec<VarId>,
+    /// If this is set, each frozen variable leaves a [forward](crate::forward) with this fill when it is deleted.
+    #[serde(skip)]
+    pub forward: Option<Value>,
 }
 
 impl Freeze {
+    /// How many deleted parts a host remembers, so that it can wake the calls that were parked on them.
+    pub const DELETIONS_KEPT: usize = 256;
+
     pub const fn key(host: HostId) -> Key {
         VarId::root(host).at(VarId::ROOT_LEN / 2)
     }
 
     pub fn stored_in(value: &Value) -> Option<Self> {
-        frame::decode(value.bytes().strip_prefix(MARK)?).ok()
+        let Some(bytes) = value.bytes().strip_prefix(FORWARDING_MARK) else {
+            return frame::decode(value.bytes().strip_prefix(MARK)?).ok();
+        };
+        let (record, forward): (Self, Value) = frame::decode(bytes).ok()?;
+        Some(Self { forward: Some(Value::new(forward.bytes(), value.refs().into())), ..record })
     }
 
     pub fn to_value(&self) -> Value {
-        Value::new(&[MARK, &frame::encode(self)].concat(), Vec::new())
+        match &self.forward {
+            None => Value::new(&[MARK, &frame::encode(self)].concat(), Vec::new()),
+            Some(forward) => {
+                let bytes = [FORWARDING_MARK, &frame::encode(&(self, forward))].concat();
+                Value::new(&bytes, forward.refs().into())
+            }
+        }
     }
 }

@@ -34,6 +34,7 @@ pub mod expiry;
 pub mod feed;
 pub mod fields;
 pub mod format;
+pub mod forward;
 pub mod frame;
 mod freeze;
 pub mod handshake;

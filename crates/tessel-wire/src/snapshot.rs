@@ -67,6 +67,8 @@ pub enum Read {
     Keys(Vec<(Key, Want)>),
     /// Gets `Page`, with what an array, table, bag or queue holds from this key on.
     Scan(Scan),
+    /// Gets `DelayClock`, if the image's node still leads the host. Since format 0.4.
+    DelayClock,
 }
 
 /// Where a page starts, and what it has of a record table.
@@ -106,11 +108,17 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Opened(Cut),
-    Rest { us: u64 },
+    Rest {
+        us: u64,
+    },
     Report(Report),
     Seen(Vec<Seen>),
     Page(Page),
     Failed(Failure),
+    /// What the host's clock for delays shows now. Since format 0.4.
+    DelayClock {
+        us: u64,
+    },
 }
 
 impl Reply {

@@ -169,6 +169,14 @@ impl Page {
         self.values()?.iter().zip(self.from..).map(|(it, index)| tx.decode(it, id(index))).collect()
     }
 
+    /// Leaves out the values that are not wanted.
+    pub(crate) fn only(mut self, is_wanted: impl Fn(&Value) -> bool) -> Self {
+        if let Contents::Values(values) = &mut self.contents {
+            values.retain(is_wanted);
+        }
+        self
+    }
+
     pub(crate) fn values(&self) -> Result<&[Value]> {
         match &self.contents {
             Contents::Values(values) => Ok(values),

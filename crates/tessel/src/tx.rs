@@ -266,7 +266,7 @@ impl Tx {
 
     /// The handle's id, if it belongs to this cluster.
     pub(crate) fn admit(&self, handle: &impl Handle) -> Result<Id> {
-        handle.any().id_in(self.welcome.cluster)
+        Ok(handle.any().id_in(self.welcome.cluster)?.located(|key| self.core.locate(key)))
     }
 
     pub(crate) fn create<H: Handle>(&self, kind: Kind, extent: u64, shape: Shape) -> Attempt<H> {

@@ -18,6 +18,7 @@ use tessel_wire::{Content, Due, Key, Shape, Value, VarId, expiry};
 use tessel_worker::{FieldChange, RecordKey, Stop, Tx};
 
 use crate::dice::{Dice, ms, us};
+use crate::spread_load::SpreadMap;
 use crate::timer_load::complete;
 use crate::verdict::{Promise, Verdict};
 use crate::work::Context;
@@ -30,7 +31,9 @@ const NAME: u64 = 117;
 
 /// The variables of these programs.
 pub struct ExpiryLoad {
+    /// The table that has the records at first. If they can be spread anew, `map` lists their tables.
     table: VarId,
+    pub map: Option<SpreadMap>,
     /// An array with the note of each record.
     notes: VarId,
     /// A counter beside the notes, which makes a change to a count span hosts.
@@ -52,6 +55,7 @@ struct Note {
 /// One record, as a transaction has read it.
 #[derive(Debug)]
 struct Seen {
+    table: VarId,
     cell: Value,
     count: Option<i64>,
     note: Note,
@@ -59,7 +63,7 @@ struct Seen {
 
 impl ExpiryLoad {
     /// Creates the variables, and names them.
-    pub fn create(world: &mut World, dice: &mut Dice) -> Verdict<Rc<Self>> {
+    pub fn create(world: &mut World, can_spread: bool, dice: &mut Dice) -> Verdict<Rc<Self>> {
         let hosts = world.map().name_hosts.clone();
         let (host, other) = (dice.pick(&hosts), dice.pick(&hosts));
         complete(world, 0, async move |tx: &Tx, _: &_| {
@@ -67,9 +71,11 @@ impl ExpiryLoad {
             let table = tx.create(host, Shape::RecordTable)?;
             let notes = tx.create(other, Shape::Array { len: RECORDS, fill })?;
             let counter = tx.create(other, Shape::One(Content::Count(0)))?;
-            tx.write(VarId::root(host).at(NAME), Value::new(b"", vec![table, notes, counter]))?;
+            let map = can_spread.then(|| SpreadMap::create(tx, table)).transpose()?;
+            let records = map.as_ref().map_or(table, |map| map.whole);
+            tx.write(VarId::root(host).at(NAME), Value::new(b"", vec![records, notes, counter]))?;
             let (writes, complaint) = Default::default();
-            Ok(Rc::new(Self { table, notes, elsewhere: counter.head(), writes, complaint }))
+            Ok(Rc::new(Self { table, map, notes, elsewhere: counter.head(), writes, complaint }))
         })
     }
 
@@ -88,7 +94,7 @@ impl ExpiryLoad {
                         note = self.replace(tx, nth, &seen, choice > 4)?;
                     }
                     if choice > 5 && note.written > 0 {
-                        tx.expire(self.cell(nth), Due::After(delay))?;
+                        tx.expire(cell_of(seen.table, nth), Due::After(delay))?;
                         note.due = Some(context.now() + delay);
                     }
                     tx.write(self.notes.at(nth), note.to_value()).map(|()| (vec![seen], None))
@@ -105,6 +111,16 @@ impl ExpiryLoad {
     /// Waits for the last records to expire, gives the verdict, and drops the name.
     pub fn judge(self: &Rc<Self>, world: &mut World, auditor: usize) -> Verdict {
         world.run_for(LONGEST_DELAY + ms(1000));
+        // A spread adds the time for which it was held up to the delays.
+        for _ in self.map.iter().flat_map(|_| 0..90) {
+            let this = self.clone();
+            let (seen, _) =
+                complete(world, auditor, async move |tx: &Tx, _: &_| this.read_all(tx).await)?;
+            if seen.iter().all(|it| !it.is_there() || it.note.due.is_none()) {
+                break;
+            }
+            world.run_for(ms(1000));
+        }
         let (this, name) = (self.clone(), VarId::root(self.table.host).at(NAME));
         let (seen, len) = complete(world, auditor, async move |tx: &Tx, _: &_| {
             tx.write(name, Value::default())?;
@@ -126,7 +142,7 @@ impl ExpiryLoad {
         let complain = |what| {
             _ = self.complaint.borrow_mut().get_or_insert(format!("{what} by {now:?}: {all:?}"))
         };
-        for seen @ Seen { cell, count, note } in all {
+        for seen @ Seen { cell, count, note, .. } in all {
             if seen.is_there() != count.is_some() {
                 complain("a record and its count had parted");
             } else if let Some((entry, due)) = expiry::split(cell.bytes()) {
@@ -144,21 +160,36 @@ impl ExpiryLoad {
         }
     }
 
-    async fn read(&self, tx: &Tx, nth: u64) -> Result<Seen, Stop> {
-        let cells = [self.cell(nth), self.notes.at(nth)];
-        let (values, counts) = tx.read_records(&cells, &[self.count(nth)]).await?;
-        Ok(Seen { cell: values[0].clone(), count: counts[0], note: Note::of(&values[1]) })
+    async fn tables(&self, tx: &Tx) -> Result<Vec<VarId>, Stop> {
+        match &self.map {
+            Some(map) => map.parts(tx).await,
+            None => Ok(vec![self.table]),
+        }
     }
 
-    /// Every record, and the table's length.
+    async fn table_of(&self, tx: &Tx, nth: u64) -> Result<VarId, Stop> {
+        self.tables(tx).await.map(|tables| tables[nth as usize % tables.len()])
+    }
+
+    async fn read(&self, tx: &Tx, nth: u64) -> Result<Seen, Stop> {
+        let table = self.table_of(tx, nth).await?;
+        let cells = [cell_of(table, nth), self.notes.at(nth)];
+        let (values, counts) = tx.read_records(&cells, &[count_of(table, nth)]).await?;
+        Ok(Seen { table, cell: values[0].clone(), count: counts[0], note: Note::of(&values[1]) })
+    }
+
+    /// Every record, and the tables' length.
     async fn read_all(&self, tx: &Tx) -> Result<(Vec<Seen>, Option<i64>), Stop> {
-        let counts =
-            tx.count_many(&[Shape::TURNOVER, Shape::REMOVALS].map(|it| self.table.at(it))).await?;
-        let mut all = Vec::new();
+        let (mut all, mut len) = (Vec::new(), 0);
+        for table in self.tables(tx).await? {
+            let counts =
+                tx.count_many(&[Shape::TURNOVER, Shape::REMOVALS].map(|it| table.at(it))).await?;
+            len += counts[0] - 2 * counts[1];
+        }
         for nth in 0..RECORDS {
             all.push(self.read(tx, nth).await?);
         }
-        Ok((all, Some(counts[0] - 2 * counts[1])))
+        Ok((all, Some(len)))
     }
 
     /// Writes a new record that does not expire, or else removes the record.
@@ -168,14 +199,19 @@ impl ExpiryLoad {
             self.writes.update(|it| it + 1);
             note.written = self.writes.get();
             let pointer =
-                [&[0xd7, POINTER as u8][..], &self.count(nth).index.to_be_bytes()].concat();
+                [&[0xd7, POINTER as u8][..], &count_of(old.table, nth).index.to_be_bytes()]
+                    .concat();
             let fields = [b"\x82\xa1n", &pointer[..], b"\xa1w\xcf", &note.written.to_be_bytes()];
             cell = [&start(nth)[..], &fields.concat()].concat()[..].into();
         }
-        tx.write_record(self.cell(nth), cell, &[(self.count(nth), stores.then_some(0))])?;
+        tx.write_record(
+            cell_of(old.table, nth),
+            cell,
+            &[(count_of(old.table, nth), stores.then_some(0))],
+        )?;
         if stores != old.is_there() {
-            tx.add(self.table.at(Shape::TURNOVER), 1)?;
-            tx.add(self.table.at(Shape::REMOVALS), (!stores).into())?;
+            tx.add(old.table.at(Shape::TURNOVER), 1)?;
+            tx.add(old.table.at(Shape::REMOVALS), (!stores).into())?;
         }
         Ok(note)
     }
@@ -183,18 +219,20 @@ impl ExpiryLoad {
     /// Adds to a record's count. A first attempt does not read the record.
     async fn raise(&self, tx: &Tx, nth: u64) -> Result<(), Stop> {
         let is_in = |cell: &Value| cell.weight() > 0;
-        let record = RecordKey { cell: self.cell(nth), start: Some(start(nth)[..].into()), is_in };
-        tx.change_field(record, self.count(nth), FieldChange::Add(2)).await?;
+        let table = self.table_of(tx, nth).await?;
+        let record =
+            RecordKey { cell: cell_of(table, nth), start: Some(start(nth)[..].into()), is_in };
+        tx.change_field(record, count_of(table, nth), FieldChange::Add(2)).await?;
         tx.add(self.elsewhere, 1)
     }
+}
 
-    fn cell(&self, nth: u64) -> Key {
-        self.table.at(Shape::FIELD_COUNTS.end + nth)
-    }
+fn cell_of(table: VarId, nth: u64) -> Key {
+    table.at(Shape::FIELD_COUNTS.end + nth)
+}
 
-    fn count(&self, nth: u64) -> Key {
-        self.table.at(Shape::FIELD_COUNTS.start + nth)
-    }
+fn count_of(table: VarId, nth: u64) -> Key {
+    table.at(Shape::FIELD_COUNTS.start + nth)
 }
 
 /// A cell's bytes as far as its record.

@@ -73,6 +73,8 @@ pub struct History {
     /// Since when so many nodes have had their wall clocks set forward while they were stopped that
     /// they could be a majority of a host's replicas.
     pub clocks_misled: Option<Time>,
+    /// Whether collections are spread anew.
+    pub has_spreads: bool,
     /// What stands behind each copied variable.
     pub(crate) copied: CopiedVariables,
     /// The tables that have trees. Their own checker judges the calls on them, so only those calls' commits are noted here.
@@ -335,6 +337,11 @@ impl History {
         }
     }
 
+    /// Whether workers make calls of their own, besides those for copied variables.
+    fn has_errands(&self) -> bool {
+        self.has_spreads || !self.trees.is_empty()
+    }
+
     /// The library adds a copy to a copied variable by a call of its own, which changes nothing in the
     /// model, and whose outcome no program is told.
     fn note_own_call(&mut self, worker: usize, priority: Priority) {
@@ -350,7 +357,7 @@ impl History {
         match &message.request {
             Request::Commit { id, priority, parts } => {
                 if parts.iter().any(|(_, part)| self.copied.note_extension(part))
-                    || !self.trees.is_empty()
+                    || self.has_errands()
                 {
                     self.note_own_call(worker, *priority);
                 }
@@ -380,7 +387,7 @@ impl History {
                 self.asked.insert((worker, message.id), *id);
             }
             Request::Query { priority, queries, .. } => {
-                if !(self.copied.is_empty() && self.trees.is_empty())
+                if (!self.copied.is_empty() || self.has_errands())
                     && matches!(
                         queries.first(),
                         Some((_, Query::Confirm { .. } | Query::ConfirmedRead(_)))

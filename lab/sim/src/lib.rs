@@ -24,6 +24,7 @@ mod play;
 mod report;
 mod restore;
 pub mod rules;
+mod spread_load;
 mod timer_events;
 mod timer_load;
 mod tree_load;
@@ -100,6 +101,8 @@ pub struct Options {
     pub trees: bool,
     /// Whether a consumer follows the feed. It cannot be combined with `restores`.
     pub feed: bool,
+    /// Whether collections are spread anew. It cannot be combined with `restores` or `upgrades`.
+    pub spreads: bool,
     /// Whether workers guess their first reads, however often they are wrong.
     pub guesses: bool,
 }
@@ -116,6 +119,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     (plan.has_timers, plan.has_snapshots) = (options.timers, options.snapshots);
     plan.has_trees = options.trees;
     plan.has_feed = options.feed;
+    plan.has_spreads = options.spreads;
     plan.hardware.guesses_recklessly = options.guesses;
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.

@@ -98,6 +98,9 @@ struct Arguments {
     /// Add a consumer of the feed, and check that replaying it gives every later backup
     #[arg(long, conflicts_with_all = ["restore", "hours"])]
     feed: bool,
+    /// Spread a map and two arrays anew, while programs and snapshots use them
+    #[arg(long, conflicts_with_all = ["restore", "hours", "upgrade"])]
+    spreads: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -158,6 +161,7 @@ fn main() -> ExitCode {
         grows: arguments.grow,
         trees: arguments.trees,
         feed: arguments.feed,
+        spreads: arguments.spreads,
         guesses: arguments.guesses,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };

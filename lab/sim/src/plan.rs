@@ -47,6 +47,7 @@ pub(crate) struct Plan {
     pub has_snapshots: bool,
     pub has_trees: bool,
     pub has_feed: bool,
+    pub has_spreads: bool,
 }
 
 impl Plan {
@@ -105,6 +106,7 @@ impl Plan {
             has_snapshots: false,
             has_trees: false,
             has_feed: false,
+            has_spreads: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.

@@ -13,6 +13,7 @@ use crate::job_load::JobLoad;
 use crate::mix::Mix;
 use crate::nemesis::Nemesis;
 use crate::plan::{Plan, Theme};
+use crate::spread_load::SpreadLoad;
 use crate::timer_load::TimerLoad;
 use crate::tree_load::TreeLoad;
 use crate::verdict::Verdict;
@@ -30,10 +31,12 @@ pub fn play(
     let timer_load = plan.has_timers.then(|| TimerLoad::create(world, defers, dice)).transpose()?;
     let tree_load = plan.has_trees.then(|| TreeLoad::create(world, dice)).transpose()?;
     let job_load = plan.has_timers.then(|| JobLoad::create(world, dice)).transpose()?;
-    let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
-    let expiry_load = (plan.has_timers && dice.chance(0.5))
-        .then(|| ExpiryLoad::create(world, dice))
+    let wall_clocks_jump = (plan.has_timers || plan.has_spreads) && dice.chance(0.5);
+    let expiry_load = (plan.has_timers && dice.chance(0.5) || plan.has_spreads)
+        .then(|| ExpiryLoad::create(world, plan.has_spreads, dice))
         .transpose()?;
+    let records = expiry_load.as_ref().and_then(|it| it.map.as_ref());
+    let spread_load = records.map(|it| SpreadLoad::create(world, it.whole, dice)).transpose()?;
     let feed = plan.has_feed.then(FeedAudit::default);
     // Otherwise the consumer begins amid the load.
     if let Some(feed) = feed.as_ref().filter(|_| dice.chance(0.5)) {
@@ -55,6 +58,9 @@ pub fn play(
         }
         for load in [&expiry_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| load.clone().task(context, dice.fork(), end));
+        }
+        for (load, is_slow) in [&spread_load; 2].into_iter().flatten().zip([false, true]) {
+            world.spawn(worker, |context| load.clone().task(context, dice.fork(), end, is_slow));
         }
         for timer_load in [&timer_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| timer_load.clone().task(context, dice.fork(), end));
@@ -104,14 +110,16 @@ pub fn play(
     }
 
     world.settle()?;
+    spread_load.iter().try_for_each(|it| it.wind_down(world))?;
     world.complete(dice.pick(&world.workers()), mix.stir())?;
     feed.map_or(Ok(()), |feed| feed.judge(world))?;
     if let Some(tree_load) = tree_load {
         tree_load.conclude(world)?;
     }
-    if let Some(timer_load) = timer_load {
+    if plan.has_timers || plan.has_spreads {
         let auditor = world.conclude()?;
-        timer_load.drain(world, auditor)?;
+        timer_load.map_or(Ok(()), |it| it.drain(world, auditor))?;
+        spread_load.map_or(Ok(()), |it| it.judge(world, auditor))?;
         job_load.map_or(Ok(()), |it| it.judge(world, auditor))?;
         expiry_load.map_or(Ok(()), |it| it.judge(world, auditor))?;
     }

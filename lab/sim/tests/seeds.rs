@@ -92,6 +92,14 @@ fn so_do_they_in_a_cluster_restored_from_a_backup_taken_amid_faults() {
 }
 
 #[test]
+fn collections_that_are_spread_anew_lose_nothing() {
+    check_seeds(
+        Options { spreads: true, ..Options::default() },
+        &["spread: an array", "spread: records", "spread: failed", "spread: stopped halfway"],
+    );
+}
+
+#[test]
 fn trees_agree_with_a_sorted_set() {
     check_seeds(
         Options { trees: true, ..Options::default() },

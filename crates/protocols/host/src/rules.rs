@@ -142,6 +142,8 @@ tessel_base::rules! {
     ImagesKeepReferences,
     /// It also keeps the results of deferred takes, which an image's undecided commits may store.
     ImagesKeepResults,
+    /// It also keeps what the old parts of a collection referred to, which a spread has deleted since the cut.
+    ImagesKeepDeletedParts,
     /// While an earlier leader's image may be read, a collection keeps whatever that could refer to.
     LaterLeadersKeepForImages,
 

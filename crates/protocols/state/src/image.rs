@@ -11,6 +11,8 @@ pub enum Displaced {
     Cell(VarId, Cell),
     /// A variable of about this many bytes that was deleted, or went dormant.
     Variable(VarId, usize),
+    /// A part of a collection that is deleted by a spread. Unlike garbage, an image may still lead to it.
+    Part(VarId),
 }
 
 /// A host's variables as they were at a cut.

@@ -65,6 +65,7 @@ pub struct Attempt {
     pub results: Vec<Later>,
     /// The generation of the remembered [layouts](crate::layouts) that it has used, if it has used any.
     pub layouts: Option<u64>,
+    pub forwards: crate::forwards::Forwards,
     /// It is set once the attempt uses a [tree](crate::tree).
     pub trees: Option<Box<crate::tree::Notes>>,
     pub job_use: JobUse,

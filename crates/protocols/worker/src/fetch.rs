@@ -3,6 +3,7 @@
 //! Concurrent operations fetch at the same time. Each admits its answers to the view only once it
 //! has checked, in one critical section, that all validity intervals overlap.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::lock::Mutex as AsyncMutex;
@@ -124,6 +125,7 @@ impl Tx {
             new.append(&mut fetched.sightings)
         }
         self.check_stamps(&checks, &new)?;
+        let mut missing = BTreeSet::new();
         for sighting in &new {
             if let Found::Value(value)
             | Found::Item { value, .. }
@@ -131,10 +133,13 @@ impl Tx {
             {
                 self.hold(value.refs());
             } else if let Found::Missing = sighting.seen.found {
-                self.note_missing(sighting.key.var)?;
+                missing.insert(sighting.key.var);
             } else if let Found::Jobs(report) = &sighting.seen.found {
                 report.values().for_each(|job| self.hold(job.refs()));
             }
+        }
+        for var in missing {
+            Box::pin(self.note_missing(var)).await?;
         }
         self.admit(new).await
     }

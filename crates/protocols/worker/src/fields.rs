@@ -9,8 +9,9 @@
 
 use tessel_wire::fields::Expected;
 pub use tessel_wire::pointers::field_count;
+use tessel_wire::pointers::pointers_in;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Bounds, Format, Key, Shape, Value};
+use tessel_wire::{Answer, Ask, Bounds, Format, Found, Key, Lock, Query, Seen, Shape, Value, Want};
 
 use super::attempt::{Attempt, Halt, each};
 use super::{Error, Stop, Tx, Worker, rules};
@@ -121,6 +122,44 @@ impl Tx {
     ) -> Result<(), Stop> {
         self.hold(value.refs());
         self.with(|state| without_asking(state.attempt.write_record(cell, value, fields)))
+    }
+
+    /// Empties these counts of one table, which the attempt has read, unless one belongs to a record.
+    ///
+    /// It searches the table outside the attempt, and takes no locks. A count's record stays where it is while
+    /// the count is unchanged, which the commit checks. So the search cannot miss that record.
+    pub async fn drop_stray_counts(&self, counts: &[Key]) -> Result<(), Stop> {
+        let (table, mut next) = (counts[0].var, Some(0));
+        let read = |asks: Vec<(Key, Want)>| async move {
+            let asks = asks.into_iter().map(|(key, want)| Ask { key, want, lock: Lock::None });
+            match self.worker().ask(table.host, Query::ConfirmedRead(asks.collect())).await? {
+                Answer::Read { seen, .. } if !seen.is_empty() => Ok(seen),
+                _ => Err(self.rerun()),
+            }
+        };
+        let owns_one = |seen: &Seen| matches!(&seen.found, Found::Value(cell) if pointers_in(cell).any(|it| counts.contains(&table.at(it.1))));
+        while let Some(from) = next {
+            let page = read(vec![(table.head(), Want::Listing(from))]).await?.remove(0).found;
+            let Found::Listing(page) = page else { return Err(self.rerun()) };
+            let mut rest = &page.indexes[..];
+            while !rest.is_empty() {
+                let seen =
+                    read(rest.iter().map(|&it| (table.at(it), Want::Exact)).collect()).await?;
+                if seen.iter().any(owns_one) {
+                    return Ok(());
+                }
+                rest = rest.get(seen.len()..).unwrap_or_default();
+            }
+            next = page.next;
+        }
+        self.run(|attempt| {
+            // A count that the attempt has set belongs to a record that the search could not see.
+            if counts.iter().any(|&key| attempt.changes.touches(key)) {
+                return Ok(());
+            }
+            counts.iter().try_for_each(|&key| attempt.take(key, attempt.count(key)?))
+        })
+        .await
     }
 }
 

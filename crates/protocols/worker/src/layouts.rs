@@ -15,6 +15,7 @@ use tessel_wire::VarId;
 
 use super::attempt::Attempt;
 use super::snapshot::Source;
+use super::tx::State;
 use super::{Stop, Tx, Worker, lock};
 
 const MAX_MISSING: usize = 4096;
@@ -60,9 +61,11 @@ impl Tx {
     }
 
     /// Takes in a host's word that `var` is missing.
-    #[cold]
-    pub(super) fn note_missing(&self, var: VarId) -> Result<(), Stop> {
-        let is_misled = self.with(|state| Ok(self.worker().may_be_misled(&state.attempt, var)))?;
-        if is_misled { Err(self.rerun()) } else { Ok(()) }
+    pub(super) async fn note_missing(&self, var: VarId) -> Result<(), Stop> {
+        let worker = self.worker();
+        let (is_misled, used) = self.with(|State { attempt, .. }| {
+            Ok((worker.may_be_misled(attempt, var), attempt.forwards.clone()))
+        })?;
+        if worker.is_forwarded(&used, var).await? || is_misled { Err(self.rerun()) } else { Ok(()) }
     }
 }

@@ -24,6 +24,7 @@ mod expiry;
 mod feed;
 mod fetch;
 mod fields;
+mod forwards;
 mod guess;
 mod holding;
 mod layouts;
@@ -33,6 +34,7 @@ mod pending;
 mod prefetch;
 mod reader;
 mod resolve;
+pub mod respread;
 mod reuse;
 pub mod rules;
 mod session;
@@ -149,6 +151,7 @@ struct Shared {
     session: Mutex<Session>,
     copied: Mutex<copied::Cache>,
     layouts: layouts::Layouts,
+    forwards: forwards::Known,
     pages: RwLock<tree::Cache>,
     driver: Arc<dyn Driver>,
 }
@@ -163,6 +166,7 @@ impl Worker {
             session,
             copied: Mutex::default(),
             layouts: Default::default(),
+            forwards: Default::default(),
             pages: RwLock::default(),
             driver,
         }))

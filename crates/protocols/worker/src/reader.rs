@@ -151,6 +151,14 @@ impl Reader {
         }
     }
 
+    /// What a host's clock for delays shows now. The cluster must use format 0.4.
+    pub async fn delay_clock_us(&self, host: HostId) -> Result<u64, Error> {
+        match self.collect(self.ask(host, Read::DelayClock)?).await? {
+            Reply::DelayClock { us } => Ok(us),
+            _ => Err(inapt()),
+        }
+    }
+
     /// How long the reader may still be used.
     pub fn life_left(&self) -> Result<Duration, Error> {
         let now = self.lease.worker.0.driver.now();

@@ -119,4 +119,15 @@ tessel_base::rules! {
 
     /// A consumer adds up the changes to a count in the feed's order, and not in its host's.
     CountsFollowTheFeed,
+
+    // Spreading a collection anew.
+
+    /// A record is copied together with all its counts, since its host may have removed an earlier copy.
+    RecordsAreCopiedWhole,
+    /// A copy gets what is left of its original's delay, and not a date.
+    DelaysAreCopiedAsDelays,
+    /// The entries that would expire while their renewals wait for a freeze get that time back.
+    FreezesStopDelays,
+    /// An array's first parts leave forwards.
+    FirstPartsForward,
 }

@@ -112,7 +112,7 @@ impl Tx {
 
     pub(super) fn read_from(&self, source: Source) {
         _ = self.with(|state| {
-            state.source = source;
+            (state.source, state.attempt.forwards) = (source, Default::default());
             (state.attempt.may_presume, state.attempt.may_defer) = (false, false);
             Ok(())
         });
@@ -127,9 +127,12 @@ impl Tx {
         let found = match source {
             Source::Leaders => unreachable!("that is no cut"),
             Source::Snapshot(reader) => {
-                let (found, mut all) = (reader.look_up(wants).await?, Vec::new());
+                let (mut found, mut all) = (reader.look_up(wants).await?, Vec::new());
+                self.follow_forwards(&reader, &mut found).await?;
                 for (key, _, seen) in &found {
-                    all.extend(refs(&seen.found).iter().map(|&var| (key.host(), var)));
+                    all.extend(
+                        refs(&seen.found).iter().map(|&var| (self.locate(*key).host(), var)),
+                    );
                 }
                 keep(&reader, all).await?;
                 found
@@ -167,7 +170,7 @@ impl Tx {
         })
     }
 
-    fn snapshot_reader(&self) -> Result<Arc<Reader>, Stop> {
+    pub(super) fn snapshot_reader(&self) -> Result<Arc<Reader>, Stop> {
         self.with(|state| match &state.source {
             Source::Snapshot(reader) => Ok(reader.clone()),
             _ => {

@@ -326,6 +326,7 @@ impl Tx {
         let priority = locks.priority;
         let mut attempt = Reused::default();
         (attempt.may_presume, attempt.may_defer) = (reason == Reason::First, may_defer);
+        attempt.forwards = worker.forwards();
         let state = State {
             attempt,
             locks,

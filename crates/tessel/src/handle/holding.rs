@@ -14,7 +14,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tessel_wire::{ClusterId, VarId};
+use tessel_wire::{ClusterId, Key, VarId};
 use tessel_worker::{Hold, Worker};
 
 use super::escort::Escort;
@@ -88,6 +88,13 @@ impl Drop for Listed {
             it.anchor.strong_count() > 0
         });
     }
+}
+
+/// Where the element is that a handle names by `key`, as far as this process's connections know.
+pub(super) fn locate(cluster: ClusterId, key: Key) -> Key {
+    let sessions = SESSIONS.lock();
+    let ours = sessions.iter().filter(|it| it.cluster == cluster && it.process == process::id());
+    ours.map(|it| it.worker.locate(key)).find(|&it| it != key).unwrap_or(key)
 }
 
 /// Has `worker` hold the handles that `decode` makes.

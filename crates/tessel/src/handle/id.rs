@@ -152,6 +152,14 @@ impl Id {
         self.var.at(self.extent)
     }
 
+    /// The id of the cell that `locate` gives, if this may be an element of an array that has been spread anew.
+    #[inline]
+    pub(crate) fn located(self, locate: impl FnOnce(Key) -> Key) -> Self {
+        let (Kind::Var | Kind::Counter) = self.kind else { return self };
+        let Key { var, index } = locate(self.key());
+        Self { var, extent: index, ..self }
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let (word, rest) = text.split_once(':')?;
         let (var, extent) = rest.split_once(':').unwrap_or((rest, "0"));

@@ -16,6 +16,7 @@ pub use id::{Id, Kind};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteArray;
+use tessel_wire::forward::variable_in_handle;
 use tessel_wire::{ClusterId, HostId, VarId};
 use tessel_worker::Worker;
 
@@ -97,9 +98,9 @@ impl AnyHandle {
         self.id
     }
 
-    /// The host that owns it.
+    /// The host that owns it. For an element of a spread array, that is where this process last found it.
     pub fn host(&self) -> HostId {
-        self.id.host()
+        self.id.located(|key| holding::locate(self.cluster, key)).host()
     }
 
     /// The typed handle, or [`Error::WrongKind`]. A value's type is checked when it is read.
@@ -157,15 +158,8 @@ impl AnyHandle {
 
     pub(crate) fn unpack(packed: &[u8]) -> Option<Self> {
         let (&kind, rest) = packed.split_first()?;
-        let (&cluster, rest) = rest.split_first_chunk()?;
-        let (&host, rest) = rest.split_first_chunk()?;
-        let (&maker, rest) = rest.split_first_chunk()?;
-        let (&serial, extent) = rest.split_first_chunk()?;
-        let var = VarId {
-            host: HostId(u32::from_be_bytes(host)),
-            maker: u64::from_be_bytes(maker),
-            serial: u32::from_be_bytes(serial),
-        };
+        let &cluster = rest.first_chunk()?;
+        let (var, extent) = (variable_in_handle(packed)?, packed.get(25..)?);
         let kind = Kind::ALL.into_iter().find(|&known| known as u8 == kind)?;
         let id = Id { kind, var, extent: u64::from_be_bytes(extent.try_into().ok()?) };
         Some(Self::unheld(ClusterId(u64::from_be_bytes(cluster)), id))

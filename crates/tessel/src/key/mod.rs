@@ -74,7 +74,18 @@ impl Places {
     /// The places of `key` in the map `id`.
     pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
         let encoded = crate::value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster)?;
-        let marked: Dynamic = tx.decode(&encoded, id)?;
+        let marked = tx.decode(&encoded, id)?;
+        Self::of_marked(tx.welcome.cluster, encoded, marked)
+    }
+
+    /// As [`Self::of`], outside any transaction.
+    pub fn in_cluster(cluster: ClusterId, key: &impl Serialize) -> Result<Self> {
+        let encoded = value::encode(&marking::Marked::<_, true>(key), cluster)?;
+        let marked = value::parse(&encoded).map_err(crate::Error::Unencodable)?;
+        Self::of_marked(cluster, encoded, marked)
+    }
+
+    fn of_marked(cluster: ClusterId, encoded: Value, marked: Dynamic) -> Result<Self> {
         if has_one_form(&marked) {
             let canonical = Place { index: index_of(encoded), key: marked };
             return Ok(Self {
@@ -83,7 +94,6 @@ impl Places {
                 earlier: Vec::new(),
             });
         }
-        let cluster = tx.welcome.cluster;
         let place = |marked: &Dynamic, form| -> Result<Place> {
             let key = in_form(cluster, marked, form)?;
             Ok(Place { index: index_of(compared_as(cluster, &key, form)?), key })

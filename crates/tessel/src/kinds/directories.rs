@@ -8,7 +8,8 @@ use tessel_wire::{Value, VarId};
 
 use super::ordered_map::layout::OrderedLayout;
 use super::record_map::layout::RecordLayout;
-use crate::{Attempt, Id, Result, Tx};
+use super::spread::Directory;
+use crate::{Attempt, Result, Tx};
 
 /// A connection that has read more directories than this forgets them all, and reads them again.
 const MAX_DIRECTORIES: usize = 4096;
@@ -16,7 +17,7 @@ const MAX_DIRECTORIES: usize = 4096;
 /// The directories of spread maps and arrays, and the layouts of record maps and ordered maps.
 #[derive(Default)]
 pub(crate) struct Directories {
-    pub(super) parts: Remembered<[Id]>,
+    pub(super) parts: Remembered<Directory>,
     pub(super) layouts: Remembered<RecordLayout>,
     pub(super) orders: Remembered<OrderedLayout>,
 }

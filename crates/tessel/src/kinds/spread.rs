@@ -13,6 +13,7 @@ use std::time::SystemTime;
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessel_wire::forward::Moved;
 use tessel_wire::{Content, Due, HostId, Shape, Value};
 
 use super::counter::starting_at;
@@ -20,8 +21,8 @@ use super::map::{AsKey, Cursor, Page};
 use crate::handle::typed_handle;
 use crate::key::Places;
 use crate::{
-    AnyHandle, AnyMap, Attempt, Element, Error, Handle, Id, Kind, Result, TArray, TCounter, TMap,
-    TVar, Tessel, Tx,
+    AnyHandle, AnyMap, Attempt, Dynamic, Element, Error, Handle, Id, Kind, Result, TArray,
+    TCounter, TMap, TVar, Tessel, Tx, binding,
 };
 
 /// A [`TMap`] whose entries are spread evenly over several hosts, by the hash of their keys.
@@ -242,15 +243,16 @@ typed_handle!([E: Element] TSpreadArray<E>, E::SPREAD);
 
 impl<E: Element> TSpreadArray<E> {
     /// A handle on one element, or [`Error::OutOfRange`]. Only a connection's first use of the
-    /// array sends a message.
+    /// array sends a message. The handle stays the same, and keeps working, if the array is spread anew.
     pub fn at(&self, tx: &Tx, index: u64) -> impl Future<Output = Attempt<E>> {
         tx.operation("`TSpreadArray::at`", async move {
             if index >= self.len() {
                 return Err(Error::OutOfRange { index, len: self.len() }.into());
             }
-            let parts = tx.parts_of(&self.any).await?;
-            let count = parts.len() as u64;
-            let part: TArray<E> = self.any.part(parts[(index % count) as usize]).cast()?;
+            let Directory { first, moved, .. } = &*tx.directory_of(&self.any).await?;
+            moved.iter().try_for_each(|moved| tx.core.note_moved(self.id().var, moved))?;
+            let count = first.len() as u64;
+            let part: TArray<E> = self.any.part(first[(index % count) as usize]).cast()?;
             Ok(part.at(index / count)?)
         })
     }
@@ -321,15 +323,36 @@ impl Tx {
 
     /// The parts that a directory lists, of which there is at least one.
     pub(crate) async fn parts_of(&self, directory: &AnyHandle) -> Attempt<Arc<[Id]>> {
-        let id = self.admit(directory)?;
+        Ok(self.directory_of(directory).await?.parts.clone())
+    }
+
+    async fn directory_of(&self, collection: &AnyHandle) -> Attempt<Arc<Directory>> {
+        let var = self.admit(collection)?.var;
         let decode = |stored: &Value| {
-            let parts: Vec<AnyHandle> = self.decode(stored, id)?;
-            if parts.is_empty() {
-                return Err(Error::Mislabelled(id.var.head()));
-            }
-            Ok(parts.iter().map(AnyHandle::id).collect())
+            Directory::stored_in(stored).map(Arc::new).ok_or(Error::Mislabelled(var.head()))
         };
-        self.directories.parts.get(self, id.var, decode).await
+        self.directories.parts.get(self, var, decode).await
+    }
+}
+
+/// What the variable of a spread map or array holds.
+pub(crate) struct Directory {
+    pub parts: Arc<[Id]>,
+    /// The parts by which handles name an array's elements. They differ from `parts` once it has `moved`.
+    first: Arc<[Id]>,
+    moved: Option<Arc<Moved>>,
+}
+
+impl Directory {
+    pub fn stored_in(value: &Value) -> Option<Self> {
+        let ids = |handles: &[Dynamic]| {
+            let ids = handles.iter().map(|handle| Some(binding::unheld(handle)?.id()));
+            ids.collect::<Option<Arc<_>>>().filter(|ids| !ids.is_empty())
+        };
+        let mut listed: Vec<Dynamic> = value::parse(value).ok()?;
+        let first = listed.pop_if(|last| last.is_array());
+        let first = ids(first.as_ref().and_then(Dynamic::as_array).unwrap_or(&listed))?;
+        Some(Self { parts: ids(&listed)?, first, moved: Moved::stored_in(value).map(Arc::new) })
     }
 }
 

@@ -104,21 +104,60 @@ async fn a_call_that_is_parked_on_an_old_part_is_woken_by_a_write_to_a_new_one()
     assert_eq!(in_time(async { join!(waiting, answer) }).await.0.unwrap(), 7);
 }
 
+/// Each way to use an element is the first use of a connection that has never seen the array, and of one whose
+/// knowledge is one spread old.
 #[tokio::test]
-async fn a_blind_write_finds_the_new_part_and_a_kept_element_is_missing() {
+async fn a_handle_on_an_element_works_after_every_spread() {
     let cluster = Cluster::start();
     cluster.settle().await;
-    let tessel = cluster.worker(0).await;
-    let array = tessel.atomically(async |tx| tx.spread_counters(FIRST, 9, 5)).await.unwrap();
-    let kept = tessel.atomically(async |tx| array.at(tx, 3).await).await.unwrap();
-    spread(&tessel, &array.clone().erase(), &tessel.hosts().await.unwrap()).await;
-    tessel.atomically(async |tx| array.at(tx, 3).await?.add(tx, 1)).await.unwrap();
-    let both = async |tx: &Tx| array.at(tx, 3).await?.add(tx, 1).and(kept.add(tx, 1));
-    assert!(matches!(in_time(tessel.atomically(both)).await, Err(Error::Missing(_))));
-    assert_eq!(
-        tessel.atomically(async |tx| array.at(tx, 3).await?.get(tx).await).await.unwrap(),
-        6
-    );
+    let (mover, tessel) = (cluster.worker(0).await, cluster.worker(1).await);
+    let create = async |tx: &Tx| {
+        let (counters, vars) =
+            (tx.spread_counters(FIRST, 9, 50)?, tx.spread_array(FIRST, 9, 50_i64)?);
+        let (counter, var) = (counters.at(tx, 3).await?, vars.at(tx, 0).await?);
+        tx.register("kept", &tx.var((counter.clone(), var.clone()))?).await?;
+        Ok((counters, vars, counter, var))
+    };
+    let (counters, vars, counter, var) = tessel.atomically(create).await.unwrap();
+    let (hosts, mut expected) = (mover.hosts().await.unwrap(), 100);
+    for way in 0..6 {
+        for array in [counters.erase(), vars.erase()] {
+            spread(&mover, &array, &hosts[way % 2..]).await;
+        }
+        let stranger = cluster.worker(2).await;
+        let sum = async |tx: &Tx| Ok(counter.get(tx).await? + var.read(tx).await?);
+        assert_eq!(stranger.snapshot(sum).await.unwrap(), expected);
+        for connection in [&stranger, &tessel] {
+            let number = mover.atomically(async |tx| var.read(tx).await).await.unwrap();
+            let change = async |tx: &Tx| match way {
+                0 => counter.add(tx, 1).map(|()| 1),
+                1 => counter.take(tx, 1).await.map(|()| -1),
+                2 => counter.deduct(tx, 1).await.map(|()| -1),
+                3 => var.write(tx, number + 1).map(|()| 1),
+                4 => var.add_later(tx, 1, ..).await.map(|_| 1),
+                _ => {
+                    counter.add(tx, 1)?;
+                    assert_eq!(counters.at(tx, 3).await?.get(tx).await?, expected - number + 1);
+                    Ok(1)
+                }
+            };
+            expected += in_time(connection.atomically(change)).await.unwrap();
+        }
+        let at = async |tx: &Tx| Ok((counters.at(tx, 3).await?, sum(tx).await?));
+        assert_eq!(mover.atomically(at).await.unwrap(), (counter.clone(), expected));
+    }
+    assert_eq!(var.host(), hosts[1]);
+    let total = async |tx: &Tx| {
+        let (mut scan, mut total) = (tx.scan(&counters), var.read(tx).await?);
+        while let Some(page) = scan.next_page().await? {
+            total += page
+                .iter()
+                .map(|&(index, count)| if index == 3 { count } else { count - 50 })
+                .sum::<i64>();
+        }
+        Ok(total)
+    };
+    assert_eq!(mover.snapshot(total).await.unwrap(), expected);
 }
 
 #[tokio::test]

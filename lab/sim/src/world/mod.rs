@@ -240,6 +240,11 @@ impl World {
         self.history.borrow_mut().trees = trees;
     }
 
+    /// Notes that workers will spread collections anew, by calls that the history is not told of.
+    pub fn expect_spreads(&mut self) {
+        self.history.borrow_mut().has_spreads = true;
+    }
+
     /// See [`History::has_few_last_chances`].
     pub(crate) fn excuse_lost_last_chances(&mut self, is_excused: bool) {
         self.history.borrow_mut().has_few_last_chances = is_excused;

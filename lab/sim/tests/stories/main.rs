@@ -18,6 +18,7 @@ mod locks;
 mod machines;
 mod outages;
 mod slow_machines;
+mod spreading;
 mod timestamps;
 mod trees;
 mod wait_queues;

@@ -10,10 +10,13 @@
 //! - No answer's validity interval starts before the record's last write, or the id of an undecided one.
 //!   A copy is thus never taken to have been true before its original's last change.
 //! - A freeze that lapses does so by a change of the record, so its mover can no longer commit.
+//! - A snapshot that has a deleted part keeps all that the part referred to.
+//! - A part that handles may name leaves a [forward](tessel_wire::forward), which only the collector deletes.
 
 use tessel_base::Time;
-use tessel_state::State;
+use tessel_state::{Displaced, State};
 use tessel_wire::log::Mutation;
+use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
 
 use super::{Obstacle, Participant, Prepared};
@@ -105,11 +108,11 @@ impl Participant {
     /// Follows a change of the record.
     pub(super) fn on_freeze_written(&mut self, step: &mut Step) {
         let new = Frozen::of(self.host, step.state(), step.now);
-        let mut deleted = std::mem::replace(&mut self.frozen, new).record.frozen;
-        deleted.retain(|&var| self.frozen.deletion_of(var).is_some() && !var.is_inborn());
-        if !deleted.is_empty() {
-            step.speculative.mutation(Mutation::Free(deleted));
-        }
+        let Freeze { mut frozen, forward, .. } = std::mem::replace(&mut self.frozen, new).record;
+        frozen.retain(|&var| self.frozen.deletion_of(var).is_some() && !var.is_inborn());
+        frozen
+            .into_iter()
+            .for_each(|part| delete_part(part, forward.clone(), self.frozen.version, step));
     }
 
     /// Ends a freeze whose mover has fallen silent. Returns the record's key if it did.
@@ -122,7 +125,8 @@ impl Participant {
         if self.intents.any_on(key) {
             return None;
         }
-        let thawed = Freeze { frozen: Vec::new(), ..self.frozen.record.clone() }.to_value();
+        let thawed =
+            Freeze { frozen: Vec::new(), forward: None, ..self.frozen.record.clone() }.to_value();
         let version = self.clock.next(Timestamp::NEVER, step.now);
         self.clock.raise(version, step);
         let cell = Cell { version, content: Content::Value(thawed) };
@@ -130,5 +134,27 @@ impl Participant {
         self.clock.note_unflushed(version, step);
         self.on_freeze_written(step);
         Some(key)
+    }
+}
+
+fn delete_part(part: VarId, forward: Option<Value>, version: Timestamp, step: &mut Step) {
+    let heap = step.state().heap();
+    let (residence, born) = heap.birth(part);
+    let referrers = Vec::from_iter(heap.references().referrers(part));
+    if rules::ImagesKeepDeletedParts.kept() {
+        step.speculative
+            .chores()
+            .displaced
+            .iter_mut()
+            .for_each(|it| it.push(Displaced::Part(part)));
+    }
+    step.speculative.mutation(Mutation::Free(vec![part]));
+    if let Some(fill) = forward.filter(|_| residence != Residence::Gone).map(Content::Value) {
+        // To the collector, the forward is the same variable as the part.
+        step.speculative.mutation(Mutation::Create(part, Shape::Array { len: 0, fill }, version));
+        step.speculative.mutation(Mutation::Birth(part, born));
+        for host in referrers {
+            step.speculative.mutation(Mutation::Referrer(host, vec![part]));
+        }
     }
 }

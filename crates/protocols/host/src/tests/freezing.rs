@@ -6,7 +6,10 @@ fn record(writes: u64, is_deleted: bool) -> Write {
     let mut lists = [vec![COUNT.var], Vec::new()];
     lists.rotate_left(is_deleted.into());
     let [frozen, deleted] = lists;
-    Write::Set(Freeze::key(HOST), Freeze { frozen, token: 1, writes, deleted }.to_value())
+    Write::Set(
+        Freeze::key(HOST),
+        Freeze { frozen, token: 1, writes, deleted, forward: None }.to_value(),
+    )
 }
 
 fn freeze(b: &mut Bench) {

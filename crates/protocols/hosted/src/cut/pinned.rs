@@ -133,6 +133,14 @@ impl Pinned {
         let Some(before) = self.accounts.last().map(Account::bytes) else { return };
         match displaced {
             Displaced::Cell(var, cell) => self.add_cell(var, &cell),
+            Displaced::Part(var) => {
+                for Account { heap, refs, .. } in &mut self.accounts {
+                    let mut next = Some(0);
+                    while let Some(first) = next {
+                        next = heap.scan(var, first, |found| refs.extend(found.iter().copied()));
+                    }
+                }
+            }
             Displaced::Variable(var, bytes) => {
                 let keepers = self.accounts.iter_mut().filter(|it| it.heap.live(var).is_some());
                 keepers.for_each(|account| account.value_bytes += bytes);

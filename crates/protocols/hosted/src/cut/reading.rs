@@ -16,6 +16,7 @@ pub fn answer(image: &Image, read: &Read) -> Result<Reply, Vec<VarId>> {
     let mut on_disk = match read {
         Read::Keys(wants) => wants.iter().map(|(key, _)| key.var).collect(),
         Read::Scan(it) => vec![it.from.var],
+        Read::DelayClock => Vec::new(),
     };
     on_disk.retain(|&var| image.is_on_disk(var));
     if !on_disk.is_empty() {
@@ -24,6 +25,7 @@ pub fn answer(image: &Image, read: &Read) -> Result<Reply, Vec<VarId>> {
         return Err(on_disk);
     }
     Ok(match read {
+        Read::DelayClock => unreachable!("the leader answers that"),
         Read::Keys(wants) => Reply::Seen(look_up(image, wants)),
         Read::Scan(it) => match image.variable(it.from.var) {
             Some(variable) => Reply::Page(scan(&variable, *it)),

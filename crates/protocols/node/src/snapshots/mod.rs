@@ -138,6 +138,9 @@ impl Node {
                 readers.resume((conn, reader), (cut, life_ms), &mut post)
             }
             Request::Close => readers.close((conn, reader), &mut post),
+            Request::Read(_, at, Read::DelayClock) if format < Format::V0_4 => {
+                post.respond(caller, lost(at.host))
+            }
             Request::Read(cut, at, read) => {
                 reads.add(caller, at, Message::Read(cut, reader, read), &mut post)
             }
@@ -239,12 +242,17 @@ impl Node {
             (Message::Abandon(cut), hosted) => hosted?.abandon_cut(Owner::Snapshot(cut), now),
             (Message::Keep(cut, readers), _) => self.images(host, cut)?.keep(cut, &readers, until),
             (Message::End(cut, reader), _) => self.images(host, cut)?.end_lease(cut, reader),
+            (Message::Read(.., Read::DelayClock), hosted) => {
+                let leader = hosted.and_then(|hosted| hosted.as_leader(now));
+                let us = leader.map(|(leader, _)| leader.clocks().readings().delays_us);
+                return Some(us.map_or(lost(host), |us| Reply::DelayClock { us }));
+            }
             (Message::Read(cut, reader, read), _) => {
                 let Some(images) = self.images(host, cut) else { return Some(lost(host)) };
                 images.keep(cut, &[reader], until);
                 match read {
-                    Read::Keys(_) => self.snapshots.asked.push_back((asker, cut, read)),
                     Read::Scan(_) => self.snapshots.scans.push((asker, cut, read), now),
+                    _ => self.snapshots.asked.push_back((asker, cut, read)),
                 }
             }
             (Message::Open(..), _) => {}

@@ -1,18 +1,20 @@
 //! Arrays of values or counters. Each element behaves as a lone variable does, and takes room only
-//! once it has been written.
+//! once it has been written. An array with no elements can serve as a [forward](tessel_wire::forward).
 
 mod pages;
 
 use std::iter::once;
 
+use tessel_wire::forward::FORWARD;
 use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Cell, Content, Shape, Timestamp, VarId, limits};
+use tessel_wire::{Cell, Content, Refusal, Shape, Timestamp, VarId, Write, limits};
 
 pub use self::pages::PAGE_CELLS;
 use self::pages::{Page, Pages};
+use crate::behaviour::cell_access;
 use crate::paging::{Refers, scan_page};
-use crate::{Behaviour, Mutations, lone};
+use crate::{Behaviour, KeyAccess, Mutations, lone};
 
 /// See the [module](self).
 #[derive(Clone, Debug)]
@@ -45,8 +47,17 @@ impl Array {
 }
 
 impl Behaviour for Array {
+    fn add_accesses(&self, write: &Write, accesses: &mut Vec<KeyAccess>) -> Result<(), Refusal> {
+        let index = write.cell().index;
+        accesses.push(cell_access(write, self.cell(index).filter(|_| index != FORWARD))?);
+        Ok(())
+    }
+
     fn cell(&self, index: u64) -> Option<&Cell> {
-        (index < self.len).then(|| self.get(index as usize))
+        match index < self.len {
+            true => Some(self.get(index as usize)),
+            false => (index == FORWARD && self.len == 0).then_some(&self.fill),
+        }
     }
 
     fn outline(&self) -> Outline {

@@ -152,10 +152,14 @@ impl Call {
                     "a host refused the commit; see `tessel status`".into(),
                 ));
             }
-            Refusal::Missing(key) if self.worker.may_be_misled(attempt, key.var) => {
-                return Ok(Finish::Rerun);
+            Refusal::Missing(key) => {
+                if self.worker.is_forwarded(&attempt.forwards, key.var).await?
+                    || self.worker.may_be_misled(attempt, key.var)
+                {
+                    return Ok(Finish::Rerun);
+                }
+                Error::NotFound(key)
             }
-            Refusal::Missing(key) => Error::NotFound(key),
             Refusal::WrongKind(key) => Error::WrongKind(key),
             Refusal::Overflow(key) => Error::Overflow(key),
             Refusal::Full(shortage) => Error::Full(shortage),

@@ -359,6 +359,14 @@ impl<T> Script<T> {
         self.answer([answer]);
     }
 
+    /// Answers the question whether the missing variable of `key` has left a forward.
+    #[track_caller]
+    fn deny_forward(&mut self, key: Key) {
+        let question = ask(key.var.at(tessel_wire::forward::FORWARD), Want::Exact, Lock::None);
+        assert_eq!(self.queries(), [(key.host(), Query::ConfirmedRead(vec![question]))]);
+        self.answer([found([(Found::Missing, 0)], 10)]);
+    }
+
     #[track_caller]
     fn assert_silent(&self) {
         assert_eq!(self.sent, []);

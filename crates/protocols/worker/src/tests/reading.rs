@@ -166,10 +166,12 @@ fn the_rest_of_a_short_answer_is_asked_for_and_then_conditions_are_confirmed() {
 pub fn an_error_from_a_stale_read_is_not_returned() {
     let mut s = start!(async |tx| tx.read(X).await);
     s.serve(X, Want::Exact, found([(Found::Missing, 0)], 10));
+    s.deny_forward(X);
     s.queries();
     s.answer([Answer::Conflict]);
     s.asks();
     s.answer([found([(Found::Missing, 0)], 10)]);
+    s.deny_forward(X);
     s.queries();
     s.answer([holds(10)]);
     assert_eq!(s.outcome().result, Err(Failure::Body(Error::NotFound(X).into())));

@@ -172,6 +172,7 @@ fn a_refusal_becomes_an_error_only_once_the_reads_behind_it_are_confirmed() {
     s.serve(X, Want::Exact, text("x", 5, 10));
     s.parts();
     s.respond(Response::Refused(Refusal::Missing(Y)));
+    s.deny_forward(Y);
     assert_eq!(
         s.queries(),
         [(A, Query::Confirm { conditions: vec![version(X, 5)], at: Timestamp(5) })]

@@ -58,6 +58,8 @@ pub enum Room {
         len: u64,
         of_counts: bool,
     },
+    /// What is left of a part of this spread array, which has been spread anew.
+    Forward(Id),
     Map,
     Bag(Option<i64>),
     Queue(Option<i64>),
@@ -235,6 +237,12 @@ impl Room {
                 }
                 _ => Self::Value,
             },
+            Shape::Array { len: 0, fill: Content::Value(fill) }
+                if let Some(whole) = binding::decode(fill).as_ref().and_then(binding::unheld)
+                    && let Kind::SpreadVarArray | Kind::SpreadCounterArray = whole.kind() =>
+            {
+                Self::Forward(whole.id())
+            }
             Shape::Array { len, fill } => {
                 Self::Array { len: *len, of_counts: matches!(fill, Content::Count(_)) }
             }
@@ -263,6 +271,13 @@ impl Room {
             | (Kind::Counter | Kind::Sem, Self::Count) => extent == 0,
             (Kind::Var | Kind::MVar, Self::Array { len, of_counts: false })
             | (Kind::Counter | Kind::Sem, Self::Array { len, of_counts: true }) => extent < *len,
+            (Kind::VarArray, Self::Forward(_)) if extent == 0 => true,
+            (Kind::Var | Kind::VarArray, Self::Forward(whole)) => {
+                whole.kind() == Kind::SpreadVarArray
+            }
+            (Kind::Counter | Kind::CounterArray, Self::Forward(whole)) => {
+                whole.kind() == Kind::SpreadCounterArray
+            }
             (Kind::VarArray, _) => array(extent, false),
             (Kind::CounterArray, _) => array(extent, true),
             (Kind::Chan, _) => array(2, false),
@@ -306,6 +321,7 @@ impl fmt::Display for Room {
             Self::WorkQueue => write!(f, "a work queue"),
             Self::Array { len, of_counts: true } => write!(f, "an array of {len} with a `count`"),
             Self::Array { len, of_counts: false } => write!(f, "an array of {len} with a `value`"),
+            Self::Forward(whole) => write!(f, "a former part of {whole}"),
             Self::Map => write!(f, "a map"),
             Self::Bag(None) => write!(f, "a bag with no `capacity`"),
             Self::Bag(Some(most)) => write!(f, "a bag with a `capacity` of {most}"),

@@ -133,7 +133,8 @@ impl<W: Write> Writer<W> {
     fn entries(&mut self, Key { var, index }: Key, cell: &Value) -> Result<()> {
         let mut line = json!({ "in": var.to_string() });
         let entries = if self.shapes.get(&var.host) == Some(&Shape::RecordTable) {
-            self.counts.join(var, cell)?
+            let Some(entries) = self.counts.join(var, cell)? else { return Ok(()) };
+            entries
         } else {
             // Many readers of JSON would round so large a number.
             line["at"] = json!(format!("{index:x}"));

@@ -56,6 +56,9 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TRecordMap<K, V> {
         tx.operation("`TRecordMap::insert_many`", async move {
             let keys = entries.iter().map(|(key, _)| key).collect();
             let slots = self.read_slots(tx, keys).await?;
+            for slot in &slots {
+                slot.drop_stray_counts().await?;
+            }
             let records = entries.iter().map(|(_, record)| Some(record.borrow()));
             let replace = |(slot, new): (&Slot, _)| self.exchange(tx, slot, slot.reload()?, new);
             tx.all_or_nothing(|| slots.iter().zip(records).map(replace).collect())

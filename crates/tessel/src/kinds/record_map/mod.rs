@@ -3,6 +3,8 @@
 mod bulk;
 pub(crate) mod layout;
 pub(super) mod slot;
+#[cfg(test)]
+mod spoilt_tests;
 
 use std::borrow::Borrow;
 use std::collections::BTreeSet;
@@ -14,6 +16,7 @@ use std::time::SystemTime;
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessel_wire::pointers::pointers_in;
 use tessel_wire::{Content, Due, HostId, Key, Shape, Value, VarId};
 use tessel_worker::FieldChange;
 
@@ -221,7 +224,11 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         new: Option<impl Borrow<V>>,
     ) -> Attempt<Option<V>> {
         let slot = Slot::of(tx, &self.any, &key).await?;
-        let loaded = slot.load().await?;
+        let mut loaded = slot.load().await?;
+        if loaded.has_only_counts() {
+            slot.drop_stray_counts().await?;
+            loaded = slot.reload()?;
+        }
         self.exchange(tx, &slot, loaded, new)
     }
 
@@ -237,7 +244,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         new: Option<impl Borrow<V>>,
     ) -> Attempt<Option<V>> {
         // The old record is decoded first, so that a write which would drop its fields is refused.
-        let old = self.record_of(tx, &loaded)?;
+        let old = if loaded.is_spoilt() { None } else { self.record_of(tx, &loaded)? };
         slot.replace(loaded, new.map(|new| self.untyped(tx, new.borrow())).transpose()?)?;
         Ok(old)
     }
@@ -317,8 +324,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collectio
     type Item = (K, V);
 
     async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
-        // The host has filled in the counts.
-        Ok(page.entries(tx)?)
+        // The host has filled in the counts, except those of a spoilt record.
+        Ok(page.only(|stored| pointers_in(stored).next().is_none()).entries(tx)?)
     }
 }
 

@@ -35,12 +35,26 @@ pub(crate) struct Loaded {
 }
 
 impl Loaded {
+    /// Whether it has counts and no record. Those are stray, or are another key's.
+    pub fn has_only_counts(&self) -> bool {
+        self.entry.is_none() && self.counts.iter().any(|(_, count)| count.is_some())
+    }
+
+    /// Whether it is a record without its counts, as a spread of release 0.3 could leave.
+    pub fn is_spoilt(&self) -> bool {
+        self.entry.is_some() && self.counts.iter().any(|(_, count)| count.is_none())
+    }
+
     /// The record, with its counts in their fields.
     pub fn record(&self) -> Result<Option<Dynamic>> {
         let Some((key, mut record)) = self.entry.clone() else { return Ok(None) };
         for (index, field) in RecordLayout::pointers(&mut record) {
             let count = self.counts.iter().find(|it| it.0.index == index).and_then(|it| it.1);
-            let lost = || Error::Invalid(format!("the record at {key} has a field with no count"));
+            let lost = || {
+                Error::Invalid(format!(
+                    "the record at {key} has a field with no count; replace or remove it"
+                ))
+            };
             *field = count.ok_or_else(lost)?.into();
         }
         Ok(Some(record))
@@ -126,6 +140,19 @@ impl<'a> Slot<'a> {
         let cells = self.counters()?;
         let read = self.tx.core.read_record(self.cell, &cells).await?;
         self.loaded(cells, read)
+    }
+
+    /// Empties the counts that a spread of release 0.3 has left here without their record. The slot has been read.
+    pub async fn drop_stray_counts(&self) -> Attempt<()> {
+        let cells = self.counters()?;
+        let (stored, counts) = self.tx.core.reread_record(self.cell, &cells)?;
+        let counted = Vec::from_iter(
+            cells.into_iter().zip(counts).filter_map(|(cell, it)| it.and(Some(cell))),
+        );
+        if stored.bytes().is_empty() && !counted.is_empty() {
+            Box::pin(self.tx.core.drop_stray_counts(&counted)).await?;
+        }
+        Ok(())
     }
 
     /// Reads the record's cell, and returns it if the record is there. It reads no count.
@@ -251,11 +278,8 @@ pub(super) fn entries_in(stored: &Value, map: Id) -> Result<Entries> {
 }
 
 /// Replaces the pointers in these records with their counts, in one round. `tables` has each record's table.
-pub(super) async fn fill_counts(
-    tx: &Tx,
-    tables: &[VarId],
-    entries: &mut [(Dynamic, Dynamic)],
-) -> Attempt<()> {
+/// It leaves out any record that is [spoilt](Loaded::is_spoilt).
+pub(super) async fn fill_counts(tx: &Tx, tables: &[VarId], entries: &mut Entries) -> Attempt<()> {
     let (mut cells, mut fields) = (Vec::new(), Vec::new());
     for ((_, record), table) in entries.iter_mut().zip(tables) {
         for (index, field) in RecordLayout::pointers(record) {
@@ -264,8 +288,9 @@ pub(super) async fn fill_counts(
         }
     }
     let counts = tx.core.count_many(&cells).await?;
-    for ((field, stored), cell) in fields.into_iter().zip(counts).zip(cells) {
-        *field = field_count(stored).ok_or(Error::Mislabelled(cell))?.into();
+    for (field, count) in fields.into_iter().zip(counts.into_iter().map(field_count)) {
+        count.inspect(|&count| *field = count.into());
     }
+    entries.retain_mut(|(_, record)| RecordLayout::pointers(record).next().is_none());
     Ok(())
 }

@@ -1,0 +1,164 @@
+//! Finding the elements of arrays that have been spread anew, by their [forwards](tessel_wire::forward).
+//!
+//! - An attempt on the live state goes by what its session knew when it began. So it uses one key for each
+//!   element, and sees its own writes. If it needs to know more, it runs again.
+//! - What a session knows may be out of date. That leads only to a part which has been deleted, and the session
+//!   then reads the array's own variable again.
+//! - An attempt on a cut starts with no knowledge, and learns from its cut.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use rustc_hash::FxHashMap;
+use tessel_wire::forward::{FORWARD, Moved};
+use tessel_wire::{Answer, Ask, Found, Key, Lock, Query, Seen, Value, VarId, Want};
+
+use super::reader::Reader;
+use super::snapshot::Source;
+use super::{Error, Stop, Tx, Worker, lock};
+
+/// The arrays that are known to have been spread anew, by each of their first and present parts.
+#[derive(Clone, Debug, Default)]
+pub struct Forwards(Option<Arc<FxHashMap<VarId, PartOf>>>);
+
+#[derive(Clone, Debug)]
+struct PartOf {
+    whole: VarId,
+    moved: Arc<Moved>,
+    /// Its place among the first parts, unless it is a present one.
+    place: Option<usize>,
+}
+
+/// What a session knows.
+#[derive(Default)]
+pub struct Known {
+    /// It stays false, and saves the locks, until some attempt meets such an array.
+    is_needed: AtomicBool,
+    forwards: Mutex<Forwards>,
+}
+
+impl Forwards {
+    fn get(&self, part: VarId) -> Option<&PartOf> {
+        self.0.as_ref()?.get(&part)
+    }
+
+    fn locate(&self, key: Key) -> Option<Key> {
+        let PartOf { moved, place, .. } = self.get(key.var)?;
+        Some(moved.locate((*place)?, key.index))
+    }
+
+    fn add(&mut self, whole: VarId, moved: &Arc<Moved>) {
+        let all = Arc::make_mut(self.0.get_or_insert_default());
+        let part_of = |place| PartOf { whole, moved: moved.clone(), place };
+        all.retain(|_, it| it.whole != whole);
+        all.extend(moved.present.iter().map(|&var| (var, part_of(None))));
+        all.extend(moved.first.iter().enumerate().map(|(place, &var)| (var, part_of(Some(place)))));
+    }
+
+    /// The array that the missing `part` belonged to, if `read` shows parts for it that are not known here.
+    async fn news<F: Future<Output = Result<Option<Seen>, Error>>>(
+        &self,
+        part: VarId,
+        read: impl Fn(Key) -> F,
+    ) -> Result<Option<(VarId, Arc<Moved>)>, Error> {
+        let whole = match self.get(part) {
+            Some(known) => Some(known.whole),
+            None => {
+                value_in(read(part.at(FORWARD)).await?).and_then(|it| it.refs().first().copied())
+            }
+        };
+        let Some(whole) = whole else { return Ok(None) };
+        let moved = value_in(read(whole.head()).await?).as_ref().and_then(Moved::stored_in);
+        let is_news = |moved: &Moved| match self.get(part) {
+            Some(known) => *known.moved != *moved,
+            None => moved.first.contains(&part),
+        };
+        Ok(moved.filter(is_news).map(|moved| (whole, moved.into())))
+    }
+}
+
+impl Worker {
+    /// Where the element is that a handle names by `key`, as far as the session knows.
+    pub fn locate(&self, key: Key) -> Key {
+        self.forwards().locate(key).unwrap_or(key)
+    }
+
+    pub(super) fn forwards(&self) -> Forwards {
+        match self.0.forwards.is_needed.load(Ordering::Acquire) {
+            true => lock(&self.0.forwards.forwards).clone(),
+            false => Forwards::default(),
+        }
+    }
+
+    /// Whether an attempt that `used` these forwards, and found `var` missing, would now find its elements.
+    pub(super) async fn is_forwarded(&self, used: &Forwards, var: VarId) -> Result<bool, Error> {
+        let read = |key: Key| async move {
+            let ask = Ask { key, want: Want::Exact, lock: Lock::None };
+            Ok(match self.ask(key.host(), Query::ConfirmedRead(vec![ask])).await? {
+                Answer::Read { mut seen, .. } => seen.pop(),
+                _ => None,
+            })
+        };
+        let Some((whole, moved)) = used.news(var, read).await? else { return Ok(false) };
+        lock(&self.0.forwards.forwards).add(whole, &moved);
+        self.0.forwards.is_needed.store(true, Ordering::Release);
+        Ok(true)
+    }
+}
+
+impl Tx {
+    /// The cell to use for the variable or element that a handle names by `key`.
+    #[inline]
+    pub fn locate(&self, key: Key) -> Key {
+        match self.worker().0.forwards.is_needed.load(Ordering::Acquire) {
+            true => self.inspect(|state| state.attempt.forwards.locate(key)).unwrap_or(key),
+            false => key,
+        }
+    }
+
+    /// Takes in what the variable of the array `whole` says, so that no forward need be read.
+    pub fn note_moved(&self, whole: VarId, moved: &Arc<Moved>) -> Result<(), Stop> {
+        let known = &self.worker().0.forwards;
+        self.with(|state| {
+            if state.attempt.forwards.get(moved.first[0]).is_some() {
+                return Ok(());
+            }
+            known.is_needed.store(true, Ordering::Release);
+            if let Source::Leaders = state.source {
+                lock(&known.forwards).add(whole, moved);
+                return Err(Stop::Conflict);
+            }
+            state.attempt.forwards.add(whole, moved);
+            Ok(())
+        })
+    }
+
+    /// Replaces a snapshot's answers that forwarded elements are missing. A snapshot cannot run again.
+    pub(super) async fn follow_forwards(
+        &self,
+        reader: &Reader,
+        found: &mut [(Key, Want, Seen)],
+    ) -> Result<(), Stop> {
+        let read = |key| async move {
+            Ok(reader.look_up(vec![(key, Want::Exact)]).await?.pop().map(|it| it.2))
+        };
+        let mut moved = Vec::new();
+        for (key, _, seen) in found.iter_mut().filter(|it| it.2.found == Found::Missing) {
+            let used = self.inspect(|state| state.attempt.forwards.clone());
+            if used.get(key.var).is_none()
+                && let Some((whole, news)) = used.news(key.var, read).await?
+            {
+                self.note_moved(whole, &news)?;
+            }
+            moved.extend(Some((self.locate(*key), seen)).filter(|it| it.0 != *key));
+        }
+        let answers = reader.look_up(moved.iter().map(|it| (it.0, Want::Exact)).collect()).await?;
+        let answers = FxHashMap::from_iter(answers.into_iter().map(|(key, _, seen)| (key, seen)));
+        moved.into_iter().for_each(|(key, seen)| *seen = answers[&key].clone());
+        Ok(())
+    }
+}
+
+fn value_in(seen: Option<Seen>) -> Option<Value> {
+    if let Found::Value(value) = seen?.found { Some(value) } else { None }
+}

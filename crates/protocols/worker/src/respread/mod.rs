@@ -1,0 +1,198 @@
+//! Giving a spread collection new parts on other hosts, while programs use it.
+//!
+//! 1. The old parts are copied from snapshots, again and again while that brings the copy closer.
+//! 2. Their hosts [freeze](Freeze) them. Calls that would change them wait, and the last changes are copied.
+//! 3. One commit lists the new parts in the collection's own variable, and deletes the old ones. Workers
+//!    then find those missing, and read the list again.
+//!
+//! Nothing refers to the new parts before that commit, and a freeze lapses by itself. So a mover that
+//! fails leaves only garbage, and a backup has the collection either wholly as before or wholly as after.
+
+mod copy;
+mod write;
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use tessel_wire::{Content, Freeze, HostId, Key, Value, VarId};
+
+use self::copy::Copier;
+use crate::{Error, Failure, Stop, Tx, Worker, rules};
+
+/// The parts are frozen once a pass has found no more changes than this, or has not halved them.
+const FEW_CHANGES: u64 = 10_000;
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+
+/// One spread of one collection. The caller has created the new parts, and holds them.
+pub struct Plan<'a> {
+    /// The collection's own variable.
+    pub whole: VarId,
+    /// What that holds now.
+    pub old: Parts,
+    /// What it is to hold.
+    pub new: Parts,
+    /// What the parts have in them.
+    pub cells: Cells<'a>,
+}
+
+/// A collection's parts.
+pub struct Parts {
+    /// The parts, in the order of their places.
+    pub vars: Vec<VarId>,
+    /// The value that lists them.
+    pub list: Value,
+}
+
+/// What the parts of a collection have in them.
+pub enum Cells<'a> {
+    /// The parts are arrays.
+    Elements {
+        /// What the elements of the new parts hold at first.
+        fill: Content,
+        /// A handle on the whole, if the old parts are to leave [forwards](tessel_wire::forward).
+        forward: Option<Value>,
+    },
+    /// The parts are tables.
+    Entries {
+        /// Whether the entries are records, which have counts.
+        has_counts: bool,
+        /// The place of the new part for the entry that is in this cell of an old part.
+        place: &'a dyn Fn(Key, &Value) -> Result<usize, Error>,
+    },
+}
+
+/// What spreading a collection anew has taken.
+#[derive(Clone, Copy, Debug)]
+pub struct Respread {
+    /// How many cells were written, some of them more than once.
+    pub copied: u64,
+    /// For how long the calls that change the collection had to wait.
+    pub frozen: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Freeze,
+    Renew,
+    Replace,
+}
+
+impl Plan<'_> {
+    /// Carries the plan out. After an error the collection is whole. The cluster must use format 0.4.
+    pub async fn run(
+        &self,
+        worker: &Worker,
+        sleep: impl AsyncFn(Duration),
+    ) -> Result<Respread, Error> {
+        let copier = Copier::new(worker, self);
+        let (mut copied, mut before) = (0, u64::MAX);
+        loop {
+            let changes = copier.pass(None).await?;
+            copied += changes;
+            if changes <= FEW_CHANGES || changes > std::mem::replace(&mut before, changes) / 2 {
+                break;
+            }
+        }
+        let began = worker.0.driver.now();
+        self.commit(worker, Stage::Freeze).await?;
+        // This commits only once every host has the freeze, and has decided the commits from before it.
+        self.commit(worker, Stage::Renew).await?;
+        copied +=
+            match select(pin!(copier.pass(Some(began))), pin!(self.keep_renewing(worker, sleep)))
+                .await
+            {
+                Either::Left((changes, _)) => changes?,
+                Either::Right((Err(error), _)) => return Err(error),
+            };
+        self.commit(worker, Stage::Replace).await?;
+        Ok(Respread { copied, frozen: worker.0.driver.now() - began })
+    }
+
+    async fn keep_renewing(
+        &self,
+        worker: &Worker,
+        sleep: impl AsyncFn(Duration),
+    ) -> Result<Infallible, Error> {
+        loop {
+            sleep(RENEW_EVERY).await;
+            self.commit(worker, Stage::Renew).await?;
+        }
+    }
+
+    async fn commit(&self, worker: &Worker, stage: Stage) -> Result<(), Error> {
+        // The new parts' hosts learn from this write how long their copies have been true.
+        let new = self.new.vars.iter().filter(|_| stage == Stage::Replace);
+        let mut keys =
+            Vec::from_iter(self.old.vars.iter().chain(new).map(|it| Freeze::key(it.host)));
+        keys.sort();
+        keys.dedup();
+        let body = async |tx: &Tx| {
+            for (&key, stored) in keys.iter().zip(tx.read_many(&keys).await?) {
+                let mut record = Freeze::stored_in(&stored).unwrap_or_default();
+                self.advance(&mut record, key.host(), stage)?;
+                tx.write(key, record.to_value())?;
+            }
+            if tx.read(self.whole.head()).await? != self.old.list {
+                return Err(Error::Invalid("it has been spread anew meanwhile".into()).into());
+            }
+            if stage == Stage::Replace {
+                tx.write(self.whole.head(), self.new.list.clone())?;
+            }
+            Ok(())
+        };
+        transact(worker, body).await
+    }
+
+    fn advance(&self, record: &mut Freeze, host: HostId, stage: Stage) -> Result<(), Error> {
+        let own = Vec::from_iter(self.old.vars.iter().copied().filter(|var| var.host == host));
+        let fail = |why| Err(Error::Invalid(format!("{why}, so nothing was changed; try again")));
+        // No other spread has the same new parts.
+        let token = self.new.vars[0].maker.rotate_left(32) ^ u64::from(self.new.vars[0].serial);
+        record.writes += 1;
+        match stage {
+            _ if own.is_empty() => {}
+            Stage::Freeze if !record.frozen.is_empty() => {
+                return fail("another collection is being spread");
+            }
+            Stage::Freeze => {
+                (record.frozen, record.token) = (own, token);
+                if let Cells::Elements { forward, .. } = &self.cells {
+                    record.forward = forward.clone().filter(|_| rules::FirstPartsForward.kept());
+                }
+            }
+            _ if record.frozen != own || record.token != token => {
+                return fail("a host did not hear from this process in time");
+            }
+            Stage::Renew => {}
+            Stage::Replace => {
+                record.deleted.drain(..record.deleted.len().saturating_sub(Freeze::DELETIONS_KEPT));
+                record.deleted.append(&mut record.frozen);
+                record.forward = None;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn transact(
+    worker: &Worker,
+    body: impl AsyncFnOnce(&Tx) -> Result<(), Stop> + Clone,
+) -> Result<(), Error> {
+    worker.atomically(body, pending()).await.result.map_err(|failure| match failure {
+        Failure::Body(stop) => error_of(stop),
+        Failure::Error(error) => error,
+        Failure::InDoubt(_) => {
+            Error::Invalid("a commit's outcome has been forgotten; try again".into())
+        }
+    })
+}
+
+fn error_of(stop: Stop) -> Error {
+    let Stop::Error(error) = stop else {
+        unreachable!("neither a call nor a snapshot ends with {stop:?}")
+    };
+    error
+}

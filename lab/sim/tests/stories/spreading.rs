@@ -1,0 +1,86 @@
+//! The rules of spreading a collection anew.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use rayon::prelude::*;
+use tessel_sim::check::Promise;
+use tessel_sim::{Options, World, ms, rules, run};
+use tessel_wire::host::Request;
+use tessel_wire::snapshot::Message;
+use tessel_wire::{Content, Due, Freeze, HostId, NodeId, Shape, Timestamp, Value, VarId};
+use tessel_worker::Tx;
+use tessel_worker::respread::{Cells, Parts, Plan};
+
+use super::jobs::transact;
+
+#[test]
+fn seeds_need_the_rules_of_spreading() {
+    for (rule, evidence) in [
+        (rules::RecordsAreCopiedWhole, "a record and its count had parted"),
+        (rules::DelaysAreCopiedAsDelays, "a record had expired early"),
+        (rules::FirstPartsForward, "NotFound"),
+        (rules::ImagesKeepDeletedParts, "NotFound"),
+    ] {
+        let options = Options { spreads: true, ..Options::default() };
+        let fails = |&seed: &u64| {
+            let verdict = run(seed, Options { broken: Some(rule), ..options }).verdict;
+            verdict.is_err_and(|it| it.promise == Promise::Saved && it.evidence.contains(evidence))
+        };
+        let seed = (0..3000).into_par_iter().find_any(fails);
+        let seed = seed.unwrap_or_else(|| panic!("no seed needs {rule:?}"));
+        run(seed, options).verdict.unwrap();
+    }
+}
+
+/// The entry has 200 ms to live, and is renewed every 20 ms. The last pass of the copy takes 400 ms.
+#[test]
+fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
+    const ENTRY: u64 = 1 << 40;
+    let survives = || {
+        let world = &mut World::ready(3, 1, 1).unwrap();
+        world.expect_spreads();
+        let parts = |var| Parts { vars: vec![var], list: Value::new(b"", vec![var]) };
+        let [whole, old, new] = transact(world, async move |tx| {
+            let (old, new) =
+                (tx.create(HostId(1), Shape::Table)?, tx.create(HostId(2), Shape::Table)?);
+            let whole = tx.create(HostId(1), Shape::One(Content::Value(parts(old).list)))?;
+            tx.write(old.at(ENTRY), b"\x91\x92\x01\x01"[..].into())?;
+            tx.write(VarId::root(HostId(1)).head(), Value::new(b"", vec![whole, new]))?;
+            Ok([whole, old, new])
+        });
+        let is_there = Rc::new(Cell::new(true));
+        let told = is_there.clone();
+        world.spawn(0, async move |context| {
+            let renew = async |tx: &Tx, _: &_| {
+                tx.layout_generation()?;
+                let cell = tx.read(whole.head()).await?.refs()[0].at(ENTRY);
+                Ok(tx.read(cell).await?.weight() > 0
+                    && tx.expire(cell, Due::After(ms(200))).is_ok())
+            };
+            while context.call_with_timer_events(renew, ms(5000)).await.unwrap() {
+                context.sleep(ms(20)).await;
+            }
+            told.set(false);
+        });
+        world.spawn(0, async move |context| {
+            let cells = Cells::Entries { has_counts: false, place: &|_, _| Ok(0) };
+            let plan = Plan { whole, old: parts(old), new: parts(new), cells };
+            plan.run(&context.worker, async |span| context.sleep(span).await).await.unwrap();
+        });
+        let state =
+            |world: &World| world.node(NodeId(1)).unwrap().state(old.host).unwrap().state().clone();
+        world
+            .run_until("the freeze", |it| state(it).version(Freeze::key(old.host)) > Timestamp(1))
+            .unwrap();
+        world.hold(
+            |it| matches!(it.request(), Some(Request::Snapshot(it)) if **it == Message::Pace),
+        );
+        world.run_for(ms(400));
+        world.release();
+        world.run_for(ms(3000));
+        assert!(state(world).variable(old).is_none());
+        is_there.get()
+    };
+    assert_eq!([survives(), rules::FreezesStopDelays.broken_in(survives)], [true, false]);
+}
