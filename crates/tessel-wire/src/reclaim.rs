@@ -134,6 +134,10 @@ pub enum Request {
     KeepGoodbyes(Vec<SessionId>),
     /// Has a host void its logged horizons, after an override. Gets `Done` once that is durable.
     VoidHorizons,
+    /// Has a host keep transactions from this garbage until it is deleted. Gets `Revived`. Since format 0.4.
+    Doom(CollectionId, Vec<VarId>),
+    /// Ends that for whatever the collection has not deleted. Gets `Done`. Since format 0.4.
+    Reprieve(CollectionId),
 }
 
 /// What a gateway knew of its workers when it stopped. None of it can ever become false.
@@ -187,7 +191,8 @@ impl Missing {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Sweep {
-    /// Deletes variables that were unreachable while every clock was at most this timestamp.
+    /// Deletes variables that were unreachable while every clock was at most this timestamp. From format 0.4,
+    /// it deletes only those that are [doomed](Request::Doom).
     Free(Vec<VarId>, Timestamp),
     /// Moves variables to disk.
     Spill(Vec<VarId>),
@@ -208,6 +213,8 @@ pub enum Reply {
     Sessions(Vec<SessionId>, u64),
     Sponsored(Sponsored),
     NodesOn(Vec<NodeId>),
+    /// Those of the variables that were adopted after the validation, and so are not doomed. Since format 0.4.
+    Revived(Vec<VarId>),
 }
 
 /// A sponsor's account of a page of its sessions. It answers for those that are connected to its

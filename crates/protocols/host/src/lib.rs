@@ -418,7 +418,9 @@ impl Leader {
         let Some(pending) = self.scheduler.within_turn(pending, view) else { return };
         let Pending { asker, arrived, .. } = pending;
         let result = match &pending.work {
-            work if !participant::wake_dormant_for(work, step) => {
+            work if self.participant.meets_doom(work)
+                || !participant::wake_dormant_for(work, step) =>
+            {
                 self.scheduler.lift_barrier(asker);
                 self.reply(asker, Reply::Busy);
                 Ok(())

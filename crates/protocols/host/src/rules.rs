@@ -152,6 +152,10 @@ tessel_base::rules! {
     /// A variable is reported missing only as of the last deletion of garbage, so an attempt with
     /// older reads reruns instead of failing.
     MissingSinceSweep,
+    /// A collection keeps the garbage that a program has adopted since the validation.
+    RevivedGarbageStays,
+    /// No transaction uses a variable that a collection is about to delete.
+    DoomedVariablesWait,
     /// A collection keeps what a commit uses between a host's snapshot and its validation.
     BarrierRecordsCommits,
     /// A collection also keeps what a confirmation reads in that time.

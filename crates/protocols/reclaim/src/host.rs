@@ -44,12 +44,20 @@ pub struct Caller {
 pub struct Server {
     /// At most one for each host's collector.
     snapshots: BTreeMap<HostId, Snapshot>,
+    /// The same, for the collections that have been validated and so may doom variables.
+    validated: BTreeMap<HostId, Validation>,
     /// The replies that wait for the log, in its order.
     replies: Vec<(Position, Caller, Reply)>,
     /// The requests for a snapshot that wait for a recount to end.
     postponed: Vec<(Caller, Request)>,
     /// The enrolments whose adoptions of unborn variables are being logged, a slice in each poll.
     adopting: VecDeque<(Caller, Request)>,
+}
+
+struct Validation {
+    snapshot: RequestId,
+    collection: CollectionId,
+    expires: Time,
 }
 
 struct Snapshot {
@@ -103,12 +111,32 @@ impl Server {
                 self.note_missing(collection, &missing, leader, step).map(|()| Reply::Done)
             }
             Request::Validate(collection, missing) => {
-                match self.validate(host, collection, &missing, leader, step, out) {
+                let reply = self.validate(host, collection, &missing, leader, step, out);
+                if let Some(Reply::Validated(Validated { snapshot, .. })) = reply {
+                    leader.participant().allow_dooms(snapshot);
+                    let last = self
+                        .validated
+                        .insert(collection.0, Validation { snapshot, collection, expires });
+                    last.inspect(|last| leader.participant().reprieve(last.snapshot));
+                }
+                match reply {
                     reply if !rules::ValidationProvesLead.kept() => {
                         return out.reply(caller, reply);
                     }
                     reply => reply,
                 }
+            }
+            Request::Doom(collection, vars) => {
+                let revived = self.validation(collection).map(|validation| {
+                    validation.expires = expires;
+                    leader.participant().doom(validation.snapshot, vars)
+                });
+                return out.reply(caller, revived.map(Reply::Revived));
+            }
+            Request::Reprieve(collection) => {
+                self.validation(collection)
+                    .inspect(|it| leader.participant().reprieve(it.snapshot));
+                Some(Reply::Done)
             }
             Request::Sweep(sweep) => {
                 carry_out(sweep, leader, step);
@@ -177,6 +205,7 @@ impl Server {
         let pace = site.pace();
         let Some((leader, step)) = site.leader(host) else {
             self.snapshots.values_mut().for_each(|it| it.expires = now + pace.retry());
+            self.validated.values_mut().for_each(|it| it.expires = now + pace.retry());
             return self.refuse_all(out);
         };
         // `Done` also waits until dormant variables have been read back, so that a collection
@@ -191,17 +220,29 @@ impl Server {
         for (_, snapshot) in self.snapshots.extract_if(.., |_, it| it.expires <= now) {
             snapshot.end(leader, out);
         }
+        for (_, validation) in self.validated.extract_if(.., |_, it| it.expires <= now) {
+            leader.participant().reprieve(validation.snapshot);
+        }
     }
 
     pub fn next_timer(&self) -> Time {
         let adopting = if self.adopting.is_empty() { Time::NEVER } else { Time(0) };
-        self.snapshots.values().map(|snapshot| snapshot.expires).fold(adopting, Time::min)
+        let validations = self.validated.values().map(|validation| validation.expires);
+        self.snapshots
+            .values()
+            .map(|snapshot| snapshot.expires)
+            .chain(validations)
+            .fold(adopting, Time::min)
     }
 
     pub fn refuse_all(&mut self, out: &mut Outbox) {
         self.replies.drain(..).for_each(|(_, caller, _)| out.reply(caller, None));
         let waiting = self.postponed.drain(..).chain(self.adopting.drain(..));
         waiting.for_each(|(caller, _)| out.reply(caller, None));
+    }
+
+    fn validation(&mut self, collection: CollectionId) -> Option<&mut Validation> {
+        self.validated.get_mut(&collection.0).filter(|it| it.collection == collection)
     }
 
     fn must_postpone(&self, collection: CollectionId, step: &Step) -> bool {
@@ -357,19 +398,14 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
     // A commit that will certainly abort can still use garbage, which must exist until the commit
     // has aborted.
     let in_doubt = leader.participant().in_doubt();
-    let spare = |mut vars: Vec<VarId>, step: &mut Step| {
-        let spared = Vec::from_iter(vars.extract_if(.., |var| in_doubt.contains(var)));
-        if !spared.is_empty() {
-            step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(spared)));
-        }
-        vars
-    };
     match sweep {
         Sweep::Free(vars, clock) => {
-            leader.free(spare(vars, step), clock.min(Timestamp::LIMIT), step)
+            let must_stay = |var| !leader.participant().end_doom(var) || in_doubt.contains(&var);
+            let vars = spare(vars, must_stay, step);
+            leader.free(vars, clock.min(Timestamp::LIMIT), step)
         }
         Sweep::Spill(vars) => {
-            let vars = spare(vars, step);
+            let vars = spare(vars, |var| in_doubt.contains(&var), step);
             step.speculative.mutation(Mutation::Sleep(vars))
         }
         Sweep::Forget(mut vars) => {
@@ -380,6 +416,19 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
         }
         Sweep::Load(vars) => _ = wake_dormant(vars.into_iter(), step),
     }
+}
+
+/// Leaves those of `vars` that `must_stay` to a later collection, and returns the others.
+fn spare(
+    mut vars: Vec<VarId>,
+    mut must_stay: impl FnMut(VarId) -> bool,
+    step: &mut Step,
+) -> Vec<VarId> {
+    let spared = Vec::from_iter(vars.extract_if(.., |var| must_stay(*var)));
+    if !spared.is_empty() {
+        step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(spared)));
+    }
+    vars
 }
 
 /// The epoch of the map as the directory stores it, or zero if `host` is not the directory. The

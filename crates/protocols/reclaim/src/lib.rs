@@ -11,6 +11,7 @@
 //! Examine    read the subgraph, and each listed host's counts, from snapshots      collection, graph
 //! Roots      ask gateways and sponsors what the connections enrolled there hold    roots, holds
 //! Validate   ask each host which variables were used since its snapshot            host
+//! Doom       have each host close the garbage to programs, unless one has adopted it
 //! Sweep      delete what nothing outside leads to, and spill what is only possibly live
 //! ```
 //!
@@ -86,7 +87,8 @@
 //! moves references within one host, and a batch stores none, so neither adds a case. A timer that
 //! waits for room counts as referred to by its target instead (`blocked.rs`).
 //!
-//! So no one can ever reach `G` again. The deletions need no coordination, and may be repeated, lost
+//! So no one can reach `G` again, except by a handle that nothing was keeping, such as one from the feed.
+//! `Doom` settles that race (`host/participant/doom.rs`). The deletions need no coordination, and may be repeated, lost
 //! or overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
 //! durable as the references themselves. Everything else is in memory, and losing it only keeps more.
 //! A clean restart carries some of that over (`deposits.rs`).
@@ -528,6 +530,7 @@ fn size(request: &Request) -> usize {
         Request::Roots(holders, _) => holders.len(),
         Request::Report(_, missing) | Request::Validate(_, missing) => missing.session_count(),
         Request::Goodbyes(sessions) | Request::KeepGoodbyes(sessions) => sessions.len(),
+        Request::Doom(_, vars) => vars.len(),
         Request::Enrol(all) => all.iter().map(|it| 1 + it.adopted.len()).sum(),
         _ => 0,
     }

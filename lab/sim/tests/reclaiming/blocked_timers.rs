@@ -97,3 +97,16 @@ fn a_timer_that_stays_blocked_logs_nothing_more() {
     world.run_for(PROMISED);
     assert_eq!(head(world), before);
 }
+
+#[test]
+#[should_panic(expected = "only a timer keeps the queue")]
+fn known_issue_a_timer_that_is_not_yet_due_does_not_keep_a_queue_that_no_one_can_reach() {
+    let world = &mut World::ready(3, 3, 0).unwrap();
+    let queue = world.create(0, [Create(A.host(), Shape::Queue { capacity: None })]).unwrap()[0];
+    let (schedule, item) = (Due::After(600 * MINUTE).into(), Value::default());
+    let timer = Shape::Timer(Delivery { schedule, target: queue, item }.to_cell());
+    transact(world, 0, [Create(A.host(), timer), Name(NAME)]).unwrap();
+    transact(world, 0, [Set(NAME)]).unwrap();
+    world.run_for(PROMISED);
+    assert_eq!(world.residence(queue), Residence::Gone, "only a timer keeps the queue");
+}

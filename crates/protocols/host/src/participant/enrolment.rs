@@ -87,6 +87,7 @@ impl Participant {
         }
         if rules::BarrierRecordsAdoptions.kept() {
             self.barrier.record(adopted.iter().copied());
+            self.dooms.adoptions.record(adopted.iter().copied());
         }
         let clock = self.clock.show(step);
         self.note_contact(holder.session, step);

@@ -21,6 +21,7 @@ mod clock;
 mod commit;
 mod covers;
 mod decider;
+mod doom;
 mod enrolment;
 mod escrow;
 mod evaluate;
@@ -61,6 +62,7 @@ use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
 use self::decider::Decisions;
+use self::doom::Dooms;
 use self::enrolment::Enrolments;
 pub use self::evaluate::{AsOf, CANDIDATES, evaluate};
 use self::extremes::Extremes;
@@ -113,6 +115,7 @@ pub struct Participant {
     /// Set while a node with a replica of the host is nearly full.
     pub shortage: Option<Shortage>,
     barrier: Barrier,
+    dooms: Dooms,
     enrolments: Enrolments,
     purger: Purger,
     /// The work queues that may still have the records of dead letters which have been taken.
@@ -154,6 +157,7 @@ impl Participant {
             pause: Pause::default(),
             shortage: None,
             barrier: Barrier::default(),
+            dooms: Dooms::default(),
             enrolments: Enrolments::default(),
             purger: Purger::new(&State::default()),
             letters_taken: BTreeSet::new(),

@@ -6,6 +6,8 @@
 //! - Whatever an undecided transaction uses is live, and stays so.
 //! - An open barrier misses no use of a variable by a commit, a confirmation or an export.
 
+use std::iter::empty;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Mutation;
@@ -38,6 +40,24 @@ impl Barrier {
         self.open.get(&snapshot).copied().unwrap_or_default()
     }
 
+    pub(super) fn open(&mut self, snapshot: RequestId) {
+        self.taken += 1;
+        self.open.insert(snapshot, self.taken);
+    }
+
+    /// Whether `var` has been used since this open snapshot was taken.
+    pub(super) fn has(&self, snapshot: RequestId, var: VarId) -> bool {
+        self.used.get(&var).is_some_and(|&at| at >= self.taken_at(snapshot))
+    }
+
+    pub(super) fn close(&mut self, snapshot: RequestId) {
+        self.open.remove(&snapshot);
+        match self.open.values().min() {
+            Some(oldest) => self.used.retain(|_, at| *at >= *oldest),
+            None => self.used = FxHashMap::default(),
+        }
+    }
+
     pub(super) fn record(&mut self, vars: impl IntoIterator<Item = VarId>) {
         if !self.open.is_empty() {
             self.used.extend(vars.into_iter().map(|var| (var, self.taken)));
@@ -48,8 +68,7 @@ impl Barrier {
 impl Participant {
     /// Starts to record the variables that are used, for a snapshot that is being taken.
     pub fn open_barrier(&mut self, snapshot: RequestId) {
-        self.barrier.taken += 1;
-        self.barrier.open.insert(snapshot, self.barrier.taken);
+        self.barrier.open(snapshot);
         if rules::UndecidedAreRoots.kept() {
             self.barrier.record(self.in_doubt());
         }
@@ -57,13 +76,10 @@ impl Participant {
 
     /// Returns the variables that have been used since the snapshot was taken, if that was here.
     pub fn close_barrier(&mut self, snapshot: RequestId) -> Option<Vec<VarId>> {
-        let Barrier { open, used, .. } = &mut self.barrier;
-        let opened = open.remove(&snapshot)?;
-        let vars = used.iter().filter(|(_, at)| **at >= opened).map(|(var, _)| *var).collect();
-        match open.values().min() {
-            Some(oldest) => used.retain(|_, at| *at >= *oldest),
-            None => *used = FxHashMap::default(),
-        }
+        let opened = self.barrier.open.get(&snapshot)?;
+        let vars =
+            self.barrier.used.iter().filter(|(_, at)| *at >= opened).map(|it| *it.0).collect();
+        self.barrier.close(snapshot);
         Some(vars)
     }
 
@@ -117,6 +133,7 @@ impl Participant {
             return Answer::Conflict;
         }
         self.barrier.record([var]);
+        self.dooms.adoptions.record([var]);
         self.log_export(var, life_ms, step);
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
@@ -148,27 +165,32 @@ impl Participant {
 
 /// Loads the dormant variables that `work` names, as [`wake_dormant`] does.
 pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
+    step.state().heap().dormant_count() == 0 || wake_dormant(vars_of(work), step)
+}
+
+/// The variables whose content `work` needs.
+pub(super) fn vars_of(work: &Work) -> Box<dyn Iterator<Item = VarId> + '_> {
     match work {
         Work::Commit(Commit { proposal, .. }) => {
             let created = proposal.part.creates.iter().map(|(var, _)| *var);
-            wake_dormant(proposal.part.touched().chain(created), step)
+            Box::new(proposal.part.touched().chain(created))
         }
         // A firing loads its own variables.
-        Work::Fire(_) => true,
+        Work::Fire(_) => Box::new(empty()),
         Work::Query(_, query) => match &**query {
             Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
                 // An operator's live page must not keep a variable in memory.
                 let uses = asks.iter().filter(|ask| !matches!(ask.want, Want::Inspect(_)));
-                wake_dormant(uses.map(|ask| ask.key.var), step)
+                Box::new(uses.map(|ask| ask.key.var))
             }
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
-                wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
+                Box::new(conditions.iter().map(|condition| condition.key().var))
             }
             Query::Enrol(..)
             | Query::Export(..)
             | Query::Import(_)
             | Query::Recollect(_)
-            | Query::Feed(_) => true,
+            | Query::Feed(_) => Box::new(empty()),
         },
     }
 }

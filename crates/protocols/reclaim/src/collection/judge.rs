@@ -25,6 +25,12 @@ impl Collection {
                 self.is_closed &= !(vertex.is_in_scope && is_unread);
                 return self.graph.discount_edges(index);
             }
+            Stage::Accuse if vertex.is_candidate() && vertex.mark == Mark::Garbage => {
+                let peer = self.peers.entry(vertex.var.host).or_default();
+                peer.doom.push_back(vertex.var);
+                peer.has_dooms = true;
+            }
+            Stage::Accuse => {}
             Stage::Judge if vertex.is_in_scope => self.judge(index),
             Stage::MarkRoots if self.is_unborn(vertex) => self.is_closed = false,
             _ if !vertex.is_candidate() || vertex.mark == Mark::Stored => {}

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use tessel_state::VarSet;
 use tessel_wire::reclaim::{CollectionId, Party, Reply, Request, Sponsors, Sweep};
-use tessel_wire::{ClusterMap, HostId, Timestamp, VarId};
+use tessel_wire::{ClusterMap, Format, HostId, Timestamp, VarId};
 
 use self::peer::{Peer, next_slice};
 use super::exchange::{Exchange, Response};
@@ -32,7 +32,7 @@ const PASS_SPEED: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Examine,
-    /// These three, and `Judge`, are passes over the vertices.
+    /// These three, `Accuse` and `Judge` are passes over the vertices.
     Discount,
     MarkStored,
     MarkRoots,
@@ -43,6 +43,9 @@ enum Stage {
     Report,
     Validate,
     Horizons,
+    /// Lists the garbage for `Doom`, which finds what programs have revived of it.
+    Accuse,
+    Doom,
     Judge,
     Sweep,
     /// Clears the suspects that `Sweep` made needlessly. Deleting a variable makes suspects of all
@@ -100,6 +103,8 @@ pub struct Collection {
     pages: VecDeque<(HostId, Page)>,
     pub roots: RootSet,
     used: Union,
+    /// Whether some garbage has been revived, so that what it refers to may be doomed and yet stay.
+    has_revived: bool,
     clock: Timestamp,
     /// The suspects that have been shown not to be garbage, or to be deleted already.
     pub cleared: Vec<VarId>,
@@ -144,6 +149,7 @@ impl Collection {
             pages: VecDeque::new(),
             roots: RootSet::default(),
             used: Union::default(),
+            has_revived: false,
             clock: Timestamp::NEVER,
             cleared: Vec::new(),
             frontier: Vec::new(),
@@ -202,7 +208,7 @@ impl Collection {
         }
         let is_pass = matches!(
             self.stage,
-            Stage::Discount | Stage::MarkStored | Stage::MarkRoots | Stage::Judge
+            Stage::Discount | Stage::MarkStored | Stage::MarkRoots | Stage::Accuse | Stage::Judge
         );
         if is_pass && (self.cursor as usize) < self.graph.len() {
             self.cursor += 1;
@@ -257,7 +263,9 @@ impl Collection {
                 Stage::Horizons
             }
             Stage::Horizons => Stage::MarkRoots,
-            Stage::MarkRoots => Stage::Judge,
+            Stage::MarkRoots if self.map.formats.in_use >= Format::V0_4 => Stage::Accuse,
+            Stage::Accuse => Stage::Doom,
+            Stage::MarkRoots | Stage::Doom => Stage::Judge,
             Stage::Judge => Stage::Sweep,
             Stage::Sweep if self.is_interrupted => Stage::Done,
             Stage::Sweep => Stage::Forget,
@@ -272,6 +280,8 @@ impl Collection {
             request @ (Request::Examine(..)
             | Request::Report(..)
             | Request::Validate(..)
+            | Request::Doom(..)
+            | Request::Reprieve(_)
             | Request::Sweep(_)),
             reply,
         ) = response
@@ -300,7 +310,15 @@ impl Collection {
                     peer.horizons.insert(Mark::Unsure, it.horizon);
                 }
             }
-            (Request::Report(..) | Request::Sweep(_), Some(Reply::Done)) => {}
+            (_, Some(Reply::Revived(vars))) => {
+                for var in vars {
+                    let index = self.graph.find_or_add(var);
+                    self.graph.raise(index, Mark::Unsure);
+                    self.has_revived = true;
+                }
+            }
+            (Request::Report(..) | Request::Reprieve(_) | Request::Sweep(_), Some(Reply::Done)) => {
+            }
             _ => {
                 self.is_interrupted |= peer.snapshot.is_some();
                 peer.lose();
@@ -322,7 +340,12 @@ impl Collection {
                 Stage::Report if peer.missing.len() > 1 => {
                     peer.missing.pop_front().map(|it| Request::Report(self.id, it))
                 }
-                Stage::Sweep => peer.sweep(self.clock, size).map(Request::Sweep),
+                Stage::Doom => next_slice(&mut peer.doom, size * PASS_SPEED)
+                    .map(|it| Request::Doom(self.id, it)),
+                Stage::Sweep => peer.sweep(self.clock, size).map(Request::Sweep).or_else(|| {
+                    (self.has_revived && std::mem::take(&mut peer.has_dooms))
+                        .then_some(Request::Reprieve(self.id))
+                }),
                 Stage::Forget => next_slice(&mut peer.forget, size * PASS_SPEED)
                     .map(|it| Request::Sweep(Sweep::Forget(it))),
                 _ => None,

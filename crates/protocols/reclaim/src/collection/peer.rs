@@ -38,6 +38,8 @@ pub struct Peer {
     /// What must be kept for the sake of absentees. A variable that this host may refer to gets at
     /// least each mark here, if it was born no later than that mark's timestamp.
     pub horizons: BTreeMap<Mark, Timestamp>,
+    pub doom: VecDeque<VarId>,
+    pub has_dooms: bool,
     pub free: VecDeque<VarId>,
     pub spill: VecDeque<VarId>,
     pub load: VecDeque<VarId>,
