@@ -1,13 +1,13 @@
 //! `tessel spread`, which gives a spread collection a part on every host.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use serde_json::json;
 use tessel::binding::{self, Respread};
 use tessel::{HostId, Id, Tessel};
 
 use crate::client::Client;
 use crate::output::{listed, say};
-use crate::place::{Place, is_array};
+use crate::place::Place;
 use crate::variables::Target;
 
 #[derive(clap::Args)]
@@ -58,30 +58,7 @@ impl Spread {
         if parts.iter().map(|part| part.variable().host).eq(hosts.iter().copied()) {
             return Ok((id, hosts, None));
         }
-        if is_array(id.kind()) {
-            self.check_no_element_is_stored(id, &parts)?;
-        }
         let done = binding::respread(tessel, &collection, &hosts).await?;
         Ok((id, hosts, Some(done)))
-    }
-
-    /// A handle on an element names its part, so it would lead nowhere afterwards.
-    fn check_no_element_is_stored(&self, array: Id, parts: &[Id]) -> Result<()> {
-        let survey = self.client.survey()?;
-        for part in parts {
-            for (node, why) in survey.why(part.variable(), self.client.probe_timeout()) {
-                let Ok(why) = why else {
-                    let leads = survey.map.hosts.keys().any(|&it| survey.leader(it) == Some(node));
-                    ensure!(!leads, "nothing was changed, since node {node} did not answer");
-                    continue;
-                };
-                ensure!(
-                    why.names.is_empty() && why.referrers.iter().all(|it| it.0 == array.variable()),
-                    "nothing was changed, since a handle on one of its elements is stored, and would \
-                     no longer work; `tessel why {part}` says where"
-                );
-            }
-        }
-        Ok(())
     }
 }
