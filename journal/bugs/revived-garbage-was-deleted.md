@@ -17,3 +17,4 @@ A call that meets a doomed variable waits, and then finds it missing. A host del
 **The cost.** A collection that finds garbage takes one more round. The fix needs format 0.4.
 
 **The tests** are the last two in `lab/sim/tests/reclaiming/adoptions.rs`. They fail without `RevivedGarbageStays` and `DoomedVariablesWait`.
+The story `validation_proves_lead` now has its variable on another host than the deposed leader's, since the doom alone protected it there.

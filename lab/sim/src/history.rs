@@ -499,9 +499,10 @@ impl History {
             }
             if self.confirmed_reads.remove(&(worker, message.id))
                 && let [Answer::Read { seen, .. }] = &answers[..]
+                && let Some(&id) = self.priorities.get(&priority)
             {
                 let start = seen.iter().map(|seen| seen.since).max();
-                self.attempt_mut(self.priorities[&priority]).confirmed = start;
+                self.attempt_mut(id).confirmed = start;
             }
         }
         let is_commit = self.sent_as_commits.remove(&(worker, message.id));

@@ -92,8 +92,8 @@ impl Drop for Listed {
 
 /// Where the element is that a handle names by `key`, as far as this process's connections know.
 pub(super) fn locate(cluster: ClusterId, key: Key) -> Key {
-    let sessions = SESSIONS.lock();
-    let ours = sessions.iter().filter(|it| it.cluster == cluster && it.process == process::id());
+    let sessions = SESSIONS.get().lock();
+    let ours = sessions.iter().filter(|it| it.cluster == cluster);
     ours.map(|it| it.worker.locate(key)).find(|&it| it != key).unwrap_or(key)
 }
 

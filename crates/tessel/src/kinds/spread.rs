@@ -22,7 +22,7 @@ use crate::handle::typed_handle;
 use crate::key::Places;
 use crate::{
     AnyHandle, AnyMap, Attempt, Dynamic, Element, Error, Handle, Id, Kind, Result, TArray,
-    TCounter, TMap, TVar, Tessel, Tx, binding,
+    TCounter, TMap, TVar, Tessel, Tx, binding, value,
 };
 
 /// A [`TMap`] whose entries are spread evenly over several hosts, by the hash of their keys.

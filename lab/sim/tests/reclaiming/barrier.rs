@@ -141,8 +141,9 @@ fn validation_proves_lead() {
         let outsider = world.nodes().into_iter().find(|node| !replicas.contains(node));
         let key = VarId::root(HostId(outsider.expect("there are five nodes").0)).at(0);
         let worker = world.start_worker(followers[0]);
-        make(world, worker, 3)?;
-        transact(world, worker, [Pass(0, key)])?;
+        make(world, worker, key.host().0)?;
+        transact(world, worker, [Pass(0, key), Pass(0, VarId::root(HostId(3)).at(0))])?;
+        transact(world, worker, [Set(VarId::root(HostId(3)).at(0))])?;
         world.run_for(MINUTE);
         world.inflict(Fault::Skew(THREE, ms(0), 10));
         world.inflict(Fault::Cut(vec![THREE], followers.clone()));
