@@ -135,13 +135,18 @@ fn start(
     let Settings { machine, core, .. } = settings;
     // Siblings move together, so a new identity must not part them while one is down.
     let named = || tessel_server::given_machine_identity().filter(|_| sibling.is_none());
-    let given = machine.clone().or_else(named);
+    let here = tessel_placement::Whereabouts {
+        identity: tessel_server::machine_identity(),
+        machine: machine.clone().or_else(named),
+        zone: None,
+        permanent: Some(true),
+    };
     let limit_bytes = settings.memory_limit.map(|limit| limit.as_u64());
     let memory = Memory { limit_bytes, give_back: memory::give_back };
     let config =
         Config { listener: Some(listener), machine, zone, seeds, pace, retention, core, memory };
     let node = Arc::new(tessel_server::Node::start(folder, config)?);
-    whereabouts::record_in_background(node.clone(), address, given);
+    whereabouts::record_in_background(node.clone(), address, here);
     Ok((node, console))
 }
 

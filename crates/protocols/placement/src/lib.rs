@@ -8,6 +8,7 @@ mod loads;
 mod plan;
 #[cfg(test)]
 mod tests;
+mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use tessel_wire::reclaim::Sponsors;
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
 pub use self::plan::{arrive, can_replace, plan, recall};
+pub use self::whereabouts::Whereabouts;
 
 const FOLLOWERS: usize = 2;
 const REPLICAS: usize = FOLLOWERS + 1;

@@ -87,7 +87,7 @@ fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     }
 }
 
-/// Sets the map's entry for `node` to `member`, and returns the map.
+/// Sets the map's entry for `node` to `member` if it is an applicant, and returns the map.
 /// The address stays as it is, because only the node itself claims a new one.
 pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Result<ClusterMap> {
     let update = |map: &mut ClusterMap| {
@@ -98,9 +98,8 @@ pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Re
         let entry = (map.members.get_mut(&node))
             .filter(|entry| entry.token == member.token || is_applicant)
             .ok_or_else(|| Abort::new(format!("it is not this cluster's node {node}")))?;
-        let member = Member { address: entry.address.clone(), ..member.clone() };
-        if *entry != member {
-            *entry = member;
+        if is_applicant {
+            *entry = Member { address: entry.address.clone(), ..member.clone() };
             map.epoch += 1;
         }
         Ok(())

@@ -57,8 +57,9 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
-    /// The node keeps its data in `folder`, which is created if need be. Its address, machine
-    /// and permanence stay as they were when the folder was last opened, unless they are set here.
+    /// The node keeps its data in `folder`, which is created if need be. Its address, zone
+    /// and permanence stay as they were, unless they are set here. Its [machine](Self::machine) counts
+    /// at every start.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
         let (listen, advertise, permanent, machine, zone, pace) = Default::default();
         Self {
@@ -128,7 +129,7 @@ impl NodeOptions {
     }
 
     /// A name shared by nodes that fail together, so that a host's replicas can be kept apart. By
-    /// default it is the machine's own identity.
+    /// default it is the machine's own identity, so give it at every start or at none.
     pub fn machine(self, machine: impl Into<String>) -> Self {
         Self { machine: Some(machine.into()), ..self }
     }
@@ -200,7 +201,7 @@ struct Start {
     options: NodeOptions,
     folder: Folder,
     listener: Option<Listener>,
-    /// What the map should say of it.
+    /// What the map should say of it, if it is a new member.
     member: Member,
     /// Whether this start has finished a join, so that its host is new.
     is_new: bool,
@@ -216,12 +217,11 @@ impl Start {
         }
         let before = membership.as_ref().and_then(|(me, map)| map.members.get(&me.node));
         let listener = options.bind(before)?;
-        let machine = options.machine.as_ref().or(before.map(|before| &before.machine));
         let zone = options.zone.as_ref().or(before.map(|before| &before.zone));
         let permanent = options.permanent.or(before.map(|before| before.permanent));
         let member = Member {
             address: listener.as_ref().map_or("", Listener::address).into(),
-            machine: machine.cloned().unwrap_or_else(tessel_server::machine_identity),
+            machine: options.machine.clone().unwrap_or_else(tessel_server::machine_identity),
             zone: zone.cloned().unwrap_or_default(),
             permanent: permanent.unwrap_or(options.seeds.is_empty()),
             token: folder.token()?,
@@ -282,6 +282,12 @@ impl Start {
         let me = self.identity().node;
         let Self { options, folder, listener, member, is_new } = self;
         let address = listener.as_ref().map(|listener| listener.address().into());
+        let here = placement::Whereabouts {
+            identity: tessel_server::machine_identity(),
+            machine: options.machine.or_else(tessel_server::given_machine_identity),
+            zone: options.zone,
+            permanent: options.permanent,
+        };
         let config = Config {
             listener,
             machine: Some(member.machine.clone()),
@@ -295,8 +301,12 @@ impl Start {
         let routes = Routes::inside(Arc::downgrade(&node), address);
         let tessel = Tessel::start(routes, Some(node.clone())).await?;
         // This comes after the start, since the directory may have its only replica here.
-        if tessel.map().await?.members.get(&me) != Some(&member) {
-            node.offer_map(directory::record(&tessel, me, &member).await?.into());
+        if here.record(&mut ClusterMap::clone(&*tessel.map().await?), me) {
+            let record = |map: &mut ClusterMap| {
+                here.record(map, me);
+                Ok(())
+            };
+            node.offer_map(tessel.amend_map(record).await?.into());
         }
         if is_new {
             let map = tessel.map().await?;
