@@ -34,6 +34,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [two-machines](two-machines.md) | commits wait for a second machine, and repairs do not | current |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
+| [admission](admission.md) | one rule for when a restarted replica takes part, its exhaustive search, and what no rule can tell apart | current |
 | [dead-nodes](dead-nodes.md) | restarting beside a dead node: five replicas, and logging a member of three out | current |
 | [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | history: [the note was unsafe](bugs/spent-stop-note.md), and is gone |
 | [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bugs/two-processes-as-one-node.md) now keep two copies apart |

@@ -82,9 +82,23 @@ Two empty folders and one survivor can only go by what the survivor's disk says.
 3. Its node was replaced, and the replacement is down now.
 
 No running node can tell them apart, so a design that recovers by itself in the first loses commits in the others, and may fork the map. It would have to refuse
-joins and replacements during an outage, which is when they are needed, or always ask the operator, who alone knows. The recovery's first step asks for that knowledge,
-but nothing enforces it. With `--twins --machines`, 6 of 5,500 seeds failed while a machine could be destroyed beside a survivor's live original, and none
-of 5,500 once it could not. The second and third histories are expected failures in `tessel-cli/tests/processes/machines.rs`.
+joins and replacements during an outage, which is when they are needed, or always ask the operator, who alone knows.
+At first only the manual asked for that knowledge. With `--twins --machines`, 6 of 5,500 seeds failed while a machine could be destroyed beside a survivor's
+live original, and on real processes the second and third histories each served a stale value. A supervisor that restarts two nodes on new disks reads no manual.
+
+So the host now always asks. This was the first form of [the rule](admission.md). A blank replica on a replacement folder takes no part while most of its host's voters are blank. That needed nothing new on the wire or on
+disk, since such a folder already records its predecessors, and an operator can already give a word on them. `tessel override` asks for `--accept-data-loss` too.
+Three machines gain as well: two emptied folders used to drop the commits that the third replica lacked, with no one's consent.
+
+| option | why not |
+| --- | --- |
+| Any two blank replicas wait. | A power cut in a new host's first moments leaves the same disks, and must need no one. |
+| Any blank half waits, newcomers included. | Tried. In 3 of 1,000 seeds a host stopped, since one emptied disk amid a move was enough. A newcomer now counts only on the emptied node's machine. |
+| They join, but back no candidate. | Joining records that the folder is safe in that host, so one more restart would end the wait. |
+| Only those on one machine wait. | A replacement records its own machine, so the map may not show where the lost disks were. |
+
+A joiner that took over a spare host had been recorded as a replacement, since its folder founds nothing. Two of them would have held up a host that was growing, so that has ended.
+The cost is one command after a loss that the table of failures already left to a person. No commit pays anything.
 
 ## A copy of the lost machine's folder
 
@@ -134,15 +148,7 @@ has a test, in `replica/src/tests/lost_machine.rs` or `lab/sim/tests/dead_nodes/
 The second fix, as first sketched, would have brought back the floor that no one can reach. A leapt peer would have seemed to vouch
 for the lost configuration before any leapt entry existed. So it widens the wait, and leaves the floor alone.
 
-Two cases are still left out of the leap, because each looks like a routine start, which would otherwise pay for an election. Neither has been reproduced.
-
-- The survivor's log has no entry of any leader, as in a new host. The map's machines then decide, as before.
-- Neither blank replica is a voter in the map, as when a host grows. They may have become voters in a move that the map has yet to record.
-
-## A fix that is not in the release
-
-`7a7181b1` has a host that has lost the folders of half its replicas wait for `tessel override`, and has a replacement leap its terms in a new or growing host too. That would end both
-losses above. Its first 3,500 seeds found a stall in six. The stall was mended too late for the 100,000 seeds that a change to replication needs, so a later commit withdraws it.
-
-`300f212f` was withdrawn with it. It makes a node that keeps crashing wait four times as long after each relapse, before it gets replicas again. Without it, a node that was killed
-for want of memory crashed 21 times in 100 seconds. `8f9476fd` has scenarios of the promise check that were written beside them.
+Two cases were still left out of the leap, because each looks like a routine start, which would otherwise pay for an election. In one, the survivor's log has no
+entry of any leader, as in a new host. In the other, neither blank replica is a voter in the map, as when a host grows. The logs and the map cannot tell
+these from a loss, but the folder can: a node that has lost its disk starts as a replacement. So a replacement leaps whenever it and another replica have no
+entry of any leader. A node that was once replaced may thus cost a new or growing host one election.

@@ -7,16 +7,18 @@
 //! A node that was started on another folder also refuses the order while its earlier process may be
 //! running. This command names that process, and passes on the operator's word that it has stopped. In a host
 //! whose third member is logged out, that word is all that such a node waits for.
+//!
+//! A host that has lost the folders of a quorum waits for no node, but for the operator to accept the loss.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 use tessel_wire::status::{Hindrance, ReplicaStatus, Role};
-use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId};
+use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId};
 
 use crate::client::Client;
 use crate::output::{listed, note, one_line, say};
@@ -26,7 +28,7 @@ const REPEAT_EVERY: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub struct Override {
     /// The node that will not come back: its number or, if it is not a member, its address in
-    /// --peers. Leave it out if a node waits only for the word that its earlier process has stopped
+    /// --peers. Leave it out if a node waits only for your word, and for no other node
     #[arg(long, value_name = "NODE")]
     gone: Option<String>,
     /// Only this host's replicas [default: all that wait for the node]
@@ -61,13 +63,13 @@ impl Override {
             let is_partner = |node| replica.voters.len() == 2 && replica.voters.contains(&node);
             waits_for(replica, gone) || dismissed.is_some_and(is_partner)
         });
-        if waiting.is_empty() && !self.rivalled(&survey).is_empty() {
+        if waiting.is_empty() && !self.needing_operator(&survey).is_empty() {
             return self.vouch(&survey);
         }
         ensure!(!waiting.is_empty(), "no replica is waiting for node {gone}; see `tessel status`");
         let nodes: BTreeSet<_> = waiting.iter().map(|&(node, _)| node).collect();
         let predecessors = self.predecessors(&survey, &nodes)?;
-        self.check_consent(&survey, gone, &nodes, &predecessors)?;
+        self.check_consent(gone, &nodes, &predecessors)?;
         for &node in &nodes {
             if predecessors.iter().any(|(of, _)| *of == node) {
                 self.give_word(self.probe(&survey, node))?;
@@ -110,19 +112,35 @@ impl Override {
         Ok(())
     }
 
-    /// Passes the operator's word to the nodes that wait for nothing else. No data is at risk if it is true.
+    /// Passes the operator's word to the nodes that wait for nothing else.
     fn vouch(&self, survey: &Survey) -> Result<()> {
-        let nodes = self.rivalled(survey);
+        let nodes = self.needing_operator(survey);
         ensure!(
             !nodes.is_empty(),
-            "no node is waiting for its earlier process; name the node that they wait for with --gone"
+            "no node is waiting for an operator; name the node that they wait for with --gone"
         );
         let predecessors = self.predecessors(survey, &nodes)?;
-        if let Some(risk) = self.unstopped(&predecessors, "a peer that loses its disk") {
-            bail!("nothing was changed: {risk}");
+        let mut risks = Vec::from_iter(self.unstopped(&predecessors, "a peer that loses its disk"));
+        let lost = self.waiting_replicas(survey, |_, it| waits_for_node(it, Role::OPERATOR));
+        if !lost.is_empty() && !self.accept_data_loss {
+            risks.push(format!(
+                "{} would go on from a minority of the replicas, and commits that no running node has \
+                 would be lost for good, so start every node on its latest folder and none on a \
+                 replaced one, even one that `tessel status` does not list, and only then repeat \
+                 this with --accept-data-loss",
+                listed("host", BTreeSet::from_iter(lost.iter().map(|&(_, host)| host)))
+            ));
         }
+        // The ids for --stopped come last, where they are easy to copy.
+        risks.reverse();
+        ensure!(risks.is_empty(), "nothing was changed: {}", risks.join(". Also, "));
         for node in nodes {
             self.give_word(self.probe(survey, node))?;
+            for &(_, host) in lost.iter().filter(|(on, _)| *on == node) {
+                self.probe(survey, node).stop_waiting(host, Role::OPERATOR).map_err(|why| {
+                    anyhow!("node {node} did not take the order for host {host} ({why}); try again")
+                })?;
+            }
             ensure!(
                 self.predecessors(survey, &[node].into())?.is_empty(),
                 "node {node} cannot take your word for a host until another of its replicas has \
@@ -131,15 +149,17 @@ impl Override {
             if self.client.json {
                 say(json!({ "node": node }))?;
             } else {
-                say(format_args!("Node {node} no longer waits for its earlier process."))?;
+                say(format_args!("Node {node} no longer waits for an operator."))?;
             }
         }
         Ok(())
     }
 
-    /// The nodes that wait for proof that an earlier process of their own has stopped.
-    fn rivalled(&self, survey: &Survey) -> BTreeSet<NodeId> {
-        let waits = |node: NodeId, replica: &ReplicaStatus| waits_for(replica, &node.to_string());
+    /// The nodes that wait for the word that an earlier process has stopped, or for a loss to be accepted.
+    fn needing_operator(&self, survey: &Survey) -> BTreeSet<NodeId> {
+        let waits = |node, replica: &ReplicaStatus| {
+            waits_for_node(replica, node) || waits_for_node(replica, Role::OPERATOR)
+        };
         self.waiting_replicas(survey, waits).into_iter().map(|(node, _)| node).collect()
     }
 
@@ -168,7 +188,7 @@ impl Override {
         nodes: &BTreeSet<NodeId>,
     ) -> Result<Vec<(NodeId, Predecessor)>> {
         let mut all = Vec::new();
-        for &node in nodes.iter().filter(|&&node| keeps_predecessors(survey, node)) {
+        for &node in nodes {
             let processes = self.probe(survey, node).predecessors(&[]);
             let processes = processes
                 .map_err(|why| anyhow!("node {node} did not answer ({why}); try again"))?;
@@ -190,7 +210,7 @@ impl Override {
             "an earlier process may still be running, and with {accomplice} it would be a second \
              majority that loses confirmed writes: {}. Being silent, frozen or cut off is not \
              enough, so kill it or power its machine off, make sure that no other process runs \
-             as that node, and only then repeat this with --stopped {}",
+             as that node and that no earlier folder of it will be started again, and only then repeat this with --stopped {}",
             processes.join("; "),
             ids.join(",")
         ))
@@ -199,7 +219,6 @@ impl Override {
     /// Fails unless the operator has accepted each risk, and says which are left.
     fn check_consent(
         &self,
-        survey: &Survey,
         gone: &str,
         nodes: &BTreeSet<NodeId>,
         predecessors: &[(NodeId, Predecessor)],
@@ -208,17 +227,11 @@ impl Override {
         if !self.accept_data_loss {
             risks.push(format!(
                 "if the disk of {} is old or was emptied, transactions that only node {gone} still \
-                 has would be lost for good, so start node {gone} if you can, or else repeat this \
+                 has would be lost for good, and a replaced folder could count again, so start node \
+                 {gone} if you can, or else keep replaced folders stopped and repeat this \
                  with --accept-data-loss",
                 listed("node", nodes)
             ));
-            let unchecked = nodes.iter().filter(|&&node| !keeps_predecessors(survey, node));
-            risks.extend(unchecked.map(|node| {
-                format!(
-                    "node {node} runs release 0.2, which cannot tell whether an earlier process of \
-                     it is still running, so make sure of that yourself"
-                )
-            }));
         }
         ensure!(risks.is_empty(), "nothing was changed: {}", risks.join(". Also, "));
         Ok(())
@@ -240,17 +253,17 @@ impl Override {
 
 /// `gone` is a node's number, or else the address of a seed.
 fn waits_for(replica: &ReplicaStatus, gone: &String) -> bool {
-    match (gone.parse().ok().map(NodeId), &replica.role, &replica.hindrance) {
-        (None, ..) => replica.unheard_seeds.contains(gone),
-        (Some(gone), Role::Waiting(on), _) | (Some(gone), _, Some(Hindrance::Witnesses(on))) => {
-            on.contains(&gone)
-        }
-        _ => false,
+    match gone.parse() {
+        Ok(number) => waits_for_node(replica, NodeId(number)),
+        Err(_) => replica.unheard_seeds.contains(gone),
     }
 }
 
-fn keeps_predecessors(survey: &Survey, node: NodeId) -> bool {
-    survey.report(node).is_some_and(|report| report.release.newest >= Format::V0_3)
+fn waits_for_node(replica: &ReplicaStatus, node: NodeId) -> bool {
+    match (&replica.role, &replica.hindrance) {
+        (Role::Waiting(on), _) | (_, Some(Hindrance::Witnesses(on))) => on.contains(&node),
+        _ => false,
+    }
 }
 
 /// All that is known of a process, for an operator who has to find it.

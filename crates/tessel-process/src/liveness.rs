@@ -35,15 +35,6 @@ impl LivenessLock {
         Self::keep(lock(number)?, number)
     }
 
-    /// Takes the lock with this number unless it is held already, even by this process. Of two that try
-    /// at once, both may fail.
-    pub fn take_alone(number: u64) -> Option<Self> {
-        let file = lock(number).ok()?;
-        // A test through the same open file sees only the others' locks.
-        let others = control(&file, libc::F_OFD_GETLK, libc::F_WRLCK, number).ok()?;
-        (others == libc::F_UNLCK).then(|| Self::keep(file, number).ok())?
-    }
-
     fn keep(file: File, number: u64) -> io::Result<Self> {
         // SAFETY: the kernel chooses the address, so no other memory is replaced.
         let at =
@@ -113,11 +104,4 @@ fn control(file: &File, command: i32, kind: i32, number: u64) -> io::Result<i32>
         -1 => Err(io::Error::last_os_error()),
         _ => Ok(range.l_type.into()),
     }
-}
-
-#[test]
-fn a_lock_is_not_taken_alone_while_it_is_held() {
-    let number = fastrand::u64(..);
-    let first = LivenessLock::take_alone(number);
-    assert!(first.is_some() && LivenessLock::take_alone(number).is_none());
 }

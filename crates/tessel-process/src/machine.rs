@@ -64,48 +64,60 @@ const DEFAULT_IDS: [&str; 5] = [
     "ffffffff-ffff-ffff-ffff-ffffffffffff",
 ];
 
-/// A digest of the firmware's id and the network cards' addresses, as `sys` shows them. A reboot
+/// Where the systemd unit copies the firmware's id, which only root can read under `/sys`.
+const FIRMWARE_ID_COPY: &str = "/run/tessel-firmware-id";
+
+fn firmware_id(sys: &Path, copy: &Path) -> Option<Vec<u8>> {
+    fs::read(sys.join("class/dmi/id/product_uuid")).or_else(|_| fs::read(copy)).ok()
+}
+
+/// An id that is empty, all zeros or a default is the same on many machines.
+fn is_an_id(id: &[u8]) -> bool {
+    id.iter().any(|it| it.is_ascii_hexdigit() && *it != b'0')
+        && !DEFAULT_IDS.iter().any(|default| id.starts_with(default.as_bytes()))
+}
+
+/// A digest of the `firmware`'s id and the network cards' addresses, as `sys` shows them. A reboot
 /// keeps it, and a machine that is given another's disk has its own. An unprivileged container sees
 /// neither, and then nothing tells a reboot from a move to another machine.
-fn hardware(sys: &Path) -> Option<u64> {
+fn hardware(sys: &Path, firmware: Option<Vec<u8>>) -> Option<u64> {
     let cards = fs::read_dir(sys.join("class/net")).into_iter().flatten().flatten();
     let cards = cards.map(|it| it.path()).filter(|card| card.join("device").exists());
-    let files = cards.map(|it| it.join("address")).chain([sys.join("class/dmi/id/product_uuid")]);
-    let mut ids: Vec<_> = files.filter_map(|file| fs::read(file).ok()).collect();
+    let files = cards.map(|it| it.join("address"));
+    let mut ids: Vec<_> = files.filter_map(|file| fs::read(file).ok()).chain(firmware).collect();
     ids.sort();
     let mut digest = FxHasher::default();
     digest.write(&ids.concat());
-    // An id that is empty, all zeros or a default is the same on many machines.
-    let is_an_id = |id: &Vec<u8>| {
-        id.iter().any(|it| it.is_ascii_hexdigit() && *it != b'0')
-            && !DEFAULT_IDS.iter().any(|default| id.starts_with(default.as_bytes()))
-    };
-    ids.iter().any(is_an_id).then(|| digest.finish())
+    ids.iter().any(|id| is_an_id(id)).then(|| digest.finish())
 }
 
 /// What a node knows of the machine that it runs on.
 #[derive(Clone)]
 pub struct Machine {
     me: Process,
-    hardware: Option<u64>,
     /// The boots of this machine that the node's folder has run under.
     boots: Vec<u64>,
+    has_firmware_id: bool,
 }
 
 impl Machine {
     /// Looks at the machine. `record_boot` is given a digest of its hardware and its current boot. It
     /// saves those, and returns every boot that it has saved for that hardware.
     pub fn here<E>(record_boot: impl FnOnce(u64, u64) -> Result<Vec<u64>, E>) -> Result<Self, E> {
-        Self::on(hardware("/sys".as_ref()), this_process(), record_boot)
+        let sys = Path::new("/sys");
+        Self::on(sys, firmware_id(sys, FIRMWARE_ID_COPY.as_ref()), this_process(), record_boot)
     }
 
     fn on<E>(
-        hardware: Option<u64>,
+        sys: &Path,
+        firmware: Option<Vec<u8>>,
         me: Process,
         record_boot: impl FnOnce(u64, u64) -> Result<Vec<u64>, E>,
     ) -> Result<Self, E> {
+        let has_firmware_id = firmware.as_deref().is_some_and(is_an_id);
+        let hardware = hardware(sys, firmware);
         let boots = hardware.map(|hardware| record_boot(hardware, me.boot)).transpose()?;
-        Ok(Self { boots: boots.unwrap_or_default(), hardware, me })
+        Ok(Self { boots: boots.unwrap_or_default(), has_firmware_id, me })
     }
 
     /// Its [name](machine_identity).
@@ -118,14 +130,10 @@ impl Machine {
         self.me.boot
     }
 
-    /// A digest of its hardware, if it shows an id.
-    pub fn hardware(&self) -> Option<u64> {
-        self.hardware
-    }
-
-    /// A number that is the same only for processes that see each other's [`LivenessLock`]s.
-    pub fn lock_scope(&self) -> Option<u64> {
-        LivenessLock::file_identity().filter(|_| self.me.boot != 0).map(|file| file ^ self.me.boot)
+    /// Whether `boot` is this machine's, and not that of a machine which it was cloned from. A clone
+    /// often keeps the network cards' addresses, so only the firmware's id shows that.
+    pub fn has_had_boot(&self, boot: u64) -> bool {
+        boot == self.me.boot || (self.has_firmware_id && self.boots.contains(&boot))
     }
 
     /// The boots of this hardware that the node's folder has run under, or none if it shows no id.
@@ -202,7 +210,7 @@ mod tests {
     #[test]
     fn a_session_is_gone_once_its_lock_is_seen_to_be_free() {
         let (machine, session) = (
-            Machine { me: this_process(), hardware: None, boots: vec![] },
+            Machine { me: this_process(), boots: vec![], has_firmware_id: false },
             SessionId(fastrand::u64(..)),
         );
         let (process, lock) = worker_process(session);
@@ -225,8 +233,12 @@ mod tests {
         let [earlier, twin, original] = [1, 2, 3].map(|it| Process { boot: it, ..me.clone() });
         let folder = Folder::open(path.path()).unwrap();
         folder.record_boot(!7, original.boot).unwrap();
-        folder.record_boot(7, earlier.boot).unwrap();
-        let machine = Machine::on(Some(7), me, |id, boot| folder.record_boot(id, boot)).unwrap();
+        let boot = |me| {
+            Machine::on(path.path(), Some(b"7".into()), me, |id, boot| folder.record_boot(id, boot))
+                .unwrap()
+        };
+        boot(earlier.clone());
+        let machine = boot(me);
         assert!(is_gone(earlier, &machine));
         assert!(!is_gone(twin, &machine) && !is_gone(original, &machine));
     }
@@ -241,11 +253,9 @@ mod tests {
         let folder = Folder::open(path.path()).unwrap();
         let [here, there] = [1, 2].map(|boot| Process { boot, ..this_process() });
         let moves_and_finds_it_gone = || {
-            Machine::on(hardware(sys.path()), here.clone(), |id, boot| {
-                folder.record_boot(id, boot)
-            })
-            .unwrap();
-            let moved = Machine::on(hardware(sys.path()), there.clone(), |id, boot| {
+            Machine::on(sys.path(), None, here.clone(), |id, boot| folder.record_boot(id, boot))
+                .unwrap();
+            let moved = Machine::on(sys.path(), None, there.clone(), |id, boot| {
                 folder.record_boot(id, boot)
             })
             .unwrap();
@@ -261,9 +271,32 @@ mod tests {
     }
 
     #[test]
+    fn only_the_firmwares_id_tells_a_reboot_from_a_clone_with_the_same_network_card() {
+        let passes_for_reboot = |ids: [Option<&str>; 2]| {
+            let [path, sys] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let (folder, sys) = (Folder::open(path.path()).unwrap(), sys.path());
+            fs::create_dir_all(sys.join("class/net/eth0/device")).unwrap();
+            fs::write(sys.join("class/net/eth0/address"), "02:42:ac:11:00:02\n").unwrap();
+            let [_, second] = [1, 2].map(|boot| {
+                let copy = sys.join(boot.to_string());
+                ids[boot as usize - 1].inspect(|id| fs::write(&copy, id).unwrap());
+                let me = Process { boot, ..this_process() };
+                Machine::on(sys, firmware_id(sys, &copy), me, |id, boot| {
+                    folder.record_boot(id, boot)
+                })
+            });
+            second.unwrap().has_had_boot(1)
+        };
+        assert!(passes_for_reboot([Some("1a"), Some("1a")]));
+        for ids in [[Some("1a"), Some("2b")], [None, None], [Some("00"), Some("00")]] {
+            assert!(!passes_for_reboot(ids), "{ids:?}");
+        }
+    }
+
+    #[test]
     fn of_a_worker_with_no_lock_only_an_exit_or_a_reused_pid_is_proof() {
         let me = this_process();
-        let machine = &Machine { me: me.clone(), hardware: None, boots: vec![] };
+        let machine = &Machine { me: me.clone(), boots: vec![], has_firmware_id: false };
         let mut child = Command::new("sleep").arg("600").spawn().unwrap();
         let started = Stat::of(child.id()).unwrap().started;
         let other = Process { pid: child.id(), started, ..me.clone() };

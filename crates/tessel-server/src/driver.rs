@@ -60,7 +60,7 @@ impl Driver {
         let (machine, mailbox) = (machine_of(&folder)?, reactor.mailbox.clone());
         let address = map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default();
         let tenure = Tenure::begin(&folder, &address)?;
-        let (runs, predecessors) = (folder.runs()?, folder.predecessors()?.unwrap_or_default());
+        let runs = folder.runs()?;
         let (store, stored) = folder.start(move |event| {
             mailbox.post(match event {
                 Ok(event) => Mail::Input(Input::Disk(event)),
@@ -68,9 +68,7 @@ impl Driver {
             });
         })?;
         let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
-        let fence = Fence::new(id, runs, began, system::random())
-            .seated(id, tenure.seat(&machine))
-            .after(predecessors);
+        let fence = Fence::new(id, runs, began, system::random()).after(store.predecessors()?);
         let core = Core::start(id, map.clone(), stored, fence, seeds, system::random(), Time(0));
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),

@@ -6,7 +6,8 @@
 //! is the file that it was at the last start, and one of these holds:
 //!
 //! - It is on the same device, in the same boot.
-//! - The last start was under an earlier boot of this very hardware.
+//! - The last start was under an earlier boot of this very hardware. If only the network cards show that, this
+//!   may be a clone, and so the last process still counts as a predecessor.
 //! - The disk has been attached again in the same boot, as another device. The last process is gone, and
 //!   no process here holds the folder's [`presence`], as the original of a mounted snapshot would.
 //!
@@ -51,7 +52,7 @@ pub struct Occupant {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Site {
     pub machine: String,
-    boot: u64,
+    pub boot: u64,
     lock: LockIdentity,
 }
 

@@ -11,7 +11,8 @@
 //! - A host's only replica has no peer to refuse an earlier process. So a running node describes
 //!   itself in the file `running`, which a copy of its folder has too. A folder with such a replica
 //!   starts only if the process in that file is shown to be dead. The same goes for a host with a
-//!   majority of its replicas among the siblings of `--nodes`, whose folders are copied together.
+//!   majority of its replicas among the siblings of `--nodes`, whose folders are copied together. Other
+//!   nodes find out from each other's answers that they were copied together (`replica/admission.rs`).
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,11 +20,9 @@ use std::time::SystemTime;
 
 use tessel_node::{Origin, add_predecessors, confirmed_claim};
 use tessel_process::{LivenessLock, worker_process};
-use tessel_store::{Folder, Identity, Mark, Replacing};
+use tessel_store::{Folder, Mark, Replacing};
 use tessel_wire::reclaim::Holder;
-use tessel_wire::{
-    AddressClaim, ClusterMap, NodeId, Predecessor, PredecessorId, Run, Seat, SessionId,
-};
+use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId};
 
 use crate::process::{Machine, machine_of};
 use crate::provenance::{LastStart, Occupant, Site, presence};
@@ -34,8 +33,6 @@ pub struct Tenure {
     path: PathBuf,
     _alive: Option<LivenessLock>,
     _present: Option<LivenessLock>,
-    /// The lock that one process at a time on this machine can have for this node, on whichever folder.
-    seat: Option<LivenessLock>,
 }
 
 impl Tenure {
@@ -81,14 +78,22 @@ impl Tenure {
         // Each step is saved before the next, so a crash only makes the next start repeat some.
         // Release 0.2 leaves no record of where a folder was once it has stopped, so it may be a copy.
         let is_untraced = last.is_none() && folder.runs()?.contains_key(&node);
-        let original = last.filter(|_| found != Origin::InPlace);
-        let original = original.map(|it| describe(folder, node, it, &own.address)).transpose()?;
-        let other = (is_marked || latest > own).then(|| (unseen(latest.address), None));
+        let original =
+            last.filter(|it| found != Origin::InPlace || !machine.has_had_boot(it.site.boot));
+        let original =
+            original.map(|it| describe(folder, &machine, node, it, &own.address)).transpose()?;
+        let other = (is_marked || latest > own).then(|| unseen(latest.address));
         // A file that cannot be read may have named anyone.
-        let unread = (saved.is_none() || is_untraced).then(|| (unseen(own.address), None));
+        let unread = (saved.is_none() || is_untraced).then(|| unseen(own.address));
         // No one can have reached a program that did not listen.
         let new = [unread, original, other].into_iter().flatten();
-        add_predecessors(&mut predecessors, new.filter(|it| !it.0.address.is_empty()), &map, node);
+        add_predecessors(
+            &mut predecessors,
+            new.filter(|it| !it.address.is_empty()),
+            origin,
+            &map,
+            node,
+        );
         if saved.as_ref() != Some(&predecessors) {
             folder.save_predecessors(&predecessors)?;
         }
@@ -114,16 +119,7 @@ impl Tenure {
         let occupant = Occupant { holder, address: address.into(), lock: folder.lock_identity()? };
         Mark::Running.write(folder.path(), &occupant)?;
         let _present = LivenessLock::take(presence(occupant.lock)).ok();
-        let number =
-            |(me, map): (Identity, Arc<ClusterMap>)| map.cluster.0 ^ u64::from(me.node.0) << 32;
-        let seat = folder.membership().map(number).and_then(LivenessLock::take_alone);
-        Ok(Self { path: folder.path().into(), _alive, _present, seat })
-    }
-
-    /// Where this process is, as far as that can be proven.
-    pub fn seat(&self, machine: &Machine) -> Seat {
-        let boot = machine.hardware().zip(Some(machine.boot()).filter(|&boot| boot != 0));
-        Seat { lock: self.seat.as_ref().and(machine.lock_scope()), boot }
+        Ok(Self { path: folder.path().into(), _alive, _present })
     }
 
     /// Records that the node, which is at `address`, has been superseded by a process with the claim
@@ -173,18 +169,19 @@ fn check_lone_replicas(
     Err(NodeError::MayBeRunning { node, host, address: last.address.clone(), mark })
 }
 
-/// The process on the folder that this one was copied or moved from, and its run if that stopped cleanly.
+/// The process that last used this folder, or the one that it was copied from.
 fn describe(
     folder: &Folder,
+    here: &Machine,
     node: NodeId,
     last: LastStart,
     address: &str,
-) -> Result<(Predecessor, Option<Run>), NodeError> {
-    let pid = last.occupant.map(|occupant| occupant.holder.process.pid);
+) -> Result<Predecessor, NodeError> {
+    let running = last.occupant.filter(|occupant| !here.has_lost(&occupant.holder));
+    let pid = running.map(|occupant| occupant.holder.process.pid);
     let (run, machine) = (folder.runs()?.remove(&node), Some(last.site.machine));
     let started_us = run.filter(|_| pid.is_some()).map(|run| run.generation);
-    let process = Predecessor { machine, pid, started_us, ..unseen(address.into()) };
-    Ok((process, run.filter(|_| pid.is_none())))
+    Ok(Predecessor { machine, pid, started_us, ..unseen(address.into()) })
 }
 
 /// A process on a folder of which this one knows only the address.
@@ -213,6 +210,7 @@ fn replaced(folder: &Path, node: NodeId, address: &str, rival: &AddressClaim) ->
 /// A snapshot's lock has the inode of the original's, which is still locked on another device.
 #[test]
 fn a_mounted_snapshot_of_a_running_nodes_disk_is_a_copy() {
+    use tessel_store::Identity;
     use tessel_wire::{ClusterId, Member};
 
     let dir = tempfile::tempdir().unwrap();

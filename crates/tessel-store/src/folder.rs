@@ -132,9 +132,8 @@ impl Folder {
 
     /// The node's earlier processes that may still be running, or `None` if their file is damaged.
     pub fn predecessors(&self) -> Result<Option<Predecessors>> {
-        let dir = self.membership.as_ref().map(|(identity, map)| self.dir(*identity, map));
-        match dir.filter(|dir| dir.path.join(PREDECESSORS).exists()) {
-            Some(dir) => Ok(survivable(dir.load(PREDECESSORS))?.ok()),
+        match &self.membership {
+            Some((identity, map)) => load_predecessors(&self.dir(*identity, map)),
             None => Ok(Some(Predecessors::default())),
         }
     }
@@ -179,7 +178,10 @@ impl Folder {
         map.formats.check().map_err(StoreError::ClusterFormat)?;
         let dir = self.dir(identity, map);
         let is_occupied = is_occupied(&dir, !founded.is_empty())?;
-        if self.membership.is_none() && founded.is_empty() {
+        // A joiner is listed under the complement of its token until it has run, and so replaces no folder.
+        let is_joiner =
+            map.members.get(&identity.node).is_some_and(|it| it.token == !identity.token);
+        if self.membership.is_none() && founded.is_empty() && !is_joiner {
             Mark::Replacing.write(&self.path, &Replacing::Empty)?;
         }
         if is_occupied {
@@ -298,6 +300,14 @@ fn refuse_strangers(path: &Path) -> Result<()> {
     match names.into_iter().find(|name| name != "lost+found") {
         Some(stranger) => Err(StoreError::NotTessel { path: path.into(), stranger }),
         None => Ok(()),
+    }
+}
+
+/// It is `None` if the file is damaged.
+pub(crate) fn load_predecessors(dir: &OwnedDir) -> Result<Option<Predecessors>> {
+    match dir.path.join(PREDECESSORS).exists() {
+        true => Ok(survivable(dir.load(PREDECESSORS))?.ok()),
+        false => Ok(Some(Predecessors::default())),
     }
 }
 

@@ -12,6 +12,7 @@ use tessel_wire::{ClusterMap, HostId};
 
 use crate::error::{Doing, Result, StoreError, survivable};
 use crate::file::{self, OwnedDir};
+use crate::folder::{PREDECESSORS, load_predecessors};
 use crate::log::{self, Appender, History, Replay};
 use crate::snapshot::{self, Saved};
 
@@ -138,7 +139,11 @@ fn only_replica(host: HostId, damage: StoreError) -> StoreError {
     StoreError::OnlyReplica { host, damage: Box::new(damage) }
 }
 
+/// The folder first records that it is rebuilding, or its blank replicas would pass for new ones.
 fn set_aside(dir: &OwnedDir, names: Vec<String>) -> Result<()> {
+    let mut predecessors = load_predecessors(dir)?.unwrap_or_default();
+    predecessors.set_rebuilding(true);
+    dir.save(PREDECESSORS, &predecessors)?;
     let aside = dir.path.join(ASIDE);
     file::remove_folder(&aside)?;
     fs::create_dir(&aside).doing("create", &aside)?;

@@ -86,6 +86,11 @@ enum Chore {
 }
 
 impl Store {
+    /// The node's predecessors, as they are on the disk. They also show whether recovery found damage.
+    pub fn predecessors(&self) -> Result<Predecessors> {
+        Ok(crate::folder::load_predecessors(&self.dir)?.unwrap_or_default())
+    }
+
     pub(crate) fn start(
         dir: OwnedDir,
         log: Appender,

@@ -55,8 +55,7 @@ pub struct Run {
     /// about to be shut out, so it must not displace the run at the new address.
     pub claim: u64,
     pub generation: u64,
-    /// Partly random, since two copies of a folder may reach the same generation. The rest says where the
-    /// run is (`node/seat.rs`).
+    /// Random, since two copies of a folder may reach the same generation.
     pub nonce: u64,
 }
 

@@ -37,7 +37,7 @@ pub struct Predecessor {
     pub address: String,
     /// Its machine's name, if the folder was copied or moved from that machine.
     pub machine: Option<String>,
-    /// Its process id there, if it was running then.
+    /// Its process id there, if it was running then and may still be.
     pub pid: Option<u32>,
     /// What its wall clock read as it started, if the folder or a peer knows.
     pub started_us: Option<u64>,
@@ -51,12 +51,29 @@ pub struct Predecessors {
     /// The hosts in which none of them can count again. Either every other replica has answered a
     /// later process, or some replica has and an operator has said that they have stopped.
     pub fenced: BTreeSet<HostId>,
-    /// A run on an earlier folder that stopped cleanly, at a time when no run before it could count.
+    /// A run on an earlier folder that stopped cleanly. Only release 0.3 uses it.
     pub ended: Option<Run>,
     /// The generation of the folder's claim, for as long as that is tentative.
     pub tentative: Option<u64>,
-    /// What this node could vouch for, when the other node of a pair comes back on another folder.
+    /// The runs of this node's partners in pairs. Only release 0.3 uses them.
     pub trails: BTreeMap<NodeId, Trail>,
+}
+
+/// A number that no host has. It is kept among the fenced hosts, where release 0.3 ignores it.
+const REBUILDING: HostId = HostId(u32::MAX);
+
+impl Predecessors {
+    /// Whether the folder was empty, damaged or a copy, and has yet to catch up in all its hosts.
+    pub fn is_rebuilding(&self) -> bool {
+        self.fenced.contains(&REBUILDING)
+    }
+
+    pub fn set_rebuilding(&mut self, is_rebuilding: bool) {
+        match is_rebuilding {
+            true => self.fenced.insert(REBUILDING),
+            false => self.fenced.remove(&REBUILDING),
+        };
+    }
 }
 
 /// Consecutive runs of another node, as one node has heard of them.

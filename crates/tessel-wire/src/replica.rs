@@ -27,6 +27,20 @@ pub struct KnownReplicas {
     pub has_pair: bool,
     /// Whether each of those configurations has at least five voters. Since format 0.3.
     pub has_five: bool,
+    /// How far the log of the replica that knows this can be trusted. Since format 0.4.
+    pub footing: Footing,
+}
+
+/// What a replica knows about the age of its own log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Footing {
+    /// It has restarted on what it takes for its own folder, or the format does not let it say.
+    #[default]
+    Unchecked,
+    /// Its folder was empty, damaged or a copy, and it has yet to catch up.
+    Rebuilding,
+    /// It has caught up since it started.
+    Current,
 }
 
 impl KnownReplicas {
@@ -49,12 +63,13 @@ impl From<&Configuration> for KnownReplicas {
             nodes: committed.nodes().collect(),
             has_pair: false,
             has_five: committed.voters.len() >= Replication::Five.count(),
+            footing: Footing::Unchecked,
         }
     }
 }
 
-/// [`KnownReplicas`] in the layout of format 0.2. Each flag is a number that no node has. Neither is
-/// set in a cluster of that format, which has no such configurations.
+/// [`KnownReplicas`] in the layout of format 0.2. Each flag is a number that no node has. None is
+/// set in a cluster whose format is older than the flag.
 #[derive(Serialize, Deserialize)]
 struct EncodedReplicas {
     since: Point,
@@ -63,17 +78,29 @@ struct EncodedReplicas {
 
 const HAS_PAIR: NodeId = NodeId(u32::MAX);
 const HAS_FIVE: NodeId = NodeId(0);
+const IS_REBUILDING: NodeId = NodeId(u32::MAX - 1);
+const IS_CURRENT: NodeId = NodeId(u32::MAX - 2);
 
 impl From<KnownReplicas> for EncodedReplicas {
-    fn from(KnownReplicas { since, mut nodes, has_pair, has_five }: KnownReplicas) -> Self {
+    fn from(
+        KnownReplicas { since, mut nodes, has_pair, has_five, footing }: KnownReplicas,
+    ) -> Self {
         nodes.extend(has_pair.then_some(HAS_PAIR).into_iter().chain(has_five.then_some(HAS_FIVE)));
+        nodes.extend((footing == Footing::Rebuilding).then_some(IS_REBUILDING));
+        nodes.extend((footing == Footing::Current).then_some(IS_CURRENT));
         Self { since, nodes }
     }
 }
 
 impl From<EncodedReplicas> for KnownReplicas {
     fn from(EncodedReplicas { since, mut nodes }: EncodedReplicas) -> Self {
-        Self { since, has_pair: nodes.remove(&HAS_PAIR), has_five: nodes.remove(&HAS_FIVE), nodes }
+        let footing = match (nodes.remove(&IS_REBUILDING), nodes.remove(&IS_CURRENT)) {
+            (true, _) => Footing::Rebuilding,
+            (false, true) => Footing::Current,
+            (false, false) => Footing::Unchecked,
+        };
+        let (has_pair, has_five) = (nodes.remove(&HAS_PAIR), nodes.remove(&HAS_FIVE));
+        Self { since, nodes, has_pair, has_five, footing }
     }
 }
 

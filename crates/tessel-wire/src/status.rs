@@ -116,7 +116,8 @@ pub enum Hindrance {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// It has restarted, and may take no part until these replicas have answered it. Its own node is
-    /// among them while it needs proof that an earlier process of that node has stopped.
+    /// among them while it needs the word that an earlier process of that node has stopped, and
+    /// [`Role::OPERATOR`] is while it needs someone to accept a loss.
     Waiting(Vec<NodeId>),
     CatchingUp,
     #[default]
@@ -124,6 +125,12 @@ pub enum Role {
     Leader,
     /// It has no data, and nor has any replica that it asked. Only a restored disk ends this.
     Blank,
+}
+
+impl Role {
+    /// Stands for the operator among the nodes that a replica waits for. No node has this number. An
+    /// override that names it accepts the loss of what no running replica has.
+    pub const OPERATOR: NodeId = NodeId(0);
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

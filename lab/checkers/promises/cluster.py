@@ -7,6 +7,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import struct
 import subprocess
@@ -116,6 +117,7 @@ class Cluster:
             itertools.count(7401),
             itertools.count(count + 1),
         )
+        self.has_swapped_folder = False
         self.redirected = set()
         self.visitors = []  # Replacements at new addresses, which stay only during one fault.
         self.guest_machines = []
@@ -244,8 +246,19 @@ class Cluster:
         """Waits until `tessel status` says `healthy` or `served`. Returns the last status."""
         deadline = time.monotonic() + limit
         while not (status := self.ask("status")).get(key) and time.monotonic() < deadline:
+            said = str(status.get("problems"))
+            # Only a pair needs an operator for one swapped folder.
+            if self.has_swapped_folder and "logged out" in said and "`tessel override`" in said:
+                self.override()
             time.sleep(0.1)
+        self.has_swapped_folder &= not status.get("healthy")
         return status
+
+    def override(self, *flags: object) -> None:
+        """Accepts every risk that `tessel override` names."""
+        order = ["override", "--accept-data-loss", *flags]
+        for processes in re.findall(r"--stopped ([\w,]+)", self.command(*order).stderr):
+            self.command(*order, "--stopped", processes)
 
     def is_ready(self, node, page):
         command = [*node.machine.enter, TESSEL, "health", "--ready", "--http", page]

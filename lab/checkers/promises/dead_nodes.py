@@ -1,4 +1,6 @@
-"""Restarts beside a node that stays dead. The cluster must come back with no operator.
+"""Restarts beside a node that stays dead.
+
+A pair on its own folders must come back with no operator.
 
 The scenario `pairs` is for three nodes, and `five` for five or more.
 """
@@ -18,12 +20,17 @@ def expect_service(f: Trouble, promise: str) -> None:
     f.wait(1, 3)
 
 
-def blackout(f: Trouble, promise: str, old: object) -> None:
+def blackout(f: Trouble, promise: str, old: object, overrides: bool = False) -> None:
     """All nodes but the first lose power, and the second may come back with a bad folder."""
     f.severe = True
     with f.unpowered(f.nodes[1:]):
         if f.rng.random() < 0.7:
             f.swap_folder(f.nodes[1], f.rng.choice([old, None]))
+    if overrides:
+        gone = ("--gone", f.nodes[0].number)
+        f.comes_true(
+            lambda: f.cluster.override(*gone) or f.cluster.ask("status").get("served"), SERVED_WITHIN
+        )
     expect_service(f, promise)
 
 
@@ -66,7 +73,7 @@ def blackout_but_one(f: Trouble) -> None:
     set_replicas(f, 5)
     old = f.old_copy(f.nodes[1])
     with f.unpowered(f.nodes[:1]):
-        blackout(f, "O31", old)
+        blackout(f, "O31", old, overrides=True)
 
 
 def kill_two_of_five(f: Trouble) -> None:

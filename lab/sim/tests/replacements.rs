@@ -3,7 +3,7 @@
 use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
-use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::check::{Promise, Serial, Verdict, order};
 use tessel_sim::{Comeback, Fault, World, catching, ms, rules};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Request;
@@ -22,6 +22,7 @@ fn tell(seed: u64, story: impl Fn(&mut World) -> Verdict) -> Verdict {
         let mut world = World::ready(3, 3, seed)?;
         world.complete(1, [Set(A)])?;
         story(&mut world)?;
+        order::check(&world.history(), &Serial::replay(&world.history())?)?;
         world.judge(Fences::MayStay)
     })
 }

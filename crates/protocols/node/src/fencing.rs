@@ -65,7 +65,8 @@
 //! It is refused by each replica that answered A2, and by their later runs, whether or not A2 is running.
 //! Nor can retired folders vouch for each other. If B was replaced after A2 had joined, then B's old
 //! folder answered A2 or was told of it, and refuses A1 as well. So the folders that let A1 join would
-//! all have to be old or empty disks, and that is two of them at once.
+//! all have to be old or empty disks, and that is two of them at once. In a pair it is one, so there
+//! A2 joins only on an operator's word that A1's folder will not be started again (`replica/admission.rs`).
 //!
 //! A replacement may hear of no claim but its own folder's, and have a clock that is behind. Its claim
 //! may then be too low, and it stops before it has taken part, since its peers know better.
@@ -107,10 +108,10 @@ use std::collections::BTreeMap;
 use tessel_base::{Time, WallClock};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
-use tessel_wire::{AddressClaim, ClusterMap, HostId, NodeId, Predecessors, Run, Runs, Seat};
+use tessel_wire::{AddressClaim, ClusterMap, HostId, NodeId, Predecessors, Run, Runs};
 
 use super::{Effect, Node};
-use crate::{rules, seat};
+use crate::rules;
 
 /// What a node knows of its own run and of the others'. See the [module](self).
 pub struct Fence {
@@ -136,7 +137,6 @@ pub struct Fence {
     superseded_by: Option<AddressClaim>,
     /// See `overrides.rs`.
     pub(super) predecessors: Predecessors,
-    pub(super) seat: Seat,
 }
 
 impl Fence {
@@ -157,7 +157,6 @@ impl Fence {
             has_taken_part: false,
             superseded_by: None,
             predecessors: Predecessors::default(),
-            seat: Seat::default(),
         }
     }
 
@@ -165,13 +164,6 @@ impl Fence {
     #[must_use]
     pub fn after(self, predecessors: Predecessors) -> Self {
         Self { predecessors, ..self }
-    }
-
-    /// Says where the run of the node `me` is.
-    #[must_use]
-    pub fn seated(mut self, me: NodeId, seat: Seat) -> Self {
-        self.known.entry(me).and_modify(|own| own.nonce = seat::nonce(seat, own.nonce));
-        Self { seat, ..self }
     }
 
     /// Puts this run at the address that `map` has for the node `me`.
@@ -250,7 +242,6 @@ impl Node {
                 continue;
             }
             if known < Some(run) {
-                self.extend_trail(node, run);
                 self.fence.known.insert(node, run);
                 self.fence.met_at.remove(&node);
                 if known.is_some() {

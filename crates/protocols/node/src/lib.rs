@@ -19,9 +19,7 @@ mod new_hosts;
 mod outbox;
 mod overrides;
 mod retirement;
-mod rivals;
 pub mod rules;
-mod seat;
 mod shortages;
 mod snapshots;
 mod suspects;
@@ -60,7 +58,6 @@ use self::load::LoadMeter;
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
 use self::retirement::Retirement;
-use self::rivals::Rivals;
 use self::shortages::Shortages;
 use self::snapshots::{Snapshots, is_for_snapshots};
 use self::suspects::{Reports, Suspects};
@@ -79,7 +76,6 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     fence: Fence,
-    rivals: Rivals,
     detector: Detector,
     detours: Detours,
     delay_meter: DelayMeter,
@@ -150,7 +146,6 @@ impl Node {
             seed,
             seeds,
             fence,
-            rivals: Rivals::default(),
             detector: Detector::new(id),
             detours: Detours::default(),
             delay_meter: DelayMeter::default(),
@@ -300,6 +295,7 @@ impl Node {
         self.follow_directory(now);
         // Too few replicas are unaware of a run that has joined for an earlier one to count with them.
         self.fence_hosts(Replica::has_joined);
+        self.note_if_rebuilt();
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);
@@ -446,9 +442,8 @@ impl Node {
             PeerMessage::Replica(host, message) => self.take_in(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
             PeerMessage::RunState(run, state) => self.handle_run_state(from, run, state),
-            PeerMessage::Seat(run, seat) => self.handle_seat(from, run, *seat),
-            PeerMessage::AskToVouch => self.handle_ask_to_vouch(from),
-            PeerMessage::Vouch(run) => self.handle_vouch(from, run),
+            // A node of release 0.3 gets no answer to these, and so waits for an operator.
+            PeerMessage::Seat(..) | PeerMessage::AskToVouch | PeerMessage::Vouch(_) => {}
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
             PeerMessage::RollCall => self.answer_roll_call(from),
             PeerMessage::Present(epoch, arrivals) => {
@@ -476,8 +471,7 @@ impl Node {
         {
             self.redirect(from);
         }
-        let (has_ended, is_answer) =
-            (self.has_ended(), matches!(message, replica::Message::Answer { .. }));
+        let has_ended = self.has_ended();
         match self.replicas.get_mut(&host) {
             _ if has_ended => {}
             Some(hosted) => {
@@ -487,9 +481,6 @@ impl Node {
                 }
             }
             None => self.answer_for_no_replica(from, host, &message),
-        }
-        if is_answer {
-            self.compare_rivals(from, host);
         }
     }
 

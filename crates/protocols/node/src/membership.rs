@@ -204,11 +204,13 @@ impl Node {
     /// be stored in the very host that is waiting, so silence could deadlock.
     pub(super) fn answer_for_no_replica(&mut self, from: NodeId, host: HostId, message: &Message) {
         self.redirect(from);
+        let directory = self.replicas.get(&HostId::DIRECTORY);
         if let Message::Ask { question, .. } = *message
+            && !directory.is_some_and(|hosted| hosted.replica.holds_back(from))
             && self.map().settled(host).is_some()
         {
-            let known_replicas =
-                Assignment::of(self.map(), host, self.id, &self.seeds).known_replicas();
+            let known_replicas = Assignment::of(self.map(), host, self.id, &self.seeds)
+                .known_replicas(self.fence.predecessors.is_rebuilding());
             let (incarnation, term, end) = (Incarnation(0), Term(0), Point::default());
             let (saved_epoch, runs) = (self.saved_epoch, Runs::new());
             let answer = Message::Answer {
@@ -256,6 +258,7 @@ impl Node {
 
     pub(super) fn use_map(&mut self, map: Arc<ClusterMap>, now: Time) {
         let before = self.map().clone();
+        self.seeds.follow(&before, &map);
         self.outbox.save(map.clone());
         // Serve the waiting requests first, since they were admitted under the old map.
         self.serve_first(self.requests.len(), now);

@@ -5,11 +5,13 @@
 //! from counting. The node therefore keeps, on its disk, its **predecessors**: the earlier processes that
 //! the driver could not prove to have ended. A run is **unrivalled** in a host if it has none, or if the
 //! host is fenced against them. An override and a pair (`replica/pairing.rs`) both need that. `fencing.rs`
-//! has the proof for overrides. A host is fenced in one of three ways:
+//! has the proof for overrides. A host is fenced in one of two ways:
 //!
 //! - A replica on this folder has joined it.
 //! - Another replica has answered, and an operator says that the predecessors have stopped.
-//! - The other replica of a pair has proof that they are over (`rivals.rs`).
+//!
+//! The same file says whether the folder is **rebuilding**: it was empty, damaged or a copy, and some replica
+//! on it has yet to catch up. Its logs do not count until then (`replica/admission.rs`).
 //!
 //! None of this trusts the disk to be new. The predecessors are saved before the folder's claim is, and
 //! only grow fewer under one claim. So a disk that goes back has more of them, or has a claim that its
@@ -21,32 +23,34 @@ use tessel_replica::{Credentials, Replica};
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, HostId, NodeId, Predecessor, PredecessorId, Predecessors, Run};
 
-use crate::{Node, rules};
+use crate::{Node, Origin, rules};
 
 /// How many predecessors are named. The oldest are dropped first.
 const MAX_PREDECESSORS: usize = 8;
 
-/// Adds to the predecessors of the node `me`, whose folder has `map`. Each comes with its last run, if the
-/// folder shows that this stopped cleanly. The driver must save them before the folder records that it has
-/// been started here.
+/// Adds to the predecessors of the node `me`, whose folder has `map` and this `origin`. The driver must save
+/// them before the folder records that it has been started here.
 pub fn add_predecessors(
     predecessors: &mut Predecessors,
-    new: impl IntoIterator<Item = (Predecessor, Option<Run>)>,
+    new: impl IntoIterator<Item = Predecessor>,
+    origin: Origin,
     map: &ClusterMap,
     me: NodeId,
 ) {
+    let is_rebuilding =
+        predecessors.is_rebuilding() || !matches!(origin, Origin::InPlace | Origin::Moved);
+    predecessors.set_rebuilding(false);
     let Predecessors { processes, fenced, ended, .. } = predecessors;
-    for (process, stopped) in new {
+    for process in new {
         if !fenced.is_empty() && map.replicas_on(me).all(|host| fenced.contains(&host)) {
             processes.clear();
         }
-        if processes.is_empty() {
-            *ended = stopped;
-        }
+        *ended = None;
         fenced.clear();
         processes.push(process);
     }
     processes.drain(..processes.len().saturating_sub(MAX_PREDECESSORS));
+    predecessors.set_rebuilding(is_rebuilding);
 }
 
 impl Node {
@@ -63,7 +67,31 @@ impl Node {
     }
 
     pub(crate) fn credentials(&self, host: HostId) -> Credentials {
-        Credentials { is_unrivalled: self.is_unrivalled(host), is_confirmed: !self.is_tentative() }
+        Credentials {
+            is_unrivalled: self.is_unrivalled(host),
+            is_confirmed: !self.is_tentative(),
+            has_live_original: self.fence.predecessors.processes.iter().any(|it| it.pid.is_some()),
+            is_rebuilding: self.fence.predecessors.is_rebuilding(),
+        }
+    }
+
+    /// Once every replica here has caught up, the folder is known not to be old. Its logs count from then
+    /// on, and a replica that is started later need not wait for the seeds.
+    pub(crate) fn note_if_rebuilt(&mut self) {
+        let is_rebuilding = self.fence.predecessors.is_rebuilding();
+        if (is_rebuilding || !self.seeds.unheard.is_empty())
+            && self.unmapped.is_empty()
+            && self.discarding.is_empty()
+            && self.replicas.values().next().is_some()
+            && self.replicas.values().all(|hosted| hosted.replica.is_rebuilt())
+        {
+            self.seeds.unheard.clear();
+            if is_rebuilding {
+                self.fence.predecessors.set_rebuilding(false);
+                self.outbox.save_predecessors(self.fence.predecessors.clone());
+                self.renew_credentials();
+            }
+        }
     }
 
     /// Call this whenever the credentials may have changed.

@@ -10,7 +10,11 @@
 //! 4. The gateway ends its workers' connections, and deposits their holds with other nodes.
 //! 5. The replicas stop listening, and the node tells its peers that this run has ended.
 
+use std::collections::BTreeSet;
+
 use tessel_base::Time;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{NodeId, Run, RunState};
 
 use super::Node;
 use crate::timing;
@@ -79,6 +83,21 @@ impl Node {
                 },
                 _ => Retirement::Over,
             };
+        }
+    }
+
+    /// Tells the other replicas' nodes that this run has ended, and returns whether there are any to tell.
+    fn announce_end(&mut self) -> bool {
+        let (map, news) = (self.map().clone(), PeerMessage::RunState(self.run(), RunState::Ended));
+        let mut peers = BTreeSet::from_iter(self.replicas.keys().flat_map(|&it| map.holders(it)));
+        peers.retain(|&peer| peer != self.id && self.predecessors().is_empty());
+        peers.iter().for_each(|&peer| self.outbox.send(peer, news.clone()));
+        !peers.is_empty()
+    }
+
+    pub(super) fn handle_run_state(&mut self, from: NodeId, run: Run, state: RunState) {
+        if state == RunState::Ended && self.fence.run_of(from) == Some(run) {
+            self.replicas.values_mut().for_each(|hosted| hosted.replica.note_clean_stop(from));
         }
     }
 

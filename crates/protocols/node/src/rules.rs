@@ -21,8 +21,6 @@ tessel_base::rules! {
     OverrideNeedsEndedRuns,
     /// The word that an earlier process has stopped counts only where a peer would refuse its restart.
     StopNeedsAnAnswer,
-    /// A peer vouches for a replacement only if each run since the last unrivalled one is proven to be over.
-    EveryRunSinceMustBeOver,
     /// A moved disk raises its claim once its peers have accepted it, and before it takes part.
     MovedDisksConfirmClaims,
     /// A replica on the disk whose host is newer than the saved map is kept until the map has it.

@@ -19,7 +19,7 @@
 
 use tessel_base::Time;
 use tessel_wire::log::{Configuration, Mutation, Point};
-use tessel_wire::replica::KnownReplicas;
+use tessel_wire::replica::{Footing, KnownReplicas};
 use tessel_wire::{ClusterMap, Format, HostId, NodeId, Replication, Standing};
 
 use super::Replica;
@@ -37,8 +37,6 @@ pub struct Assignment {
     pub epoch: u64,
     /// The format that entries and messages must keep to.
     pub format: Format,
-    /// Whether every node's build knows of pairs. Each has saved such a map before any pair is logged.
-    pub knows_pairs: bool,
     /// Where the replicas were when they last stopped moving.
     pub settled: Configuration,
     /// Where they should be, the home first.
@@ -65,7 +63,6 @@ impl Assignment {
         Self {
             epoch: map.epoch,
             format: map.formats.in_use,
-            knows_pairs: map.formats.required >= Format::V0_3,
             settled: Configuration {
                 at,
                 voters: map.settled(host).expect("the host is in the map").to_vec(),
@@ -88,12 +85,20 @@ impl Assignment {
 
     /// Where the replicas may be, according to the map alone. This is for a node that has no
     /// replica to ask. A host with one replica gains others before the map records them.
-    pub fn known_replicas(&self) -> KnownReplicas {
+    pub fn known_replicas(&self, is_rebuilding: bool) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
+        if is_rebuilding && self.tells_footing() {
+            known_replicas.footing = Footing::Rebuilding;
+        }
         if self.settled.voters.len() == 1 {
             known_replicas.nodes.extend(&self.visited);
         }
         known_replicas
+    }
+
+    /// Whether the format lets an answer have a [`Footing`].
+    pub(super) fn tells_footing(&self) -> bool {
+        self.format >= Format::V0_4
     }
 
     /// Where the replicas may be, according to the map and to a replica's `log`.
@@ -102,7 +107,6 @@ impl Assignment {
         // A host's only replica moves by way of two voters, and no one has been logged out of those.
         known_replicas.has_pair &=
             self.replicas.len() > 2 || log.configuration().order > self.epoch;
-        known_replicas.has_pair &= self.knows_pairs;
         known_replicas.merge((&self.settled).into());
         known_replicas
     }

@@ -96,7 +96,7 @@ pub struct Follower {
     pub votes: bool,
     pub retiring: bool,
     /// The last read index round that the follower has answered.
-    checked_round: u64,
+    pub checked_round: u64,
     /// Whether the follower was keeping up at the last tick.
     kept_up: bool,
     /// The last entry that the follower had acknowledged at the last tick, and for how many ticks
@@ -282,7 +282,10 @@ impl Replica {
         follower.checked_round = follower.checked_round.max(round);
         let backers =
             leader_state.voters().filter(|follower| follower.checked_round >= round).count();
-        if backers >= leader_state.needed || !rules::CheckNeedsMajority.kept() {
+        if (backers >= leader_state.needed || !rules::CheckNeedsMajority.kept())
+            && self.is_checked_on_two_machines(round)
+            && let Some(leader_state) = &mut self.leader_state
+        {
             leader_state.checked_round = leader_state.checked_round.max(round);
         }
     }

@@ -3,7 +3,8 @@
 //! Raft decides who leads and what is committed, behind the adapter in `consensus`. Around it:
 //!
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
-//! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
+//! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm, and `admission` is the
+//!   rule for when it may take part;
 //! - `skipping` and `pairing` let it do that beside a dead node, among five replicas and among three;
 //! - `witness` does what `rejoin` does for a replica that was its host's only replica;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
@@ -26,6 +27,7 @@
 //! and that entry is both committed and flushed here. Only a leader that has applied its own first
 //! entry has mutations beyond that.
 
+mod admission;
 mod apply;
 mod codec;
 mod configuration;
@@ -68,6 +70,7 @@ use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{Format, HostId, NodeId, Runs, Term, VarId};
 
+pub use self::admission::Credentials;
 pub use self::configuration::Assignment;
 use self::consensus::{Consensus, Stance};
 use self::consistency::Checker;
@@ -77,7 +80,6 @@ use self::log::Log;
 use self::pairing::Pairing;
 use self::patience::Patience;
 use self::peers::Peers;
-pub use self::rejoin::Credentials;
 use self::rejoin::Rejoin;
 use self::second_machine::{Rescue, Spread};
 use self::slowness::Slowness;
@@ -260,6 +262,9 @@ impl Replica {
                 }
             }
             Message::Linked { link, term, body } => {
+                if matches!(body, Body::Heartbeat { .. }) && self.peers.accepts(from, link) {
+                    self.note_leading(from);
+                }
                 let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
                 if heard && codec::is_well_formed(term, &body) && self.unpacker.can_read(&body) {
                     self.handle_linked(from, term, body);
@@ -455,10 +460,16 @@ impl Replica {
     }
 
     fn handle_ask(&mut self, from: NodeId, incarnation: Incarnation, question: u64) {
+        if self.holds_back(from) {
+            return;
+        }
         self.meet(from, incarnation);
         self.announce_runs();
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
-        let (known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
+        let (mut known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
+        if self.assignment.tells_footing() {
+            known_replicas.footing = self.rejoin.footing();
+        }
         self.send(
             from,
             Message::Answer {

@@ -6,19 +6,22 @@
 //! term has two leaders, and that no committed entry is lost. The invariant is that **nothing which only
 //! a lost machine had counts after its loss**. Three rules keep it:
 //!
-//! 1. A blank replica that finds another blank too **leaps** over the terms which they may have used. Any
+//! 1. A replica that has lost its log, and finds that another has too, **leaps** over the terms which they may have used. Any
 //!    entry of the new history then differs from each lost one, and outranks it. The map does not say where
 //!    the two were before the loss, since a replacement records its own machine.
 //! 2. A restarted replica does not trust a configuration from before a leap, if a peer has leapt and knows
 //!    only an older one. It waits for the nodes of both.
 //! 3. A replica from before a leap is discarded once a leader from after it has another entry in the place of
 //!    one that the replica took for committed. Raft would never replace that entry.
+//!
+//! Such a recovery begins only once an operator has accepted the loss (`admission`).
 
 use tessel_wire::log::Point;
-use tessel_wire::replica::Body;
+use tessel_wire::replica::{Body, Footing};
 use tessel_wire::{NodeId, Term};
 
 use super::Replica;
+use super::admission::Shown;
 use super::rejoin::FIRST;
 use crate::rules;
 
@@ -35,25 +38,28 @@ pub fn may_be_lost(at: Point, term: Term) -> bool {
 }
 
 impl Replica {
-    /// Keeps rule 1: the last term that this replica's machine may have used and lost. The surviving logs
-    /// end in the term `last`.
-    pub(super) fn last_lost_term(&self, last: Term) -> Option<Term> {
-        let (machines, voters) = (&self.assignment.machines, &self.assignment.settled.voters);
-        // The followers of a new host start blank, and a leap would only cost it an election.
-        let has_been_led = last > FIRST.term;
-        let is_neighbour = |node| {
-            machines.are_together(self.me, node) && machines.are_apart(&self.assignment.visited)
-        };
+    /// Keeps rule 1: the last term that this replica's machine may have used and lost.
+    pub(super) fn last_lost_term(&self) -> Option<Term> {
+        let last = self.rejoin.furthest_end().max(self.end()).term;
+        (self.has_lost_log_with_another() && rules::LostTermsAreLeapt.kept())
+            .then(|| Term(last.0.saturating_add(LEAP)))
+    }
+
+    fn has_lost_log_with_another(&self) -> bool {
+        // A folder that is being rebuilt cannot tell what its node once had.
+        let is_rebuilding = self.rejoin.footing() == Footing::Rebuilding;
         let is_lost_too = |&node: &NodeId| {
-            // Two newcomers have lost nothing.
-            (voters.contains(&node) || voters.contains(&self.me))
-                && self.rejoin.shows_no_log(node)
-                && (has_been_led || is_neighbour(node))
+            !matches!(self.rejoin.shown(node), Shown::Nothing | Shown::Unchecked | Shown::Current)
+                && (is_rebuilding || [node, self.me].iter().any(|&it| self.must_have_had_log(it)))
         };
-        let is_due = self.consensus.log().is_blank()
+        (is_rebuilding || self.consensus.log().is_blank())
             && self.rejoin.nodes_asked().iter().any(is_lost_too)
-            && rules::LostTermsAreLeapt.kept();
-        is_due.then_some(Term(last.0.saturating_add(LEAP)))
+    }
+
+    /// Newcomers start blank, and so do the followers of a new host.
+    fn must_have_had_log(&self, node: NodeId) -> bool {
+        self.assignment.settled.voters.contains(&node)
+            && self.rejoin.furthest_end().term > FIRST.term
     }
 
     /// Keeps rule 3: whether `body`, from the leader of `term`, shows that what this replica took for

@@ -18,7 +18,8 @@
 //!
 //! > While any configuration that a restarted replica has heard of is a pair, be it committed or only
 //! > proposed, the replica joins only once its run is **unrivalled**: no earlier run of its node can
-//! > count in this host (`node/overrides.rs` has the proofs of that).
+//! > count in this host (`node/overrides.rs`). On any folder but the last, or after a reboot, that takes
+//! > an operator's word that the earlier process has stopped, and that its folder will not be started again.
 //!
 //! *Quorums.* Each step changes one voter, so Raft's own argument holds. A replica stops waiting for C
 //! only on hearing that the pair is committed. That entry, and so every one before it, is then on both
@@ -40,7 +41,7 @@
 //!
 //! # What it costs
 //!
-//! A survivor that crashes and is replaced on another machine has no proof, and waits for an operator's word
+//! A survivor that is replaced, or whose machine reboots, has no proof, and waits for an operator's word
 //! even if C is back. If a survivor is lost for good, C cannot take its place until it has been replaced.
 //!
 //! A survivor that was declared gone can never be replaced. An operator's override then lets C **stand in**:
@@ -50,7 +51,7 @@
 use std::collections::BTreeSet;
 
 use tessel_wire::log::Configuration;
-use tessel_wire::{Format, NodeId, Replication};
+use tessel_wire::{NodeId, Replication};
 
 use super::Replica;
 use crate::rules;
@@ -69,12 +70,6 @@ impl Replica {
     /// Notes that the latest run of `node` has stopped cleanly.
     pub fn note_clean_stop(&mut self, node: NodeId) {
         self.pairing.stopped.insert(node);
-    }
-
-    /// Whether this replica and `node` are a pair.
-    pub fn is_paired_with(&self, node: NodeId) -> bool {
-        let configuration = self.configuration();
-        configuration.is_pair() && configuration.names(node) && self.may_pair()
     }
 
     /// Whether the node, which is to stop, should wait for a dead member to be logged out.
@@ -96,8 +91,7 @@ impl Replica {
         self.pairing.retiring_ticks < patience
     }
 
-    /// Asks the other replicas afresh. That shows whether one is dead, and has a new pair's nodes compare
-    /// their runs (`node/rivals.rs`).
+    /// Asks the other replicas afresh. That shows whether one is dead.
     pub(super) fn call_roll(&mut self) {
         let others = self.configuration().nodes().filter(|&it| it != self.me && self.may_pair());
         for node in Vec::from_iter(others) {
@@ -108,8 +102,7 @@ impl Replica {
 
     fn may_pair(&self) -> bool {
         let three = Replication::Three.count();
-        self.format() >= Format::V0_3
-            && self.assignment.replicas.len() >= three
+        self.assignment.replicas.len() >= three
             && self.configuration().nodes().count() <= three
             && self.configuration().voters.len() > 1
     }

@@ -1,5 +1,6 @@
 //! Rejoining after a start. A replica cannot tell from its own disk whether that disk is old, so
-//! after every start it assumes that it has forgotten votes and entries.
+//! after every start it assumes that it has forgotten votes and entries. This module gathers the answers, and
+//! `admission` says when they are enough.
 //!
 //! Every vote or acknowledgement that it gave went to another replica. So it asks them all for
 //! their terms and the ends of their logs, and takes no part until all have answered. Then:
@@ -37,11 +38,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_wire::log::Point;
-use tessel_wire::replica::{Incarnation, KnownReplicas};
+use tessel_wire::replica::{Footing, Incarnation, KnownReplicas};
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
 use super::Replica;
+use super::admission::{Credentials, Knowledge, Shown, Verdict};
 use super::peers::Peers;
 use crate::{lost_terms, rules, timing};
 
@@ -70,17 +72,10 @@ pub struct Rejoin {
     /// The nodes whose last answers, until all had answered, knew of fewer than five voters.
     unaware_of_five: BTreeSet<NodeId>,
     has_skipped: bool,
-    /// The nodes that have told of a pair, and the newest committed configuration that each knew then.
-    paired: BTreeMap<NodeId, Point>,
-}
-
-/// What a replica's node has established about its own run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Credentials {
-    /// No earlier run can count in this host. A pair needs that (`pairing`).
-    pub is_unrivalled: bool,
-    /// The folder's claim is not tentative (`node/lineage.rs`). Any host with other replicas needs that.
-    pub is_confirmed: bool,
+    /// What each node's latest answer showed.
+    shown: BTreeMap<NodeId, Shown>,
+    /// Whether more logs were lost after this replica joined, and before it caught up, than its host can spare.
+    risks_loss: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,11 +115,12 @@ impl Rejoin {
             suspects: BTreeSet::new(),
             term: Term(1),
             callers: BTreeSet::new(),
-            credentials: Credentials { is_unrivalled: true, is_confirmed: true },
+            credentials: Credentials::IN_PLACE,
             silent_ticks: BTreeMap::new(),
             unaware_of_five: BTreeSet::new(),
             has_skipped: false,
-            paired: BTreeMap::new(),
+            shown: BTreeMap::new(),
+            risks_loss: false,
         }
     }
 
@@ -137,7 +133,6 @@ impl Rejoin {
             true => self.unaware_of_five.remove(&from),
             false => self.unaware_of_five.insert(from),
         };
-        self.paired.extend(known_replicas.has_pair.then_some((from, known_replicas.since)));
         // A node that was skipped is awaited again below, since this news may forbid skipping it.
         self.has_skipped = false;
         self.known_replicas.merge(known_replicas);
@@ -167,6 +162,7 @@ impl Rejoin {
     pub fn may_back(&self, end: Point) -> bool {
         match self.phase {
             Phase::Asking => false,
+            Phase::Behind if self.risks_loss => false,
             Phase::Behind => end >= self.floor() || !rules::BackNoOneBehind.kept(),
             Phase::CaughtUp => true,
         }
@@ -180,6 +176,23 @@ impl Rejoin {
     /// Whether `node` has no log to show, because it has answered so or is not waited for.
     pub fn shows_no_log(&self, node: NodeId) -> bool {
         self.answers.get(&node).is_some_and(|it| *it != Answer::Awaited && it.end().index == 0)
+    }
+
+    /// What `node` has shown, in the answer that counts now.
+    pub fn shown(&self, node: NodeId) -> Shown {
+        match self.answers.get(&node) {
+            None | Some(Answer::Awaited) => Shown::Nothing,
+            Some(Answer::Waived) => Shown::Excused,
+            Some(Answer::First(_) | Answer::End(_)) => self.shown[&node],
+        }
+    }
+
+    pub fn footing(&self) -> Footing {
+        match self.phase {
+            Phase::CaughtUp => Footing::Current,
+            _ if self.credentials.is_rebuilding => Footing::Rebuilding,
+            _ => Footing::Unchecked,
+        }
     }
 
     pub fn is_waived(&self, node: NodeId) -> bool {
@@ -197,9 +210,9 @@ impl Rejoin {
         }
     }
 
-    /// The one node that has long been silent, and those that have answered, if the host is large enough
-    /// to do without it. It may have answered before it fell silent, and so set a floor that no one reaches.
-    pub fn skippable(&self) -> Option<(NodeId, BTreeSet<NodeId>)> {
+    /// The one node that has long been silent, if the host is large enough to do without it.
+    /// It may have answered before it fell silent, and so set a floor that no one reaches.
+    pub fn skippable(&self) -> Option<NodeId> {
         let is_first = !self.has_skipped && self.waived.is_empty();
         if self.phase == Phase::CaughtUp || (!is_first && rules::OnlyOneIsSkipped.kept()) {
             return None;
@@ -212,7 +225,7 @@ impl Rejoin {
         let is_alone = awaited.iter().all(|&node| node == silent);
         ((has_five || !rules::SkipNeedsFiveVoters.kept())
             && (is_alone || !rules::OnlyOneIsSkipped.kept()))
-        .then_some((silent, heard))
+        .then_some(silent)
     }
 
     /// Goes on as if `node` had never been asked.
@@ -223,13 +236,6 @@ impl Rejoin {
 
     pub fn has_skipped(&self) -> bool {
         self.has_skipped
-    }
-
-    fn lacks_proof(&self) -> bool {
-        self.known_replicas.has_pair
-            && self.known_replicas.nodes.contains(&self.me)
-            && !self.credentials.is_unrivalled
-            && rules::PairNeedsEndedRuns.kept()
     }
 
     fn floor(&self) -> Point {
@@ -245,7 +251,7 @@ impl Rejoin {
         })
     }
 
-    fn furthest_end(&self) -> Point {
+    pub fn furthest_end(&self) -> Point {
         self.answers.values().map(|answer| answer.end()).max().unwrap_or_default()
     }
 
@@ -262,7 +268,7 @@ impl Replica {
 
     /// Whether this replica has joined others, or would if its node's claim were confirmed.
     pub fn is_accepted(&self) -> bool {
-        self.has_peers() && (self.has_joined() || self.has_heard_enough())
+        self.has_peers() && (self.has_joined() || self.is_admitted())
     }
 
     /// Uses what the node has established about its run from now on.
@@ -272,18 +278,18 @@ impl Replica {
         }
     }
 
-    /// The replicas that have told this one of a pair, if it lacks only the proof that its run is unrivalled.
-    pub fn guarantors(&self) -> Option<BTreeSet<NodeId>> {
-        let Rejoin { paired, known_replicas, .. } = &self.rejoin;
-        let current = paired.iter().filter(|(_, since)| **since == known_replicas.since);
-        let is_due = self.rejoin.is_asking() && self.rejoin.lacks_proof();
-        (is_due && self.awaited().is_empty()).then(|| current.map(|(&node, _)| node).collect())
+    /// Whether this replica's disk has all that its node may have forgotten.
+    pub fn is_rebuilt(&self) -> bool {
+        self.rejoin.phase == Phase::CaughtUp
+            && self.consensus.flushed() >= self.rejoin.floor().index.min(self.end().index)
     }
 
-    /// Whether some other replica has answered this one, or there is none to ask.
+    /// Whether some other replica has answered this one, or none could before a witness has.
     pub fn has_an_answer(&self) -> bool {
         let has_answered = |answer| matches!(answer, Answer::First(_) | Answer::End(_));
-        self.rejoin.answers.is_empty() || !self.rejoin.those(has_answered).is_empty()
+        self.rejoin.answers.is_empty()
+            || !self.rejoin.those(has_answered).is_empty()
+            || (!self.is_alone() && self.knowledge().holds_neighbours_back())
     }
 
     /// Whether this replica's configuration names any other.
@@ -325,7 +331,7 @@ impl Replica {
 
     /// Notes whether this replica's own log has caught up.
     pub(super) fn observe_own_log(&mut self) {
-        if self.rejoin.phase != Phase::Behind {
+        if self.rejoin.phase != Phase::Behind || self.rejoin.risks_loss {
             return;
         }
         // A replica that has since been removed may never answer again, and no longer counts.
@@ -351,6 +357,14 @@ impl Replica {
         }
         for node in nodes {
             self.send(node, self.peers.question(node));
+        }
+    }
+
+    /// Notes that `node` leads. That shows it to be current, even where the format does not let it say so.
+    pub(super) fn note_leading(&mut self, node: NodeId) {
+        if self.rejoin.is_asking() && self.rejoin.shown(node) == Shown::Unchecked {
+            self.rejoin.shown.insert(node, Shown::Current);
+            self.try_to_join();
         }
     }
 
@@ -392,6 +406,7 @@ impl Replica {
             self.checker.note_blank(from);
         }
         self.rejoin.silent_ticks.remove(&from);
+        self.rejoin.shown.insert(from, Shown::of(known_replicas.footing, end.index));
         let since = known_replicas.since;
         if lost_terms::may_be_lost(self.rejoin.known_replicas.since, term) {
             known_replicas.since = since.max(self.rejoin.known_replicas.since);
@@ -411,29 +426,52 @@ impl Replica {
         self.try_to_join();
     }
 
-    /// The replicas that must still answer before this replica takes part.
-    fn awaited(&self) -> BTreeSet<NodeId> {
-        let replicas = self.rejoin.those(|answer| answer == Answer::Awaited);
-        replicas.into_iter().chain(self.unheard_witnesses()).collect()
+    pub(super) fn knowledge(&self) -> Knowledge<'_> {
+        let rejoin = &self.rejoin;
+        Knowledge {
+            me: self.me,
+            own: Shown::of(rejoin.footing(), self.end().index),
+            credentials: rejoin.credentials,
+            voters: &self.configuration().voters,
+            known: &rejoin.known_replicas,
+            assignment: &self.assignment,
+            others: rejoin.answers.keys().map(|&node| (node, rejoin.shown(node))).collect(),
+            epochs: &self.witness_epochs,
+            waived: &rejoin.waived,
+        }
     }
 
-    fn has_heard_enough(&self) -> bool {
-        self.awaited().is_empty() && self.unheard_seeds().is_empty() && !self.rejoin.lacks_proof()
+    fn is_admitted(&self) -> bool {
+        self.knowledge().verdict() == Verdict::TakePart
     }
 
     pub(super) fn try_to_join(&mut self) {
         self.widen_search_if_majority_is_lost();
         self.join_if_able();
+        self.watch_for_loss();
+    }
+
+    /// A replica that has joined still depends on the others' logs until it has caught up.
+    fn watch_for_loss(&mut self) {
+        self.rejoin.risks_loss =
+            self.rejoin.phase == Phase::Behind && self.knowledge().risks_loss();
+        if self.rejoin.risks_loss {
+            // The lost folder may yet come back, and its answer must then raise the floor again.
+            for answer in self.rejoin.answers.values_mut() {
+                if let Answer::End(end) = *answer {
+                    *answer = Answer::First(end);
+                }
+            }
+        }
     }
 
     pub(super) fn join_if_able(&mut self) {
-        let may_join = || {
-            self.has_heard_enough() && (self.rejoin.credentials.is_confirmed || !self.has_peers())
-        };
+        let may_join =
+            || self.is_admitted() && (self.rejoin.credentials.is_confirmed || !self.has_peers());
         if !self.rejoin.is_asking() || (!may_join() && rules::AskBeforeVoting.kept()) {
             return;
         }
-        let lost = self.last_lost_term(self.rejoin.furthest_end().term);
+        let lost = self.last_lost_term();
         self.start_after(self.rejoin.term.max(lost.unwrap_or_default()));
         self.rejoin.phase = Phase::Behind;
         for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
@@ -459,13 +497,19 @@ impl Replica {
         let end = self.end();
         match self.rejoin.phase {
             Phase::Asking if self.leader().is_some() => Role::CatchingUp,
-            Phase::Asking => {
-                let earlier_run = self.rejoin.lacks_proof().then_some(self.me);
-                Role::Waiting(self.awaited().into_iter().chain(earlier_run).collect())
-            }
+            Phase::Asking => Role::Waiting(match self.knowledge().verdict() {
+                Verdict::TakePart => Vec::new(),
+                Verdict::Wait(nodes) => Vec::from_iter(nodes),
+                Verdict::NeedsOperator { has_rival, risks_loss } => {
+                    let words =
+                        [has_rival.then_some(self.me), risks_loss.then_some(Role::OPERATOR)];
+                    words.into_iter().flatten().collect()
+                }
+            }),
             Phase::CaughtUp if self.consensus.is_voter() => Role::Follower,
             Phase::CaughtUp => Role::CatchingUp,
             Phase::Behind if self.leader().is_some() => Role::CatchingUp,
+            Phase::Behind if self.rejoin.risks_loss => Role::Waiting(vec![Role::OPERATOR]),
             Phase::Behind
                 if self.rejoin.furthest_end().max(end) < self.rejoin.floor().max(FIRST) =>
             {

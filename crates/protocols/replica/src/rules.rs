@@ -13,6 +13,8 @@ tessel_base::rules! {
     LeaderStaysNearOwnDisk,
     /// If a host's replicas are on several machines, an entry is durable only once two have it.
     CommitsWaitForSecondMachine,
+    /// A read index is confirmed by two machines, wherever a write would be.
+    ReadsWaitForSecondMachine,
     /// A new leader serves only once two machines have the entries that it inherited.
     NewLeaderWaitsForSecondMachine,
     /// A move ends, and frees the replica that leaves, only once two machines have its last entry.
@@ -25,6 +27,8 @@ tessel_base::rules! {
     LostConfigurationsAreDoubted,
     /// A replica is discarded if it took entries for committed that were lost with that machine.
     LostCommitsAreDiscarded,
+    /// A host that has lost the folders of most of its replicas serves again only on an operator's word.
+    LostMajorityAwaitsOperator,
 
     // Restarting.
 
@@ -61,7 +65,7 @@ tessel_base::rules! {
     SkipNeedsFiveVoters,
     /// It skips one node at most.
     OnlyOneIsSkipped,
-    /// It skips no one if it sees a sign that two of the remaining disks are old.
+    /// It skips no one unless the replicas that answer have kept running.
     SkipNeedsSoundDisks,
     /// Among five, a replica that has heard of a later run tells each peer before it sends it anything else.
     RepliesWaitForRuns,
@@ -102,7 +106,13 @@ tessel_base::rules! {
     /// A replica that remembers being the only one first asks its witnesses, which its map and its
     /// node's seeds name.
     LoneReplicaAsksWitnesses,
-    /// It also asks the nodes of an order that a later one has replaced.
+    /// The nodes of one machine count as one disk, however they were started.
+    MachineIsOneDisk,
+    /// A node that was declared gone neither keeps the directory, nor stands for its address in `--peers`.
+    DismissedAreNoWitnesses,
+    /// A node that waits for a witness does not answer the other nodes of its machine.
+    NeighboursAwaitWitnesses,
+    /// A lone replica also asks the nodes of an order that a later one has replaced.
     LoneReplicaAsksAllVisited,
     /// A host's only replica gains others only once its witnesses have saved the order.
     GrowthIsWitnessed,

@@ -6,7 +6,8 @@
 //! Results, votes, outcomes, confirmed reads and wakeups all wait for durability, so none of them
 //! rests on one machine's disks. Four steps keep that true, and useful:
 //!
-//! 1. A leader that serves applies, and counts as durable, no entry beyond the last saved one.
+//! 1. A leader that serves applies, and counts as durable, no entry beyond the last saved one. Its read
+//!    indexes need two machines too, since the host may have recovered from the loss of the leader's.
 //! 2. A new leader may inherit entries that were committed and never saved. So it serves only once all
 //!    that is committed, including its own first entry, is saved.
 //! 3. A move ends only once its last configuration is saved. The replica that leaves is discarded
@@ -78,7 +79,7 @@ impl Machines {
     }
 
     /// Like `are_apart`, but a node that is not listed is taken to be on another machine.
-    fn may_be_apart(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+    pub fn may_be_apart(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
         differ(nodes.map(|node| self.by_node.get(&node)))
     }
 }
@@ -191,6 +192,15 @@ impl Replica {
             leader_state.followers.get(&node).is_none_or(|it| it.silent_ticks < self.timeout_ticks)
         };
         self.spread.reach(|node| is_heard(node).into()) == 0
+    }
+
+    /// Whether the voters that have confirmed a read index `round` are on the machines that a write needs.
+    pub(super) fn is_checked_on_two_machines(&self, round: u64) -> bool {
+        let Some(leader_state) = &self.leader_state else { return false };
+        let checked = |node| leader_state.followers.get(&node).map_or(round, |it| it.checked_round);
+        self.spread.reach(checked) >= round
+            || !self.waits_for_second_machine()
+            || !rules::ReadsWaitForSecondMachine.kept()
     }
 
     /// Whether this replica knows that the committed configuration at `index` is saved. A follower

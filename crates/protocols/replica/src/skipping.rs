@@ -27,9 +27,8 @@
 //! whoever committed it had learnt of R's run. So had every later leader, from one of its voters. By
 //! rules 1 and 4, S is then told before a further voter goes.
 //!
-//! Two old disks at once can now lose a commit, which promise P1 allows, and which waiting for all would
-//! have prevented. So R waits five seconds for everyone first. And it skips no one if it sees a sign of a
-//! second old disk: two of the four logs are blank, or another of them is on its own machine.
+//! X's answer shows its part only if X's own disk is not old. So R skips no one unless the three that answer
+//! have caught up, and have run ever since (`admission`). It also waits five seconds for everyone first.
 
 use std::collections::BTreeSet;
 
@@ -96,8 +95,8 @@ impl Replica {
 
     /// Stops waiting for the node that has long been silent, if the rules allow that.
     pub(super) fn skip_if_due(&mut self) {
-        while let Some((silent, heard)) = self.rejoin.skippable()
-            && !self.may_have_two_old_disks(&heard)
+        while let Some(silent) = self.rejoin.skippable()
+            && self.knowledge().can_do_without(silent)
         {
             tracing::info!(host = %self.host, node = %silent, "going on without a silent replica");
             self.rejoin.skip(silent);
@@ -105,15 +104,5 @@ impl Replica {
         if self.rejoin.has_skipped() {
             self.join_if_able();
         }
-    }
-
-    fn may_have_two_old_disks(&self, heard: &BTreeSet<NodeId>) -> bool {
-        let blank = heard.iter().filter(|&&node| self.rejoin.shows_no_log(node)).count()
-            + usize::from(self.consensus.log().is_blank());
-        // If every replica is on one machine, no other disk could know better.
-        let machines = &self.assignment.machines;
-        let has_neighbour = heard.iter().any(|&node| machines.are_together(self.me, node))
-            && machines.are_apart(&Vec::from_iter(self.rejoin.nodes_asked().iter().copied()));
-        (blank > 1 || has_neighbour) && rules::SkipNeedsSoundDisks.kept()
     }
 }

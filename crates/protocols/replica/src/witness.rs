@@ -13,14 +13,15 @@
 //! nodes, and then the knowledge must come from outside the disk. So the node's [`Seeds`] (its
 //! `--peers`) are also witnesses, and nothing moves until one of them is a member.
 //!
-//! The nodes of `--nodes` are **siblings**. They share a folder, so all their disks may be old at
-//! once. Replicas that are all on siblings are therefore treated as one replica, and a sibling is
-//! not enough of a witness for a move to another machine.
+//! The nodes of one machine may all be old at once, however they were started. So replicas that are all on
+//! one machine are treated as one replica, and a node of that machine is not enough of a witness for a move
+//! to another. A machine that has only a majority of the replicas waits for its seeds too, since the other
+//! replicas that it remembers may have been removed, and know no better.
 
 use std::collections::BTreeSet;
 
 use tessel_wire::status::Hindrance;
-use tessel_wire::{ClusterMap, HostId, NodeId};
+use tessel_wire::{ClusterMap, HostId, Member, NodeId};
 
 use super::Replica;
 use crate::rules;
@@ -42,21 +43,34 @@ impl Seeds {
         let named: BTreeSet<_> = named.into_iter().collect();
         Self { unheard: named.clone(), named, siblings: BTreeSet::new() }
     }
+
+    /// Has each unheard seed that is a member's address in `before` follow that member to its address in `after`.
+    pub fn follow(&mut self, before: &ClusterMap, after: &ClusterMap) {
+        let moved =
+            |seed: &String| Some(after.members.get(&before.member_at(seed)?)?.address.clone());
+        self.unheard =
+            self.unheard.iter().map(|seed| moved(seed).unwrap_or(seed.clone())).collect();
+    }
 }
 
 /// The witnesses of one node, according to one map.
 #[derive(Clone, Debug)]
 pub struct Witnesses {
-    /// The nodes that a restarted replica waits for.
-    asked: BTreeSet<NodeId>,
-    /// The seeds that it also waits for, which are not in the map.
-    strangers: Vec<String>,
-    /// The nodes that must have saved an order before the replica starts on it.
-    told: BTreeSet<NodeId>,
-    /// The members that are seeds, if a move needs at least one such member.
-    anchors: Option<BTreeSet<NodeId>>,
-    /// This node and its siblings.
-    on_this_disk: BTreeSet<NodeId>,
+    me: NodeId,
+    /// The nodes of this machine.
+    here: BTreeSet<NodeId>,
+    /// The other nodes that hold the directory's replicas.
+    keepers: BTreeSet<NodeId>,
+    /// The other permanent nodes.
+    permanent: BTreeSet<NodeId>,
+    /// The members that are seeds, and those of them that have not shown a map yet.
+    named: BTreeSet<NodeId>,
+    unheard: BTreeSet<NodeId>,
+    /// The seeds that have not shown a map yet, and that are no member's address.
+    pub strangers: Vec<String>,
+    /// Whether the directory is on this machine alone, and whether it is on this node alone.
+    has_directory: bool,
+    is_sole_keeper: bool,
 }
 
 impl Witnesses {
@@ -64,34 +78,87 @@ impl Witnesses {
         let spent = map.spent();
         let counts =
             |&node: &NodeId| node != me && !map.has_dismissed(node) && !spent.contains(&node);
-        let others = || map.members.iter().filter(|(node, _)| counts(node));
-        let keepers: BTreeSet<_> = map.holders(HostId::DIRECTORY).filter(counts).collect();
-        let named = others().filter(|(_, it)| seeds.named.contains(&it.address));
-        let named: BTreeSet<_> = named.map(|(&node, _)| node).collect();
-        let permanent = others().filter(|(_, it)| it.permanent).map(|(&node, _)| node);
-        let mut told: BTreeSet<_> = permanent.chain(keepers.iter().copied()).collect();
-        // Siblings are known by their machine, since an old map may have their old addresses.
-        let machine = map.members.get(&me).filter(|_| !seeds.siblings.is_empty());
-        let siblings =
-            others().filter(|(_, it)| machine.is_some_and(|my| my.machine == it.machine));
-        let on_this_disk: BTreeSet<_> = siblings.map(|(&node, _)| node).chain([me]).collect();
-        let is_elsewhere = |node: &NodeId| !on_this_disk.contains(node);
-        let directory = map.hosts.get(&HostId::DIRECTORY);
-        let Some(directory) = directory.filter(|replicas| !replicas.iter().any(is_elsewhere))
-        else {
-            let strangers = Vec::new();
-            return Self { asked: keepers, strangers, told, anchors: None, on_this_disk };
+        let others = |test: &dyn Fn(&Member) -> bool| -> BTreeSet<NodeId> {
+            let members = map.members.iter().filter(|(node, it)| counts(node) && test(it));
+            members.map(|(&node, _)| node).collect()
         };
-        let is_one_machine = !told.iter().any(is_elsewhere);
-        told.extend(&named);
-        let anchors = named.into_iter().filter(|it| is_one_machine || is_elsewhere(it)).collect();
+        let own = map.members.get(&me);
+        let machine = own.filter(|_| rules::MachineIsOneDisk.kept() || !seeds.siblings.is_empty());
+        let mut here = others(&|it| machine.is_some_and(|my| my.machine == it.machine));
+        here.insert(me);
+        let stays =
+            |node: &NodeId| *node == me || counts(node) || !rules::DismissedAreNoWitnesses.kept();
+        let directory = map.hosts.get(&HostId::DIRECTORY).into_iter().flatten().copied();
+        let directory = BTreeSet::from_iter(directory.filter(stays));
+        let is_sole_keeper = directory == [me].into();
         // Only the directory's only replica needs a sibling to tell it that its map is old.
         let is_stranger = |seed: &&String| {
-            map.members.values().all(|it| it.address != **seed)
-                && (*directory == [me] || !seeds.siblings.contains(*seed))
+            !map.members.iter().any(|(node, it)| it.address == **seed && stays(node))
+                && (is_sole_keeper || !seeds.siblings.contains(*seed))
         };
-        let strangers = seeds.unheard.iter().filter(is_stranger).cloned().collect();
-        Self { asked: told.clone(), strangers, told, anchors: Some(anchors), on_this_disk }
+        Self {
+            me,
+            keepers: map.holders(HostId::DIRECTORY).filter(counts).collect(),
+            permanent: others(&|it| it.permanent),
+            named: others(&|it| seeds.named.contains(&it.address)),
+            unheard: others(&|it| seeds.unheard.contains(&it.address)),
+            strangers: seeds.unheard.iter().filter(is_stranger).cloned().collect(),
+            has_directory: !directory.is_empty() && directory.is_subset(&here),
+            is_sole_keeper,
+            here,
+        }
+    }
+
+    pub fn is_here(&self, node: NodeId) -> bool {
+        self.here.contains(&node)
+    }
+
+    /// Whether `voters` are this node and at most its neighbours, so that no other disk would know if
+    /// theirs were old.
+    pub fn is_one_disk(&self, voters: &[NodeId]) -> bool {
+        voters.contains(&self.me) && voters.iter().all(|&node| self.is_here(node))
+    }
+
+    /// Whether this node is among `voters`, and its machine has most of them.
+    pub fn has_majority(&self, voters: &[NodeId]) -> bool {
+        let here = voters.iter().filter(|&&node| self.is_here(node));
+        voters.contains(&self.me) && 2 * here.count() > voters.len()
+    }
+
+    /// Whether the seeds are witnesses. A lone replica can leave that to keepers on other machines.
+    pub fn needs_seeds(&self, voters: &[NodeId]) -> bool {
+        self.has_directory || (voters != [self.me] && rules::DismissedAreNoWitnesses.kept())
+    }
+
+    /// Whether `node` could know more than the fellow `voters`, which a replica asks anyway.
+    fn is_outsider(&self, node: NodeId, voters: &[NodeId]) -> bool {
+        voters == [self.me] || !self.is_here(node)
+    }
+
+    /// The members that a restarted replica waits for, if its machine has most of the `voters`.
+    pub fn asked(&self, voters: &[NodeId]) -> BTreeSet<NodeId> {
+        let mut asked = BTreeSet::new();
+        if self.needs_seeds(voters) {
+            asked.extend(&self.unheard);
+        }
+        if self.is_one_disk(voters) && self.has_directory {
+            asked.extend(&self.permanent | &self.named);
+        }
+        asked.retain(|&node| self.is_sole_keeper || !self.is_here(node));
+        if self.is_one_disk(voters) {
+            asked.extend(&self.keepers);
+        }
+        asked.retain(|&node| self.is_outsider(node, voters));
+        asked
+    }
+
+    /// The seeds of which one must be a member before the `voters` of one disk move to `wanted`, if one must.
+    pub fn anchors(&self, voters: &[NodeId], wanted: &[NodeId]) -> Option<BTreeSet<NodeId>> {
+        let leaves_machine = wanted.iter().any(|&node| !self.is_here(node));
+        let is_one_machine =
+            !leaves_machine && (&self.permanent | &self.keepers).is_subset(&self.here);
+        (self.is_sole_keeper || (leaves_machine && self.needs_seeds(voters)))
+            .then(|| if is_one_machine { self.named.clone() } else { &self.named - &self.here })
     }
 }
 
@@ -100,17 +167,19 @@ impl Replica {
         self.configuration().voters == [self.me]
     }
 
-    /// Whether the voters are this replica and at most its siblings', so that no other disk would
-    /// know if theirs were old.
     pub(super) fn has_one_disk(&self) -> bool {
-        let (voters, here) =
-            (&self.configuration().voters, &self.assignment.witnesses.on_this_disk);
-        voters.contains(&self.me) && voters.iter().all(|node| here.contains(node))
+        self.assignment.witnesses.is_one_disk(&self.configuration().voters)
     }
 
-    /// Whether `node` could know more than this replica's fellow voters, which it asks anyway.
     pub(super) fn is_outsider(&self, node: NodeId) -> bool {
-        self.is_alone() || !self.assignment.witnesses.on_this_disk.contains(&node)
+        self.assignment.witnesses.is_outsider(node, &self.configuration().voters)
+    }
+
+    /// Whether `node` must get no answer from this one yet, since their machine's disk may be old.
+    pub fn holds_back(&self, node: NodeId) -> bool {
+        self.rejoin.is_asking()
+            && self.assignment.witnesses.is_here(node)
+            && self.knowledge().holds_neighbours_back()
     }
 
     /// Notes that `node` has the map of `epoch` on its disk.
@@ -119,24 +188,12 @@ impl Replica {
         *newest = epoch.max(*newest);
     }
 
-    /// The witnesses that may know of a newer map than this replica does.
-    pub(super) fn unheard_witnesses(&self) -> impl Iterator<Item = NodeId> {
-        let is_unheard = |node: &NodeId| {
-            let is_heard =
-                self.witness_epochs.get(node).is_some_and(|&it| it <= self.assignment.epoch);
-            self.needs_witnesses() && !is_heard && !self.rejoin.is_waived(*node)
-        };
-        let asked = self.assignment.witnesses.asked.iter().copied();
-        asked.filter(is_unheard).filter(|&node| self.is_outsider(node))
+    pub(super) fn unheard_witnesses(&self) -> BTreeSet<NodeId> {
+        if self.rejoin.is_asking() { self.knowledge().unheard_witnesses() } else { BTreeSet::new() }
     }
 
-    /// The unheard witnesses that are known only by a seed's address.
     pub(super) fn unheard_seeds(&self) -> &[String] {
-        if self.needs_witnesses() { &self.assignment.witnesses.strangers } else { &[] }
-    }
-
-    fn needs_witnesses(&self) -> bool {
-        self.rejoin.is_asking() && self.has_one_disk() && rules::LoneReplicaAsksWitnesses.kept()
+        if self.rejoin.is_asking() { self.knowledge().unheard_seeds() } else { &[] }
     }
 
     /// What keeps this replica from starting on the map's order, if its host has only one disk.
@@ -147,7 +204,10 @@ impl Replica {
             .assignment
             .order
             .filter(|&order| would_grow && order > self.configuration().order)?;
-        let Witnesses { told, anchors, .. } = &self.assignment.witnesses;
+        let witnesses = &self.assignment.witnesses;
+        let anchors = witnesses.anchors(&self.configuration().voters, &self.assignment.replicas);
+        let mut told = &witnesses.permanent | &witnesses.keepers;
+        told.extend(witnesses.named.iter().filter(|_| anchors.is_some()));
         let is_waived = |node: &NodeId| self.rejoin.is_waived(*node);
         let lacks_seeds = anchors.as_ref().is_some_and(|anchors| anchors.iter().all(is_waived));
         if lacks_seeds && rules::GrowthNeedsSeeds.kept() {

@@ -107,6 +107,9 @@ fn host_row(survey: &Survey, host: HostId) -> String {
     };
     let leader = listed("node", survey.leader(host));
     let replicas = survey.map.holders(host).map(|node| match role(survey, host, node) {
+        Some(Role::Waiting(on)) if on.contains(&Role::OPERATOR) => {
+            format!("{node} waiting for an operator")
+        }
         Some(Role::Waiting(on)) if !on.is_empty() => {
             format!("{node} waiting for {}", listed("node", on))
         }

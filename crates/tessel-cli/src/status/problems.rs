@@ -94,9 +94,18 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
         }
     }
     let waiting = waiting.into_iter().map(|(other, hosts)| {
+        if other == Role::OPERATOR {
+            return format!(
+                "Node {node} takes no part in {}, since too many of the folders are empty, damaged \
+                 or copies to prove that none of the last commits is missing. Start every node on its \
+                 latest folder, and keep every other folder. If that is not enough, only an operator \
+                 can accept the loss: see `tessel override`.",
+                listed("host", hosts)
+            );
+        }
         if other == node {
             return format!(
-                "Node {node} is on another folder or machine than before, and takes no part in {} \
+                "Node {node} has rebooted, or is on another folder or machine, and takes no part in {} \
                  while its earlier process may be running. Run `tessel override`, which names that \
                  process.",
                 listed("host", hosts)
@@ -143,8 +152,8 @@ fn divergence(survey: &Survey, host: HostId) -> Option<String> {
         0 => None,
         1 => Some(format!(
             "The replica of host {host} on {nodes} has diverged from the others, and serves \
-             nothing. Stop that node, move its folder aside and keep it, and start it on an empty \
-             one with --peers."
+             nothing. Stop that node, move its folder aside and keep it, and start it on a new \
+             one with --peers. The old folder may have the only copy of some commits."
         )),
         _ => Some(format!(
             "The replicas of host {host} on {nodes} have diverged from each other, and serve \

@@ -6,7 +6,8 @@ use serde_json::json;
 use tessel_launch::Claim;
 
 use crate::ledger::Ledger;
-use crate::replacements::{refusal, start_on};
+use crate::machines::expect_refusal;
+use crate::replacements::{override_until_served, refusal, start_on};
 use crate::rig::{PATIENCE, Rig, eventually, freeze, tessel, text};
 use crate::twins::copy;
 
@@ -16,16 +17,22 @@ fn sizes(status: &serde_json::Value) -> Vec<usize> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_grows_to_five_replicas_rides_out_a_crash_that_one_node_misses_and_shrinks() {
+async fn a_cluster_grows_to_five_replicas_restarts_a_node_beside_a_dead_one_and_shrinks() {
     let mut rig = Rig::on_machines(&["a", "b", "c", "d", "e"]);
     let ledger = Ledger::start(&rig.addresses()).await;
     assert_eq!(sizes(&rig.tessel(&["status", "--json"]).json()), [5, 3, 3, 3, 3, 3]);
     assert_eq!(rig.tessel(&["replicas", "5"]).ok(), "Each host is to have 5 replicas.");
     assert_eq!(sizes(&rig.tessel(&["status", "--json"]).json()), [5; 6]);
 
+    rig.settle();
+    [0, 1].into_iter().for_each(|index| rig.node_mut(index).kill());
+    rig.node_mut(1).restart().unwrap();
+    rig.settle();
+    ledger.expect_progress();
+
     rig.kill_all();
     (1..5).for_each(|index| rig.node_mut(index).restart().unwrap());
-    rig.settle();
+    override_until_served(&rig, &["--gone", "1"]);
     ledger.expect_progress();
 
     rig.start().unwrap();
@@ -69,7 +76,7 @@ fn pair() -> Rig {
 }
 
 #[test]
-fn both_of_a_pair_come_back_from_a_crash_or_on_copies_of_their_stopped_folders() {
+fn both_of_a_pair_come_back_from_a_crash_by_themselves_and_on_copies_with_an_operator() {
     let mut rig = pair();
     for is_clean in [false, true] {
         for index in [0, 1] {
@@ -84,13 +91,16 @@ fn both_of_a_pair_come_back_from_a_crash_or_on_copies_of_their_stopped_folders()
             }
         }
         [0, 1].into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
+        if is_clean {
+            override_until_served(&rig, &[]);
+        }
         rig.settle();
         assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");
     }
 }
 
 #[test]
-fn both_of_a_pair_come_back_from_a_crash_in_which_one_loses_its_folder() {
+fn a_pair_needs_an_operator_after_a_crash_in_which_one_loses_its_folder() {
     let mut rig = pair();
     rig.node_mut(1).kill();
     eventually("status names the pair", || {
@@ -98,8 +108,35 @@ fn both_of_a_pair_come_back_from_a_crash_in_which_one_loses_its_folder() {
     });
     fs::remove_dir_all(rig.node(1).dir()).unwrap();
     [0, 1].into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
-    rig.settle();
+    expect_refusal(&rig);
+    override_until_served(&rig, &[]);
     assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");
+}
+
+/// The operator's word turns out to be wrong, and the only disk that knew of the replacement is lost.
+#[test]
+fn a_retired_folder_does_not_rebuild_its_partner_in_a_pair() {
+    let mut rig = pair();
+    let [retired, latest] = ["retired", "latest"].map(|it| rig.node(0).dir().with_extension(it));
+    rig.node_mut(0).stop();
+    fs::rename(rig.node(0).dir(), &retired).unwrap();
+    rig.node_mut(0).restart().unwrap();
+    override_until_served(&rig, &[]);
+    rig.tessel(&["set", "stock", "8"]).ok();
+
+    rig.kill_all();
+    fs::remove_dir_all(rig.node(1).dir()).unwrap();
+    fs::rename(rig.node(0).dir(), &latest).unwrap();
+    fs::rename(&retired, rig.node(0).dir()).unwrap();
+    [0, 1].into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
+    expect_refusal(&rig);
+
+    rig.node_mut(0).kill();
+    fs::remove_dir_all(rig.node(0).dir()).unwrap();
+    fs::rename(&latest, rig.node(0).dir()).unwrap();
+    rig.node_mut(0).restart().unwrap();
+    override_until_served(&rig, &[]);
+    assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tessel::{HostId, TVar, Tessel};
 
 use crate::ledger::Ledger;
-use crate::replacements::replace;
+use crate::replacements::{override_until_served, replace};
 use crate::rig::{Rig, eventually, in_time, read};
 
 fn two_machines() -> Rig {
@@ -16,11 +16,20 @@ fn two_machines() -> Rig {
 }
 
 fn status_once(rig: &Rig, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
-    eventually(what, || Some(rig.tessel(&["status", "--json"]).json()).filter(&holds))
+    let status = || serde_json::from_slice(&rig.tessel(&["status", "--json"]).output().stdout);
+    eventually(what, || status().ok().filter(&holds))
 }
 
 fn succeed(rig: &Rig, args: &[&str]) {
     eventually(args[0], || rig.tessel(args).output().status.success().then_some(()));
+}
+
+fn await_full_list(rig: &Rig, index: usize) {
+    eventually("a node lists every node", || {
+        let status = rig.tessel(&["status", "--json", "--address", rig.node(index).address()]);
+        let status: Value = serde_json::from_slice(&status.output().stdout).ok()?;
+        (status["nodes"].as_array()?.len() == rig.nodes().len()).then_some(())
+    });
 }
 
 /// Destroys machine `a`, and follows "Recover from a lost majority" in `docs/recovery.md`.
@@ -32,20 +41,19 @@ fn lose_machine_a(rig: &mut Rig) {
     for index in (2..rig.nodes().len()).chain([1]) {
         rig.node_mut(index).restart().unwrap();
     }
-    eventually("node 3 lists every node", || {
-        let status = rig.tessel(&["status", "--json", "--address", rig.node(2).address()]).output();
-        let status: Value = serde_json::from_slice(&status.stdout).ok()?;
-        (status["nodes"].as_array()?.len() == rig.nodes().len()).then_some(())
-    });
-    eventually("every host is served again", || {
-        let order = ["override", "--gone", "1", "--accept-data-loss"];
-        let refusal = String::from_utf8(rig.tessel(&order).output().stderr).unwrap();
-        if let Some((_, processes)) = refusal.trim_end().rsplit_once("--stopped ") {
-            rig.tessel(&[&order[..], &["--stopped", processes]].concat()).output();
-        }
-        rig.survey().ok().filter(|survey| survey.is_served())
-    });
+    await_full_list(rig, 2);
+    override_until_served(rig, &["--gone", "1"]);
     succeed(rig, &["remove", "1", "--gone", "--no-wait"]);
+}
+
+/// Waits until the nodes on empty folders have asked for an operator, who must be told of the risk.
+pub fn expect_refusal(rig: &Rig) {
+    status_once(rig, "an operator is asked for", |now| {
+        assert_ne!(now["healthy"], true, "a stale value was served");
+        now["problems"].to_string().contains("only an operator can accept the loss")
+    });
+    let refusal = String::from_utf8(rig.tessel(&["override"]).output().stderr).unwrap();
+    assert!(refusal.contains("one that `tessel status` does not list"), "{refusal}");
 }
 
 async fn write(worker: &Tessel, var: &TVar<i64>, value: i64) {
@@ -147,6 +155,9 @@ async fn lose_machine_a_after_a_repair(mut rig: Rig, heir: impl FnOnce(&mut Rig)
     };
     assert_eq!(get(&rig), None, "a stale value was served");
     rig.node_mut(heir).restart().unwrap();
+    (0..heir).for_each(|index| await_full_list(&rig, index));
+    expect_refusal(&rig);
+    override_until_served(&rig, &[]);
     assert_eq!(eventually("it is served", || get(&rig)), "8");
 }
 
@@ -164,26 +175,33 @@ async fn a_recovery_waits_for_the_node_that_has_the_only_map_of_a_repair() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a stale value was served")]
-async fn known_issue_a_recovery_waits_for_a_node_that_joined_during_the_outage() {
+async fn a_recovery_waits_for_a_node_that_joined_during_the_outage() {
     let join = |rig: &mut Rig| rig.add_node(&["--machine", "c"]).unwrap();
     lose_machine_a_after_a_repair(two_machines(), join).await;
 }
 
 /// Only the lost disks, and the replacement that is down, know that node 3's first folder is retired.
 #[test]
-#[should_panic(expected = "a stale value was served")]
-fn known_issue_a_recovery_does_not_begin_from_a_retired_folder() {
+fn a_recovery_does_not_begin_from_a_retired_folder() {
     let mut rig = two_machines();
     rig.tessel(&["set", "stock", "7"]).ok();
     let retired = replace(&mut rig, 2);
     succeed(&rig, &["set", "stock", "8"]);
     rig.kill_all();
-    rig.nodes().iter().for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
+    rig.nodes()[..2].iter().for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
+    let latest = rig.node(2).dir().with_extension("latest");
+    fs::rename(rig.node(2).dir(), &latest).unwrap();
     fs::rename(retired, rig.node(2).dir()).unwrap();
     (0..3).for_each(|index| rig.node_mut(index).restart().unwrap());
-    rig.settle();
-    assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8", "a stale value was served");
+    expect_refusal(&rig);
+
+    rig.node_mut(2).kill();
+    fs::remove_dir_all(rig.node(2).dir()).unwrap();
+    fs::rename(latest, rig.node(2).dir()).unwrap();
+    rig.node_mut(2).restart().unwrap();
+    await_full_list(&rig, 2);
+    override_until_served(&rig, &[]);
+    assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -19,6 +19,7 @@ mod joining;
 mod kinds;
 mod large;
 mod ledger;
+mod lost_folders;
 mod machines;
 mod membership;
 mod moments;

@@ -26,6 +26,18 @@ pub fn override_after_replacing(rig: &Rig, gone: &str) {
     rig.tessel(&[&order[..], &["--stopped", &ids]].concat()).ok();
 }
 
+/// Accepts every risk that `tessel override` names with these `flags`, until all hosts are served.
+pub fn override_until_served(rig: &Rig, flags: &[&str]) {
+    let order = [&["override", "--accept-data-loss"], flags].concat();
+    eventually("every host is served again", || {
+        let refusal = String::from_utf8(rig.tessel(&order).output().stderr).unwrap();
+        if let Some((_, processes)) = refusal.trim_end().rsplit_once("--stopped ") {
+            rig.tessel(&[&order[..], &["--stopped", processes]].concat()).output();
+        }
+        rig.survey().ok().filter(|survey| survey.is_served())
+    });
+}
+
 pub fn start_on(folder: &Path, address: &str, peers: &[String]) -> Process {
     tessel(&["node", "--dir", text(folder), "--listen", address, "--peers", &peers.join(",")])
 }

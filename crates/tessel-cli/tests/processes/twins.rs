@@ -108,6 +108,8 @@ async fn an_old_folder_can_take_a_new_address_before_its_peers_are_up() {
     rig.node_mut(0).set_flag("--listen", &addresses[1]);
     rig.start().unwrap();
     crate::addresses::await_record(&rig, NodeId(1), &addresses[1]);
+    let peers = rig.addresses().join(",");
+    (1..3).for_each(|index| rig.node_mut(index).set_flag("--peers", &peers));
 
     rig.kill_all();
     ledger.stop();

@@ -158,3 +158,14 @@ fn a_discarded_replica_leaves_nothing_and_can_be_rebuilt() {
     drop(running);
     assert_eq!(read_back(&root).unwrap()[&BUSY].entries, [entry(4, 7)]);
 }
+
+#[test]
+fn an_empty_folder_replaces_another_unless_its_node_is_still_joining() {
+    let (map, node) = (map(3), IDENTITY.node);
+    let listed = map.members[&node].token;
+    for (token, replaces) in [(listed, true), (!listed, false)] {
+        let root = TempDir::new().unwrap();
+        Folder::open(root.path()).unwrap().enrol(Identity { node, token }, &map, &[]).unwrap();
+        assert_eq!(tessel_store::Mark::Replacing.path(root.path()).exists(), replaces);
+    }
+}

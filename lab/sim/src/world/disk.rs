@@ -19,7 +19,6 @@ pub struct DurableState {
     pub map: Arc<ClusterMap>,
     pub runs: Runs,
     pub predecessors: Predecessors,
-    pub has_stopped_cleanly: bool,
     pub replicas: BTreeMap<HostId, Files>,
 }
 
@@ -38,8 +37,6 @@ struct Append {
 #[derive(Default)]
 pub struct Disk {
     pub durable_state: DurableState,
-    /// Which of its node's machines it is in. The first is zero.
-    pub seat: u64,
     unflushed: VecDeque<Append>,
     /// How many of `unflushed` the running flush covers.
     flushing: usize,

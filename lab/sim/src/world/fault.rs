@@ -39,6 +39,8 @@ pub enum Fault {
     ReplaceFolder(NodeId, Comeback),
     /// The same, on a clone of its whole disk. If the original's machine boots, it too finds its disk moved.
     CloneDisk(NodeId),
+    /// The same, on a clone that has its machine's firmware id. No promise covers that in a pair.
+    CloneMachine(NodeId),
     /// The running one of a node's two processes is paused, and the other runs.
     Swap(NodeId),
     /// The machine that a node had before it was replaced boots, and its new process has the turn.
@@ -160,6 +162,7 @@ impl World {
             Fault::Replace(node, comeback) => self.replace(node, comeback, Origin::InPlace),
             Fault::ReplaceFolder(node, comeback) => self.replace_folder(node, comeback),
             Fault::CloneDisk(node) => self.replace(node, Comeback::Intact, Origin::Moved),
+            Fault::CloneMachine(node) => self.replace(node, Comeback::Intact, Origin::InPlace),
             Fault::Swap(node) => self.swap(node),
             Fault::BootOriginal(node) => self.boot_original(node),
             Fault::Override(node, gone) => self.give_override(node, gone, false),
@@ -312,8 +315,7 @@ impl World {
 
     pub(super) fn spoil_disk(&mut self, node: NodeId, comeback: Comeback) {
         if comeback == Comeback::Moved {
-            let machine = self.machine(node);
-            (machine.origin, machine.disk.seat) = (Origin::Moved, machine.life.into());
+            self.machine(node).origin = Origin::Moved;
         } else if comeback == Comeback::OldAnyway
             || comeback != Comeback::Intact && self.may_lose_disk(node)
         {
@@ -331,7 +333,10 @@ impl World {
                 Comeback::Old | Comeback::OldAnyway | Comeback::Ancient => {
                     machine.disk.durable_state = machine.backup.clone()
                 }
-                Comeback::Damaged => drop(machine.disk.durable_state.replicas.remove(&damaged)),
+                Comeback::Damaged => {
+                    machine.disk.durable_state.replicas.remove(&damaged);
+                    machine.disk.durable_state.predecessors.set_rebuilding(true);
+                }
                 _ => {
                     machine.origin = Origin::Empty;
                     machine.disk.durable_state =

@@ -46,8 +46,8 @@ impl World {
         self.attend_to_seeds();
         if self.mended {
             self.stop_waiting_for_the_gone();
-            self.give_needed_words();
         }
+        self.give_needed_words();
         self.review_health();
     }
 
@@ -106,7 +106,8 @@ impl World {
         let epoch = self.map.epoch;
         let machine = self.machine(id);
         let is_informed = machine.disk.durable_state.map.epoch == epoch;
-        machine.suspect &= !(caught_up && is_informed && machine.disk.is_idle());
+        let is_rebuilt = caught_up && !machine.disk.durable_state.predecessors.is_rebuilding();
+        machine.suspect &= !(is_rebuilt && is_informed && machine.disk.is_idle());
         !caught_up || self.is_out(id)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessel_node::{Origin, add_predecessors, confirmed_claim};
 use tessel_wire::status::Role;
 use tessel_wire::worker::Request;
-use tessel_wire::{NodeId, Predecessor, PredecessorId, WallTime};
+use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId, WallTime};
 
 use super::World;
 
@@ -19,8 +19,7 @@ impl World {
         if let Some(confirmed) = confirmed_claim(&folder.map, id, &folder.runs) {
             Arc::make_mut(&mut folder.map).accept(id, confirmed);
         }
-        let has_stopped = std::mem::take(&mut folder.has_stopped_cleanly);
-        let (map, stopped) = (folder.map.clone(), folder.runs.get(&id).copied());
+        let map = folder.map.clone();
         let Some(own) = map.claim(id).filter(|_| origin != Origin::InPlace) else { return true };
         let address = own.address.clone();
         if origin.must_claim(&map, id, &address) {
@@ -41,7 +40,7 @@ impl World {
         let earlier =
             Predecessor { id: PredecessorId(nonce as u32), address, machine, pid, started_us };
         let predecessors = &mut self.machine(id).disk.durable_state.predecessors;
-        add_predecessors(predecessors, [(earlier, stopped.filter(|_| has_stopped))], &map, id);
+        add_predecessors(predecessors, [earlier], origin, &map, id);
         true
     }
 
@@ -55,20 +54,66 @@ impl World {
         }
     }
 
-    /// Whether the node is in a pair, and has no proof that its earlier process has stopped.
-    pub fn needs_word(&self, id: NodeId) -> bool {
+    /// The hosts in which the node's replica waits for `whom`.
+    fn hosts_awaiting(&self, id: NodeId, whom: NodeId) -> Vec<HostId> {
         let replicas = self.node(id).into_iter().flat_map(|node| node.status().copies);
-        replicas.into_iter().any(|hosted| hosted.replica.role == Role::Waiting(vec![id]))
+        let waits = |role: &Role| matches!(role, Role::Waiting(on) if on.contains(&whom));
+        replicas.filter(|it| waits(&it.replica.role)).map(|it| it.host).collect()
     }
 
-    /// The operator gives the word that `tessel status` asks for.
+    /// Whether a replica on the node waits for the word that its earlier process has stopped.
+    pub fn needs_word(&self, id: NodeId) -> bool {
+        !self.hosts_awaiting(id, id).is_empty()
+    }
+
+    /// Whether a replica on the node waits for an operator to accept a loss.
+    pub fn needs_consent(&self, id: NodeId) -> bool {
+        !self.hosts_awaiting(id, Role::OPERATOR).is_empty()
+    }
+
+    /// The operator runs `tessel override` for this node, and accepts all that it asks.
+    pub fn consent(&mut self, id: NodeId) {
+        self.stop_predecessors(id);
+        for host in self.hosts_awaiting(id, Role::OPERATOR) {
+            self.tell_node(id, &Request::Override { host, gone: Role::OPERATOR });
+        }
+    }
+
+    /// The operator does what `tessel status` asks for. A pair gets that once the faults have ended, and
+    /// the recovery of a lost machine amid them. One lost disk gets nothing, since it must mend itself.
     pub(super) fn give_needed_words(&mut self) {
+        if !self.mended && !self.has_lost_machine {
+            return;
+        }
         for id in self.nodes() {
-            if self.has_paired && self.needs_word(id) {
+            let needs_consent = self.needs_consent(id);
+            if self.mended && self.has_paired && !needs_consent && self.needs_word(id) {
                 self.probes.hit("word given to a pair");
                 self.stop_predecessors(id);
+            } else if needs_consent
+                && (self.has_lost_machine || self.has_paired)
+                && self.is_ready_to_recover(id)
+            {
+                self.probes.hit("loss accepted");
+                self.consent(id);
             }
         }
+    }
+
+    /// Whether the node lists every member, and has been answered by no retired folder.
+    fn is_ready_to_recover(&self, id: NodeId) -> bool {
+        let folder = |node: NodeId| &self.machines[node.0 as usize - 1].disk.durable_state;
+        let hosts = self.hosts_awaiting(id, Role::OPERATOR);
+        let is_misled_by = |node: NodeId| {
+            let (heard, latest) = (folder(id).runs.get(&node), folder(node).map.claim(node));
+            hosts.iter().any(|host| folder(node).replicas.contains_key(host))
+                && heard.zip(latest).is_some_and(|(run, claim)| run.claim < claim.generation)
+        };
+        self.nodes().into_iter().all(|node| {
+            folder(id).map.members.contains_key(&node)
+                && !self.runs_original(node)
+                && !is_misled_by(node)
+        })
     }
 
     /// An override promises nothing if the waiting disk is old, so none is given then. Nor is one given

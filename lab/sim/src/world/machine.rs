@@ -8,7 +8,7 @@ use tessel_io::disk::{DiskEvent, DiskJob};
 use tessel_io::{Effect, Fullness, Input};
 use tessel_node::{Fence, Node, Origin};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{NodeId, Run, Seat, WallTime};
+use tessel_wire::{NodeId, Run, WallTime};
 
 use super::agenda::{LocalClock, Schedule};
 use super::disk::{Disk, DurableState};
@@ -56,8 +56,6 @@ pub struct Machine {
     pub is_exact_copy: bool,
     /// The greatest run that the node has had, not counting what an original does once it is replaced.
     pub greatest_run: Option<Run>,
-    /// The hardware and the boot that its next process finds itself on, if a story has set them.
-    pub boot: Option<(u64, u64)>,
 }
 
 pub struct Process {
@@ -99,7 +97,6 @@ impl Machine {
             rival_generation: 0,
             is_exact_copy: false,
             greatest_run: None,
-            boot: None,
         }
     }
 
@@ -156,9 +153,7 @@ impl World {
         machine.life += 1;
         let began = WallClock { reading, at: clock.read(now) };
         let DurableState { map, runs, predecessors, .. } = &machine.disk.durable_state;
-        let seat = Seat { lock: Some(machine.disk.seat), boot: machine.boot };
-        let fence =
-            Fence::new(id, runs.clone(), began, seed).seated(id, seat).after(predecessors.clone());
+        let fence = Fence::new(id, runs.clone(), began, seed).after(predecessors.clone());
         let map = map.clone();
         machine.process = Some(Process {
             node: Node::start(id, map, machine.disk.recover(), fence, seeds, seed, clock.read(now))

@@ -203,7 +203,6 @@ impl World {
             } else {
                 "node retired"
             });
-            self.machine(id).disk.durable_state.has_stopped_cleanly = true;
             self.crash(id, true);
             self.inflict_after(ms(1000), Fault::Restart(id, Comeback::Intact));
             self.review_health();

@@ -49,23 +49,23 @@ impl World {
         let is_sound = |&other: &NodeId| {
             let has_its_disk =
                 !self.machines[other.0 as usize - 1].suspect || lost.contains(&other);
-            // The lost disks may be all that knew of a survivor's replacement, and its original is then an
-            // old disk beside two empty ones.
-            let is_known =
-                !self.has_twin(other) || (lost.contains(&other) && !self.runs_original(other));
-            has_its_disk && is_known && !self.is_dying(other) && !self.is_newborn(other)
+            has_its_disk && !self.is_dying(other) && !self.is_newborn(other)
         };
         if !self.on_one_machine.is_empty() || !self.all_nodes().iter().all(is_sound) {
             return;
         }
         self.probes.hit("machine destroyed");
+        self.has_lost_machine = true;
         self.forget_checks_among(&lost);
         for node in lost {
+            // A replaced process is on the machine that its node had before, and so lives on.
+            if self.runs_original(node) {
+                self.swap(node);
+            }
             self.crash(node, false);
             let empty = Disk::founding(&self.map, std::iter::empty());
             let machine = self.machine(node);
             (machine.disk, machine.origin) = (empty, Origin::Empty);
-            machine.disk.seat = machine.life.into();
             (machine.suspect, machine.is_exact_copy) = (true, false);
         }
     }

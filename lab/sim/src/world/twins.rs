@@ -37,11 +37,6 @@ impl World {
         self.machines[node.0 as usize - 1].twin.is_some()
     }
 
-    /// Has the node's later processes find themselves on this `hardware`, under this `boot`.
-    pub fn set_boot(&mut self, node: NodeId, hardware: u64, boot: u64) {
-        self.machine(node).boot = Some((hardware, boot));
-    }
-
     /// Whether the process that is now running as the node is one that has been replaced.
     pub(super) fn runs_original(&self, node: NodeId) -> bool {
         self.machines[node.0 as usize - 1].twin.as_ref().is_some_and(|twin| !twin.is_original)
@@ -64,7 +59,6 @@ impl World {
         }
         let mut disk = Disk::default();
         disk.durable_state = self.machine(node).disk.durable_state.clone();
-        disk.seat = self.machine(node).life.into();
         let copy = Twin { is_original: false, origin, process: None, disk, pending: Vec::new() };
         let machine = self.machine(node);
         machine.twin = Some(copy);

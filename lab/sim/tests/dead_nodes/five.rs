@@ -3,6 +3,7 @@
 use tessel_sim::{Order, Packet, rules};
 use tessel_wire::Replication;
 use tessel_wire::replica::{Body, ElectionKind, Message};
+use tessel_wire::worker::Request;
 
 use super::*;
 
@@ -26,16 +27,43 @@ fn stand_still(node: NodeId) -> Fault {
     Fault::Skew(node, ms(0), 1)
 }
 
+fn give_up_on(world: &mut World, gone: NodeId) {
+    for node in world.nodes() {
+        world.stop_predecessors(node);
+    }
+    for host in Vec::from_iter(world.map().hosts.keys().copied()) {
+        world.tell_nodes(&Request::Override { host, gone });
+    }
+}
+
 #[test]
-fn a_power_cut_mends_itself_though_one_machine_stays_away_and_another_has_any_disk() {
+fn a_node_comes_back_with_any_disk_beside_one_that_stays_away() {
+    for comeback in ANY_DISK {
+        holds(&five(), |world| {
+            world.repeat(0, [Set(KEY)], ms(200));
+            world.run_for(ms(100));
+            happen(world, [A, B].map(Fault::PowerOff), 100);
+            happen(world, [Fault::Restart(B, comeback)], 4900);
+            assert!(is_waiting(world, B), "everyone gets five seconds");
+            world.run_for(ms(1100));
+            happen(world, [Fault::PowerOff(C)], 1000);
+            assert!(world.map().hosts.keys().all(|&host| world.leader(host).is_some()));
+            write(world, B)
+        });
+    }
+}
+
+#[test]
+fn after_a_power_cut_an_override_loses_nothing_though_one_of_the_four_has_any_disk() {
     for comeback in ANY_DISK {
         holds(&five(), |world| {
             world.repeat(0, [Set(KEY)], ms(200));
             world.run_for(ms(100));
             happen(world, [A, B, C, D, E].map(Fault::PowerOff), 100);
             world.inflict(Fault::Restart(B, comeback));
-            happen(world, [C, D, E].map(|node| Fault::Restart(node, Comeback::Intact)), 4900);
-            assert!(is_waiting(world, C), "everyone gets five seconds");
+            happen(world, [C, D, E].map(|node| Fault::Restart(node, Comeback::Intact)), SKIP_MS);
+            assert_eq!(replica(world, C).role, Role::Waiting(vec![A]));
+            give_up_on(world, A);
             world.run_for(ms(1100));
             assert!(world.map().hosts.keys().all(|&host| world.leader(host).is_some()));
             write(world, B)
@@ -45,7 +73,7 @@ fn a_power_cut_mends_itself_though_one_machine_stays_away_and_another_has_any_di
 
 /// Only A has the last entry. It shows that to the others, and is gone before any of them can get it.
 #[test]
-fn so_it_does_if_that_machine_first_comes_back_for_a_moment() {
+fn nor_does_it_if_the_fifth_machine_first_comes_back_for_a_moment() {
     holds(&five(), |world| {
         regroup(world, &[A]);
         attempt(world, A, Set(KEY), 50);
@@ -53,15 +81,17 @@ fn so_it_does_if_that_machine_first_comes_back_for_a_moment() {
         world.hold(|packet| packet.from == A && packet.body().is_some());
         happen(world, [A, B, C, D, E].map(|node| Fault::Restart(node, Comeback::Intact)), 500);
         happen(world, [Fault::PowerOff(A)], SKIP_MS);
+        give_up_on(world, A);
         write(world, B)
     });
 }
 
 #[test]
-fn the_directory_alone_does_so_on_five_machines_whatever_the_setting() {
+fn the_directory_alone_skips_a_node_on_five_machines_whatever_the_setting() {
     holds(&Hardware::plain(5, 1), |world| {
-        happen(world, [A, B, C, D, E].map(Fault::PowerOff), 100);
-        happen(world, [B, C, D, E].map(|node| Fault::Restart(node, Comeback::Intact)), SKIP_MS);
+        happen(world, [A, B].map(Fault::PowerOff), 100);
+        happen(world, [Fault::Restart(B, Comeback::Intact)], SKIP_MS);
+        happen(world, [Fault::PowerOff(C)], 1000);
         assert!(world.leader(HostId::DIRECTORY).is_some() && world.leader(HOST).is_none());
         Ok(())
     });
@@ -125,16 +155,22 @@ fn a_restarted_replica_does_not_skip_two() {
     });
 }
 
-/// B and C share a machine, whose disk goes back.
+/// The disks of B and C go back, on one machine or on two.
 #[test]
-fn nor_one_if_another_of_the_four_shares_its_disk() {
-    needs(rules::SkipNeedsSoundDisks, &Hardware { layout: "abbcd", ..five() }, |world| {
-        write_on_three(world)?;
-        regroup(world, &[A]);
-        happen(world, [B, C].into_iter().flat_map(|it| restart(it, Comeback::OldAnyway)), SKIP_MS);
-        attempt(world, D, Read(KEY), 1000);
-        Ok(())
-    });
+fn nor_one_if_another_of_the_four_has_restarted_too() {
+    for layout in ["abbcd", "abcde"] {
+        needs(rules::SkipNeedsSoundDisks, &Hardware { layout, ..five() }, |world| {
+            write_on_three(world)?;
+            regroup(world, &[A]);
+            happen(
+                world,
+                [B, C].into_iter().flat_map(|it| restart(it, Comeback::OldAnyway)),
+                SKIP_MS,
+            );
+            attempt(world, D, Read(KEY), 1000);
+            Ok(())
+        });
+    }
 }
 
 /// A and C have a write, and A's append to B is late. C forgets the write, and joins without A. B then

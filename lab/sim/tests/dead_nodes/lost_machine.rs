@@ -82,7 +82,7 @@ fn so_it_does_if_its_peer_has_leapt_but_has_no_entry_from_after_the_leap() {
 
 /// By the copy, C has been dropped for D. But only B and C have the last write, since A `misses` packets.
 fn only_the_copy_has_dropped_c(copy: Comeback, misses: fn(&Packet) -> bool) {
-    needs(rules::LostConfigurationsAreDoubted, &Hardware { log_limit: 2, ..on("aabb") }, |world| {
+    holds(&Hardware { log_limit: 2, ..on("aabb") }, |world| {
         happen(world, [Fault::Kill(C)], 1000);
         world.hold(|packet| is_for(packet, D));
         happen(world, [Fault::Order(Order::Miss(C))], 0);
@@ -104,4 +104,38 @@ fn only_the_copy_has_dropped_c(copy: Comeback, misses: fn(&Packet) -> bool) {
         attempt(world, A, Read(KEY), 1000);
         Ok(())
     });
+}
+
+/// C's disk is from before D joined, and D is down when A and B come back with C's old map.
+#[test]
+fn no_recovery_begins_by_itself_since_an_unknown_node_may_have_the_last_write() {
+    needs(rules::LostMajorityAwaitsOperator, &on("aab"), |world| {
+        happen(world, [Fault::Order(Order::Join)], 3000);
+        world.run_until("the moves to end", |world| world.map().moves.is_empty())?;
+        write(world, A)?;
+        happen(world, [], 1000);
+        happen(world, [Fault::Destroy(A), Fault::Kill(C), Fault::Kill(D)], 100);
+        assert!(world.node(B).is_none());
+        happen(world, [A, B, C].map(|node| Fault::Restart(node, Comeback::OldAnyway)), 2000);
+        attempt(world, C, Read(KEY), 1000);
+        Ok(())
+    });
+}
+
+/// Their clocks stand still, so the leader does not notice that C has fallen silent.
+#[test]
+fn a_machine_with_two_replicas_confirms_no_read_by_itself() {
+    let story = |world: &mut World| {
+        happen(world, [A, B].map(|node| Fault::Skew(node, ms(0), 1)), 0);
+        regroup(world, &[C]);
+        let read = world.call(0, [Read(KEY)]);
+        world.run_for(ms(20));
+        // This is long enough for the leader to ask its spare as well.
+        happen(world, [Fault::Skew(A, ms(30), 1)], 100);
+        assert!(world.history().calls[read].end.is_none(), "one machine confirmed a read");
+        Ok(())
+    };
+    holds(&on("aab"), story);
+    let verdict = rules::ReadsWaitForSecondMachine.broken_in(|| tell(&on("aab"), 0, story));
+    assert!(verdict.is_err_and(|it| it.evidence.contains("one machine confirmed a read")));
 }

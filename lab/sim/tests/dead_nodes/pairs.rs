@@ -34,26 +34,23 @@ fn after_45_seconds_both_survivors_come_back_from_a_power_cut_and_one_may_have_l
             write(world, A)?;
             happen(world, [A, B].map(Fault::PowerOff), 100);
             happen(world, [Fault::Restart(A, comeback), Fault::Restart(B, Comeback::Intact)], 1000);
+            let is_lost = comeback == Comeback::Empty;
+            assert_eq!([world.needs_word(A), world.needs_consent(A)], [is_lost; 2]);
+            [A, B].into_iter().for_each(|node| world.consent(node));
             write(world, B)
         });
     }
 }
 
-/// B hears that A is unrivalled before it knows that they are a pair.
 #[test]
-fn one_that_has_been_rebuilt_vouches_for_the_other_after_a_power_cut() {
-    for comeback in [Comeback::Old, Comeback::Empty] {
-        holds(&three(), |world| {
-            world.inflict(Fault::BackUp(B));
-            pair_up(world)?;
-            happen(world, restart(B, comeback), 2000);
-            happen(world, [A, B].map(Fault::PowerOff), 100);
-            world.inflict(Fault::Restart(A, Comeback::Empty));
-            happen(world, [Fault::Restart(B, Comeback::Intact)], 1000);
-            assert!(!world.needs_word(A), "{comeback:?}");
-            write(world, B)
-        });
-    }
+fn beside_a_partner_that_has_kept_running_an_empty_folder_needs_no_loss_accepted() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        happen(world, restart(B, Comeback::Empty), 1000);
+        assert!(world.needs_word(B) && !world.needs_consent(B));
+        world.stop_predecessors(B);
+        write(world, B)
+    });
 }
 
 #[test]
@@ -63,6 +60,10 @@ fn both_survivors_stop_together_and_come_back_on_other_machines() {
         world
             .run_until("both to exit", |world| [A, B].iter().all(|&it| world.node(it).is_none()))?;
         happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::Moved)), 1000);
+        for node in [A, B] {
+            assert!(world.needs_word(node) && !world.needs_consent(node));
+            world.stop_predecessors(node);
+        }
         write(world, B)
     });
 }
@@ -169,30 +170,21 @@ fn a_replacement_does_not_join_a_pair_while_its_original_may_wake() {
     });
 }
 
-/// A's original is paused on hardware 1. Its replacement boots on this `hardware`.
-fn replace_on(hardware: u64) -> impl Fn(&mut World) -> Verdict {
-    move |world| {
-        world.set_boot(A, 1, 1);
-        happen(world, restart(A, Comeback::Intact), 2000);
-        pair_up(world)?;
-        world.set_boot(A, hardware, 2);
-        replace_in_pair(world, Comeback::Intact);
-        write_and_wake_the_original(world);
-        Ok(())
-    }
-}
-
-/// Ids that differ by a large Fibonacci number have the same digest.
+/// The clone has the firmware id of A's machine, so it passes for a reboot (`journal/dead-nodes.md`).
 #[test]
-fn nor_does_it_on_other_hardware_that_has_the_same_digest() {
-    holds(&three(), replace_on(1 + 12_586_269_025));
-}
-
-/// No node can tell this from a reboot (`journal/dead-nodes.md`).
-#[test]
-#[should_panic(expected = "InOrder")]
+#[should_panic(expected = "the original served without the write that its clone had confirmed")]
 fn known_issue_nor_does_it_on_a_clone_of_the_originals_machine() {
-    holds(&three(), replace_on(1));
+    let world = &mut World::ready_on(three(), 0).unwrap();
+    pair_up(world).unwrap();
+    write(world, A).unwrap();
+    happen(world, [Fault::BackUp(B), Fault::CloneMachine(A)], 2000);
+    write_and_wake_the_original(world);
+    let history = world.history();
+    let [.., write, read] = &history.calls[..] else { unreachable!("both were tried") };
+    assert!(
+        [write, read].iter().any(|call| !matches!(call.end, Some((_, End::Done)))),
+        "the original served without the write that its clone had confirmed"
+    );
 }
 
 /// The original knows that the pair is committed, and would not send an old B to C.
@@ -211,7 +203,7 @@ fn nor_does_it_if_the_third_node_has_come_back_and_answered_it() {
 /// The copy shows a clean stop, but the original was started again after it.
 #[test]
 fn an_earlier_clean_stop_is_no_proof() {
-    needs(rules::EveryRunSinceMustBeOver, &three(), |world| {
+    needs(rules::PairNeedsEndedRuns, &three(), |world| {
         pair_up(world)?;
         stop(world, A)?;
         happen(world, [Fault::BackUp(A)], 3000);

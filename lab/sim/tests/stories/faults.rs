@@ -372,6 +372,9 @@ fn with_one_node_dead_the_others_come_back_from_clean_stops_with_any_disk() {
                     world.map().hosts.keys().all(|&host| world.leader(host).is_some())
                 };
                 world.run_for(ms(1000));
+                if comeback == Comeback::Empty {
+                    world.stop_predecessors(node);
+                }
                 world.run_until("every host to be led", is_led)?;
             }
             world.complete(0, [Append(A), Append(B), Append(C)]).map(drop)

@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tessel::HostId;
 use tessel::status::Role;
-use tessel_launch::Cluster;
+use tessel_launch::{Cluster, Probe, Survey};
 
 use super::proxy::End;
 use super::schedule::{Fault, Injector, sleep_ms};
@@ -116,6 +116,9 @@ impl NodeFaults<'_> {
         self.injector.say(format_args!("{fault:?} of {ids:?}"));
         let fired = self.inflict(fault, victims, others, rng)?;
         self.heal()?;
+        if fault == StopAndOldDisk {
+            self.vouch_if_paired();
+        }
 
         if is_outage(fault, struck, self.nodes) {
             self.wait_for_answers();
@@ -238,6 +241,19 @@ impl NodeFaults<'_> {
         disks::copy(&self.backup(first), self.cluster.node(first).dir())?;
         self.mend_network();
         Ok(self.cluster.node_mut(first).restart()?)
+    }
+
+    /// A clean stop beside a dead node may leave a pair, which takes an old folder only on an operator's word.
+    fn vouch_if_paired(&self) {
+        let deadline = Instant::now() + HEALED_TIMEOUT;
+        while Instant::now() < deadline {
+            match self.cluster.survey() {
+                Ok(survey) if survey.is_settled() => return,
+                Ok(survey) => vouch_for_pairs(&survey),
+                Err(_) => {}
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
     }
 
     /// A node whose write fails must stop, and say why rather than crash.
@@ -382,6 +398,25 @@ impl NodeFaults<'_> {
         let last_words = lines[lines.len().saturating_sub(4)..].join(" / ");
         let what = format!("node {} stopped by itself ({status}): {last_words}", node + 1);
         self.injector.log().violations.push(Violation::new(Promise::P6, what));
+    }
+}
+
+/// Gives each replica of a pair what it asks of an operator. An order that fails is asked for again.
+fn vouch_for_pairs(survey: &Survey) {
+    for &host in survey.map.hosts.keys().filter(|&&host| survey.pair(host).is_some()) {
+        for (node, hosted) in survey.replicas(host) {
+            let Role::Waiting(awaited) = &hosted.replica.role else { continue };
+            let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
+            let probe = Probe { address, cluster, node, timeout: HEALED_TIMEOUT };
+            if awaited.contains(&node)
+                && let Ok(processes) = probe.predecessors(&[])
+            {
+                _ = probe.predecessors(&Vec::from_iter(processes.iter().map(|it| it.id)));
+            }
+            if awaited.contains(&Role::OPERATOR) {
+                _ = probe.stop_waiting(host, Role::OPERATOR);
+            }
+        }
     }
 }
 

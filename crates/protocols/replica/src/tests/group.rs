@@ -103,7 +103,9 @@ impl Group {
             group.machines.push(machine);
         }
         let hosts = BTreeMap::from([(HOST, (0..group.machines.len()).map(node).collect())]);
-        group.machines.iter_mut().for_each(|machine| machine.map.hosts = hosts.clone());
+        for Machine { map, .. } in &mut group.machines {
+            (map.hosts, map.formats.in_use) = (hosts.clone(), tessel_wire::Format::NEWEST);
+        }
         (0..group.machines.len()).for_each(|member| group.restart(member));
         group
     }

@@ -1,11 +1,14 @@
 //! B and C go on without A, and then lose their disks together. Once the host has recovered, B comes back
 //! on a copy of its folder from just before the loss. The map does not say that they shared a machine.
 
+use tessel_wire::Member;
 use tessel_wire::log::{Entry, Point, Record};
+use tessel_wire::status::Role;
 
 use super::disk::Image;
-use super::group::Group;
+use super::group::{Group, node};
 use super::{A, B, C};
+use crate::{Credentials, rules};
 
 /// B and C elect several leaders, whose entries no caller hears of. Returns the copy.
 fn go_on_without_a(group: &mut Group) -> Image {
@@ -52,4 +55,61 @@ fn the_copy_is_discarded_though_only_the_survivors_old_tail_contradicts_it() {
     assert!(copy.read().snapshot.is_some_and(|it| it.point.index > shared.index));
     recover_and_bring_back(group, copy);
     assert!(group.replica(B).has_lost_commits(), "the copy can never catch up");
+}
+
+#[test]
+fn the_copy_waits_for_a_survivor_that_only_the_lost_logs_had_dropped() {
+    let waits = || {
+        let group = &mut Group::running(1);
+        group.crash(A, 0);
+        group.run(47_000);
+        let copy = group.image(B);
+        [B, C].into_iter().for_each(|member| group.restart_from(member, Image::default()));
+        group.restart(A);
+        group.converge();
+        group.crash(A, 0);
+        group.restart(C);
+        group.restart_from(B, copy);
+        group.run(2000);
+        !group.replica(B).has_joined()
+    };
+    assert!(waits() && !rules::LostConfigurationsAreDoubted.broken_in(waits));
+}
+
+/// B and C come back on replacement folders, and must wait for an operator and then leap.
+fn expect_recovery_by_replacements(group: &mut Group, copy: &Image) {
+    let credentials = Credentials { is_rebuilding: true, ..Credentials::IN_PLACE };
+    group.restart(A);
+    for member in [B, C] {
+        group.restart_from(member, Image::default());
+        group.replica(member).set_credentials(credentials);
+    }
+    group.run(2000);
+    for member in [B, C] {
+        assert_eq!(group.role(member), Some(Role::Waiting(vec![Role::OPERATOR])));
+        group.replica(member).override_wait(Role::OPERATOR, Default::default());
+    }
+    group.run_until(|group| group.serves(A));
+    assert!(group.replica(A).end().term > copy.read().ballot.term);
+}
+
+#[test]
+fn replacements_wait_and_leap_though_the_survivor_has_no_entry_of_any_leader() {
+    let group = &mut Group::new(1, vec![Image::founded(); 3]);
+    group.block(|packet| packet.is_linked());
+    group.run(200);
+    let copy = go_on_without_a(group);
+    expect_recovery_by_replacements(group, &copy);
+}
+
+#[test]
+fn so_they_do_though_the_map_has_both_as_newcomers() {
+    let group = &mut Group::running(1);
+    let copy = go_on_without_a(group);
+    for machine in &mut group.machines[B..] {
+        machine.map.hosts.values_mut().for_each(|replicas| replicas.truncate(1));
+        let on = |name: &str| Member { machine: name.into(), ..Member::default() };
+        machine.map.members = [(node(A), on("a")), (node(B), on("b")), (node(C), on("b"))].into();
+    }
+    expect_recovery_by_replacements(group, &copy);
 }

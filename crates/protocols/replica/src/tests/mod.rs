@@ -11,6 +11,7 @@ mod lagging;
 mod leading;
 mod lost_machine;
 mod moving;
+mod recoveries;
 mod seeded;
 mod slow_machines;
 

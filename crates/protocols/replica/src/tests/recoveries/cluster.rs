@@ -1,0 +1,316 @@
+//! A model of one host, in which each step is atomic and ends with a confirmed write.
+//!
+//! Only the decision to take part is the shipped code. Raft is reduced to its voting rule, and the fence to
+//! its effect: a node stops once a peer knows that it was replaced or removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use tessel_wire::log::{Configuration, Point};
+use tessel_wire::replica::{Footing, KnownReplicas};
+use tessel_wire::{ClusterMap, Format, HostId, Member, NodeId, Standing, Term};
+
+use crate::admission::{Knowledge, Shown, Verdict};
+use crate::{Assignment, Credentials, Seeds};
+
+const HOST: HostId = HostId::DIRECTORY;
+
+#[derive(Clone, PartialEq)]
+pub struct Folder {
+    map: Rc<ClusterMap>,
+    configuration: Configuration,
+    /// The index of the last entry. It is zero if there is no log.
+    end: u64,
+    /// How often each node has been replaced, as far as this folder knows.
+    lineages: BTreeMap<NodeId, u32>,
+}
+
+#[derive(Clone)]
+pub struct Node {
+    pub machine: char,
+    pub folder: Rc<Folder>,
+    /// It is `None` while the node is down or cut off.
+    pub footing: Option<Footing>,
+    /// The folders that it has had, and those of them that were replaced and may still be started.
+    pub past: Vec<Rc<Folder>>,
+    pub retired: Vec<Rc<Folder>>,
+    peers: Vec<NodeId>,
+}
+
+#[derive(Clone)]
+pub struct Cluster {
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// What a replica has once it has caught up.
+    latest: Folder,
+    /// The nodes that the operator has given up.
+    pub waived: BTreeSet<NodeId>,
+}
+
+pub struct Judgement {
+    pub verdict: Verdict,
+    /// The furthest end of a log that the node was shown.
+    floor: u64,
+    /// Whether it leaves the other nodes of its machine unanswered.
+    holds_back: bool,
+}
+
+fn address(node: NodeId) -> String {
+    format!("node{node}")
+}
+
+impl Cluster {
+    /// Founds a host that has a replica for each letter, on the machine of that name.
+    pub fn found(layout: &str) -> Self {
+        let (map, configuration, lineages, nodes, waived) = Default::default();
+        let mut cluster =
+            Self { nodes, waived, latest: Folder { map, configuration, end: 1, lineages } };
+        cluster.map().formats.in_use = Format::NEWEST;
+        let voters = Vec::from_iter(layout.chars().map(|machine| cluster.add_node(machine)));
+        cluster.nodes.values_mut().for_each(|node| node.peers.clone_from(&voters));
+        cluster.settle_on(voters);
+        cluster.write();
+        cluster
+    }
+
+    pub fn voters(&self) -> &[NodeId] {
+        &self.latest.configuration.voters
+    }
+
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.nodes[&id].footing.is_some()
+    }
+
+    pub fn machines(&self, nodes: &[NodeId]) -> BTreeSet<char> {
+        nodes.iter().map(|id| self.nodes[id].machine).collect()
+    }
+
+    fn map(&mut self) -> &mut ClusterMap {
+        let map = Rc::make_mut(&mut self.latest.map);
+        map.epoch += 1;
+        map
+    }
+
+    fn add_node(&mut self, machine: char) -> NodeId {
+        let id = NodeId(self.nodes.len() as u32 + 1);
+        let member = Member {
+            address: address(id),
+            machine: machine.into(),
+            permanent: true,
+            ..Member::default()
+        };
+        self.map().members.insert(id, member);
+        let (folder, footing) = (Rc::new(self.latest.clone()), Some(Footing::Current));
+        let peers = self.nodes.keys().copied().collect();
+        self.nodes
+            .insert(id, Node { machine, folder, footing, past: vec![], retired: vec![], peers });
+        id
+    }
+
+    fn configure(&mut self, voters: Vec<NodeId>) {
+        let at = Point { term: Term(2), index: self.latest.end + 1 };
+        self.latest.configuration = Configuration { at, voters, ..Configuration::default() };
+    }
+
+    fn settle_on(&mut self, voters: Vec<NodeId>) {
+        self.map().hosts.insert(HOST, voters.clone());
+        self.configure(voters);
+    }
+
+    fn running_voters(&self) -> Vec<NodeId> {
+        self.voters().iter().copied().filter(|&id| self.is_up(id)).collect()
+    }
+
+    pub fn has_majority(&self) -> bool {
+        2 * self.running_voters().len() > self.voters().len()
+    }
+
+    fn is_quorum(&self, nodes: &[NodeId], voters: &[NodeId]) -> bool {
+        2 * nodes.len() > voters.len()
+            && self.machines(nodes).len() >= self.machines(voters).len().min(2)
+    }
+
+    /// Confirms a write if the host can, and notes what each folder then holds.
+    pub fn write(&mut self) {
+        self.latest.end += u64::from(self.is_quorum(&self.running_voters(), self.voters()));
+        for (id, node) in &mut self.nodes {
+            if node.footing.is_some() {
+                let end = if self.latest.configuration.names(*id) { self.latest.end } else { 0 };
+                node.folder = Rc::new(Folder { end, ..self.latest.clone() });
+                node.footing = Some(if end > 0 { Footing::Current } else { Footing::Unchecked });
+            }
+            node.past.push(node.folder.clone());
+        }
+    }
+
+    /// Logs a dead voter out of three. One that is a second machine's only voter must be declared gone.
+    pub fn log_out(&mut self, is_gone: bool) -> Option<()> {
+        let (pair, voters) = (self.running_voters(), self.voters());
+        let dead = *voters.iter().find(|id| !pair.contains(id))?;
+        (voters.len() == 3 && (is_gone || self.is_quorum(&pair, voters))).then_some(())?;
+        if is_gone {
+            self.map().standings.insert(dead, Standing::Gone);
+            self.nodes.values_mut().for_each(|node| node.peers.retain(|&peer| peer != dead));
+        }
+        self.configure(pair);
+        Some(())
+    }
+
+    /// Adds machines until three have a running voter. Of a host on one machine, only the leader's
+    /// node is made to list them in its `--peers`.
+    pub fn grow(&mut self) -> Option<()> {
+        let (mut voters, is_one_disk) =
+            (self.running_voters(), self.machines(self.voters()).len() == 1);
+        voters.dedup_by_key(|id| self.nodes[id].machine);
+        (voters.len() < 3).then_some(())?;
+        while voters.len() < 3 {
+            let machine = ('a'..).find(|&it| self.nodes.values().all(|node| node.machine != it))?;
+            let joiner = self.add_node(machine);
+            let told = self
+                .nodes
+                .iter_mut()
+                .filter(|(id, _)| **id != joiner && (!is_one_disk || **id == voters[0]));
+            told.for_each(|(_, node)| node.peers.push(joiner));
+            voters.push(joiner);
+        }
+        self.settle_on(voters);
+        Some(())
+    }
+
+    /// Starts `id` on an empty folder, with the oldest map that a running node could give it. If that map
+    /// does not list it, it stays out of the cluster.
+    pub fn empty(&mut self, id: NodeId) {
+        let up = self.nodes.iter().filter(|(other, node)| **other != id && node.footing.is_some());
+        let oldest = up.map(|(_, node)| &node.folder.map).min_by_key(|map| map.epoch);
+        let map = oldest.unwrap_or(&self.latest.map).clone();
+        if !map.members.contains_key(&id) {
+            return;
+        }
+        let configuration =
+            Configuration { voters: map.hosts[&HOST].clone(), ..Configuration::default() };
+        let folder = Folder { map, configuration, end: 0, lineages: [(id, u32::MAX)].into() };
+        self.start(id, folder.into(), Footing::Rebuilding);
+    }
+
+    pub fn start(&mut self, id: NodeId, folder: Rc<Folder>, footing: Footing) {
+        let node = self.node(id);
+        (node.folder, node.footing) = (folder, Some(footing));
+    }
+
+    pub fn node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).expect("the node has joined")
+    }
+
+    /// Rebuilds a voter elsewhere. If the operator's word is asked for, it is true.
+    pub fn replace(&mut self, id: NodeId) -> Option<()> {
+        let old = self.nodes[&id].folder.clone();
+        self.empty(id);
+        match self.judge(id).verdict {
+            Verdict::TakePart => self.node(id).retired.push(old),
+            Verdict::NeedsOperator { risks_loss: false, .. } => self.node(id).retired.clear(),
+            _ => return None,
+        }
+        *self.latest.lineages.entry(id).or_default() += 1;
+        Some(())
+    }
+
+    /// Whether `peer` would refuse the process that runs as `id`.
+    fn refuses(&self, peer: NodeId, id: NodeId) -> bool {
+        let (theirs, node) = (&self.nodes[&peer].folder, &self.nodes[&id]);
+        let is_retired = theirs.lineages.get(&id) > node.folder.lineages.get(&id);
+        let has_claimed = node.footing == Some(Footing::Rebuilding);
+        self.is_up(peer) && (theirs.map.has_dismissed(id) || (is_retired && !has_claimed))
+    }
+
+    fn shown(&self, id: NodeId) -> Shown {
+        let node = &self.nodes[&id];
+        node.footing.map_or(Shown::Nothing, |footing| Shown::of(footing, node.folder.end))
+    }
+
+    /// The newest configuration that `id` finds by asking around.
+    fn known_to(&self, id: NodeId) -> KnownReplicas {
+        let of = |id: NodeId| &self.nodes[&id].folder.configuration;
+        let mut newest = of(id);
+        while let Some(newer) =
+            newest.nodes().filter(|&it| self.is_up(it)).map(of).find(|it| it.at > newest.at)
+        {
+            newest = newer;
+        }
+        KnownReplicas { has_pair: newest.is_pair(), ..newest.into() }
+    }
+
+    /// What the rule says to the restarted node `me`.
+    pub fn judge(&self, me: NodeId) -> Judgement {
+        let (node, known) = (&self.nodes[&me], self.known_to(me));
+        let asked = || known.nodes.iter().copied().chain(node.folder.configuration.nodes());
+        let is_refused = |id| asked().any(|peer| self.refuses(peer, id));
+        let answers = |id: &NodeId| self.is_up(*id) && !is_refused(*id) && !is_refused(me);
+        let mut seeds = Seeds::unheard(node.peers.iter().copied().map(address));
+        // A seed that has a newer map would send the node to the host's current replicas.
+        let agrees =
+            |id: &NodeId| answers(id) && self.nodes[id].folder.map.epoch <= node.folder.map.epoch;
+        for peer in node.peers.iter().filter(|peer| agrees(peer) || node.folder.end == 0) {
+            seeds.unheard.remove(&address(*peer));
+        }
+        let heard = self.nodes.iter().filter(|(id, _)| answers(id));
+        let epochs = heard.clone().map(|(&id, it)| (id, it.folder.map.epoch)).collect();
+        let floor =
+            heard.filter(|(id, _)| known.nodes.contains(id)).map(|(_, it)| it.folder.end).max();
+        let shown = |id| (id, if answers(&id) { self.shown(id) } else { Shown::Nothing });
+        let mut knowledge = Knowledge {
+            me,
+            own: self.shown(me),
+            credentials: Credentials {
+                is_unrivalled: node.footing != Some(Footing::Rebuilding),
+                ..Credentials::IN_PLACE
+            },
+            voters: &node.folder.configuration.voters,
+            known: &known,
+            assignment: &Assignment::of(&node.folder.map, HOST, me, &seeds),
+            others: known.nodes.iter().copied().filter(|&id| id != me).map(shown).collect(),
+            epochs: &epochs,
+            waived: &self.waived,
+        };
+        for gone in &self.waived {
+            knowledge.others.entry(*gone).and_modify(|shown| *shown = Shown::Excused);
+        }
+        let silent = Vec::from_iter(knowledge.others.keys().copied().filter(|id| !answers(id)));
+        if let [silent] = silent[..]
+            && known.has_five
+            && knowledge.can_do_without(silent)
+        {
+            knowledge.others.remove(&silent);
+        }
+        Judgement {
+            verdict: knowledge.verdict(),
+            floor: floor.unwrap_or(0),
+            holds_back: knowledge.holds_neighbours_back(),
+        }
+    }
+
+    /// For each node that could lead and serve now, whether it has every confirmed write.
+    pub fn leaders(&self) -> Vec<bool> {
+        let (mut floors, mut held_back) = (BTreeMap::new(), BTreeSet::new());
+        for (&id, node) in &self.nodes {
+            match node.footing {
+                None => {}
+                Some(Footing::Current) => _ = floors.insert(id, node.folder.end),
+                Some(_) => {
+                    let Judgement { verdict, floor, holds_back } = self.judge(id);
+                    floors.extend((verdict == Verdict::TakePart).then_some((id, floor)));
+                    let is_held =
+                        |it: &NodeId| holds_back && self.nodes[it].machine == node.machine;
+                    held_back.extend(node.folder.configuration.nodes().filter(is_held));
+                }
+            }
+        }
+        floors.retain(|id, _| !held_back.contains(id));
+        let can_serve = |folder: &&Folder| {
+            let voters = &folder.configuration.voters;
+            let backs = |id: &NodeId| floors.get(id).is_some_and(|&floor| floor <= folder.end);
+            folder.end > 0
+                && self.is_quorum(&Vec::from_iter(voters.iter().copied().filter(backs)), voters)
+        };
+        let candidates = floors.keys().map(|id| &*self.nodes[id].folder);
+        candidates.filter(can_serve).map(|folder| folder.end == self.latest.end).collect()
+    }
+}

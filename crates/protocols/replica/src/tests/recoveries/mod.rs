@@ -1,0 +1,271 @@
+//! Searches every recovery of a small host for one that serves without a confirmed write.
+//!
+//! A **history** is a short sequence of [`Step`]s. After each history, every machine meets every [`Fate`],
+//! in all combinations. [`is_covered`] says which of those no rule could survive.
+
+mod cluster;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_base::Rule;
+use tessel_wire::NodeId;
+use tessel_wire::replica::Footing;
+
+use self::cluster::Cluster;
+use crate::admission::Verdict;
+use crate::rules;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Die(u32),
+    Return(u32),
+    Replace(u32),
+    Pair,
+    RemoveGone,
+    Grow,
+}
+
+/// What becomes of the nodes of a machine. A number picks one of their earlier folders.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Fate {
+    Runs,
+    /// It is down, or cut off.
+    Away,
+    Restarts,
+    Empty,
+    Copied(usize),
+    RolledBack(usize),
+    Retired(usize),
+}
+
+type Fates = BTreeMap<char, Fate>;
+
+fn take(step: Step, mut cluster: Cluster) -> Option<Cluster> {
+    match step {
+        Step::Die(id) => _ = cluster.node(NodeId(id)).footing.take()?,
+        Step::Return(id) => {
+            let was_down = cluster.node(NodeId(id)).footing.replace(Footing::Unchecked).is_none();
+            (was_down && cluster.judge(NodeId(id)).verdict == Verdict::TakePart).then_some(())?;
+        }
+        Step::Replace(id) => cluster.replace(NodeId(id))?,
+        Step::Pair => cluster.log_out(false)?,
+        Step::RemoveGone => cluster.log_out(true)?,
+        Step::Grow => cluster.grow()?,
+    }
+    cluster.write();
+    cluster.has_majority().then_some(cluster)
+}
+
+fn histories(layout: &str, length: usize) -> Vec<(Vec<Step>, Cluster)> {
+    let mut all = vec![(Vec::new(), Cluster::found(layout))];
+    let mut next = 0;
+    while let Some((steps, cluster)) = all.get(next).filter(|it| it.0.len() < length).cloned() {
+        let of_voter = |id: &NodeId| [Step::Die(id.0), Step::Return(id.0), Step::Replace(id.0)];
+        for step in cluster.voters().iter().flat_map(of_voter).chain([
+            Step::Pair,
+            Step::RemoveGone,
+            Step::Grow,
+        ]) {
+            all.extend(
+                take(step, cluster.clone()).map(|after| ([&steps[..], &[step]].concat(), after)),
+            );
+        }
+        next += 1;
+    }
+    all
+}
+
+fn all_fates(cluster: &Cluster) -> Vec<Fates> {
+    let mut by_machine = BTreeMap::<char, Vec<Fate>>::new();
+    for node in cluster.nodes.values() {
+        let fates = by_machine.entry(node.machine).or_default();
+        let is_new = |&age: &usize| age == 0 || node.past[age] != node.past[age - 1];
+        let ages = (0..node.past.len()).filter(is_new);
+        let older = ages.clone().filter(|&age| node.past[age] != node.folder);
+        let own = [Fate::Runs, Fate::Away, Fate::Restarts, Fate::Empty]
+            .into_iter()
+            .chain(ages.map(Fate::Copied))
+            .chain(older.map(Fate::RolledBack))
+            .chain((0..node.retired.len()).map(Fate::Retired));
+        fates.extend(Vec::from_iter(own.filter(|fate| !fates.contains(fate))));
+    }
+    by_machine.into_iter().fold(vec![Fates::new()], |so_far, (machine, fates)| {
+        let with =
+            |others: &Fates, fate| others.clone().into_iter().chain([(machine, fate)]).collect();
+        let all = so_far.iter().flat_map(|others| fates.iter().map(|&fate| with(others, fate)));
+        all.filter(|fates| is_covered(cluster, fates) && !is_mirror_image(cluster, fates)).collect()
+    })
+}
+
+/// Whether the same fates are tried in another order, on two machines that have had the same history.
+fn is_mirror_image(cluster: &Cluster, fates: &Fates) -> bool {
+    let nodes = Vec::from_iter(cluster.nodes.values().filter(|it| fates.contains_key(&it.machine)));
+    nodes.len() == fates.len()
+        && nodes.iter().zip(&nodes[1..]).any(|(one, next)| {
+            fates[&one.machine] > fates[&next.machine]
+                && (&one.past, &one.retired, one.footing)
+                    == (&next.past, &next.retired, next.footing)
+        })
+}
+
+/// Any number of folders may be empty, copied or retired. But a disk that was rolled back in place looks
+/// like one that was not, so a quorum of such disks looks like a power cut, which must mend itself.
+fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
+    let count = |test: fn(&Fate) -> bool| {
+        cluster.nodes.values().filter(|it| fates.get(&it.machine).is_some_and(test)).count()
+    };
+    let lost = count(|it| matches!(it, Fate::Empty | Fate::Copied(_) | Fate::RolledBack(_)));
+    let has_retired = count(|it| matches!(it, Fate::Retired(_))) > 0;
+    fates.iter().all(|(&machine, fate)| {
+        let is_only_machine = cluster.machines(cluster.voters()) == [machine].into();
+        let disks = cluster.nodes.values().filter(|it| it.machine == machine).count();
+        let spare = if cluster.voters().len() == 5 { 2 } else { 1 };
+        match fate {
+            Fate::Copied(_) => !is_only_machine,
+            // Its two disks may be all that knew of the third's replacement.
+            Fate::RolledBack(_) if disks > 1 && has_retired => false,
+            Fate::RolledBack(_) => !is_only_machine && lost <= disks.max(spare),
+            _ => true,
+        }
+    })
+}
+
+fn meet(fates: &Fates, mut cluster: Cluster) -> Cluster {
+    let nodes = cluster.nodes.clone();
+    for (&id, node) in &nodes {
+        let pick = |folders: &[_], age| folders.get(age).unwrap_or(&node.folder).clone();
+        match fates[&node.machine] {
+            Fate::Runs => {}
+            Fate::Away | Fate::Empty => cluster.node(id).footing = None,
+            Fate::Restarts => cluster.start(id, node.folder.clone(), Footing::Unchecked),
+            Fate::Copied(age) => cluster.start(id, pick(&node.past, age), Footing::Rebuilding),
+            Fate::RolledBack(age) => cluster.start(id, pick(&node.past, age), Footing::Unchecked),
+            Fate::Retired(age) => cluster.start(id, pick(&node.retired, age), Footing::Unchecked),
+        }
+    }
+    let emptied = nodes.iter().filter(|(_, node)| fates[&node.machine] == Fate::Empty);
+    emptied.for_each(|(&id, _)| cluster.empty(id));
+    // An override of one node loses nothing if each other has its own folder, just as it left it.
+    let away = BTreeSet::from_iter(nodes.into_keys().filter(|&id| !cluster.is_up(id)));
+    if away.len() == 1
+        && fates.values().all(|fate| matches!(fate, Fate::Runs | Fate::Away | Fate::Restarts))
+    {
+        cluster.waived = away;
+    }
+    cluster
+}
+
+/// Each history and fates after which some node could serve without a confirmed write.
+fn losses(histories: Vec<(Vec<Step>, Cluster)>) -> Vec<(Vec<Step>, Vec<Fate>)> {
+    let (mut losses, mut count) = (Vec::new(), 0);
+    for (steps, cluster) in histories {
+        for fates in all_fates(&cluster) {
+            count += 1;
+            if meet(&fates, cluster.clone()).leaders().contains(&false) {
+                losses.push((steps.clone(), fates.into_values().collect()));
+            }
+        }
+    }
+    println!("{count} recoveries, of which {} lose a write", losses.len());
+    losses
+}
+
+fn expect_no_loss(layout: &str, length: usize) {
+    let losses = losses(histories(layout, length));
+    assert!(losses.is_empty(), "{layout}: {:?}", &losses[..losses.len().min(5)]);
+}
+
+#[test]
+fn no_recovery_of_three_machines_loses_a_write() {
+    expect_no_loss("abc", 3);
+}
+
+#[test]
+fn no_recovery_of_nodes_that_share_a_machine_does() {
+    ["aab", "aaa", "a"].into_iter().for_each(|layout| expect_no_loss(layout, 3));
+}
+
+#[test]
+fn no_recovery_of_five_replicas_does() {
+    // The five nodes are alike, so two of them can stand for any two.
+    let mut histories = histories("abcde", 2);
+    let is_of_first_three = |step: &Step| matches!(step, Step::Die(..4) | Step::Replace(..4));
+    histories.retain(|(steps, _)| !steps.iter().any(is_of_first_three));
+    assert_eq!(losses(histories).first(), None);
+    expect_no_loss("aabbc", 2);
+}
+
+#[test]
+fn a_power_cut_mends_itself_though_one_of_three_disks_is_lost() {
+    for layout in ["abc", "aab"] {
+        for (steps, cluster) in histories(layout, 3) {
+            let voters = cluster.voters();
+            if voters.len() < 3 || !cluster.nodes.keys().all(|&id| cluster.is_up(id)) {
+                continue;
+            }
+            for fate in [Fate::Restarts, Fate::Empty, Fate::Copied(0)] {
+                let mut fates =
+                    Fates::from_iter(cluster.nodes.values().map(|it| (it.machine, Fate::Restarts)));
+                fates.insert(cluster.nodes[&voters[2]].machine, fate);
+                assert!(
+                    meet(&fates, cluster.clone()).leaders().contains(&true),
+                    "{steps:?} {fates:?}"
+                );
+            }
+        }
+    }
+}
+
+fn expect_loss_without(rule: Rule, layout: &str, steps: &[Step], fates: &[Fate]) {
+    let mut histories = rule.broken_in(|| histories(layout, steps.len()));
+    histories.retain(|history| history.0 == steps);
+    let losses = rule.broken_in(|| losses(histories));
+    assert!(
+        losses.contains(&(steps.into(), fates.into())),
+        "without {rule:?}: {:?}",
+        losses.first()
+    );
+}
+
+#[test]
+fn the_search_finds_a_retired_folder_that_a_pair_takes_back() {
+    let steps = [Step::Die(3), Step::Pair, Step::Replace(1)];
+    for partner in [Fate::Empty, Fate::RolledBack(2)] {
+        expect_loss_without(
+            rules::PairNeedsEndedRuns,
+            "abc",
+            &steps,
+            &[Fate::Retired(0), partner, Fate::Away],
+        );
+    }
+}
+
+#[test]
+fn it_finds_two_lost_folders_beside_a_survivor_that_is_behind_or_retired() {
+    let rule = rules::LostMajorityAwaitsOperator;
+    for lost in [Fate::Empty, Fate::Copied(0)] {
+        expect_loss_without(rule, "abc", &[Step::Die(3)], &[lost, lost, Fate::Restarts]);
+    }
+    expect_loss_without(rule, "aab", &[Step::Replace(3)], &[Fate::Empty, Fate::Retired(0)]);
+}
+
+#[test]
+fn it_finds_a_first_machine_on_a_disk_from_before_the_cluster_grew() {
+    for rule in [rules::MachineIsOneDisk, rules::NeighboursAwaitWitnesses] {
+        expect_loss_without(rule, "aaa", &[Step::Grow], &[Fate::Copied(0), Fate::Away, Fate::Away]);
+    }
+}
+
+#[test]
+fn it_finds_one_on_a_disk_from_after_the_other_machine_was_declared_gone() {
+    let steps = [Step::Die(3), Step::RemoveGone, Step::Grow];
+    let fates = [Fate::RolledBack(2), Fate::Away, Fate::Away, Fate::Away];
+    expect_loss_without(rules::DismissedAreNoWitnesses, "aab", &steps, &fates);
+}
+
+#[test]
+fn it_finds_two_old_disks_beside_a_silent_node_among_five() {
+    let (steps, old) = ([Step::Die(4), Step::Die(5)], Fate::RolledBack(0));
+    let fates = [Fate::Away, old, old, Fate::Restarts, Fate::Restarts];
+    expect_loss_without(rules::SkipNeedsSoundDisks, "abcde", &steps, &fates);
+}

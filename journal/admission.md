@@ -1,0 +1,43 @@
+# One rule for taking part
+
+New orders of faults beat the rules for rejoining three times. Those rules were spread over ten files, and each leaned on a proof that was made for three
+replicas on three machines. They are now one pure function, in `replica/src/admission.rs`, whose header states it.
+
+## The search
+
+`replica/src/tests/recoveries` runs that function, and the shipped choice of witnesses, in a model of one host. It takes every history of up to three steps (two among
+five replicas): a death, a return, a replacement, a pair, `remove --gone` and growth. Then it gives every machine every fate: it runs, is away, restarts, or returns on an
+empty, copied, rolled-back or retired folder. One node that is away is overridden if no folder is spoilt. No node may then be able to serve without the last write.
+
+Each old behaviour is a rule that a test switches off, and the search then finds the history that was reported. Its steps are atomic, so recoveries amid moves and elections are left to the simulator.
+
+## A replacement in a pair
+
+Let C be dead, and compare these histories:
+
+1. A and B stop, and both start again.
+2. A stops and is replaced, and a write is confirmed. B's disk goes back in place, and A's old folder is started.
+
+At the end A and B have the same bytes in both. So one of the two histories must need an operator.
+
+| option | why not |
+| --- | --- |
+| Ask whenever both of a pair have restarted. | That is plain use, and what pairs are for. |
+| Let only a partner that has kept running vouch. | It stops an empty B, but not the second history. |
+| **Ask at each replacement, for the word that the old folder will not be started.** | Chosen. It deleted the trails, the seats and three messages. |
+
+The third node's answer is no substitute, since A's old folder knows only the pair, and would never ask it.
+
+## What is left
+
+A disk that is rolled back in place looks like one that was not. Each case below is therefore the same, to every running node, as one that must mend itself.
+
+| case | it looks like | why waiting for an operator would not do |
+| --- | --- | --- |
+| A quorum's disks are rolled back in place, or one is while another is lost. | a power cut, with at most one lost disk | Every power cut would need an operator. P1 excludes it. |
+| Of two machines, the one with two replicas is rolled back, and the other starts on a retired folder. | a power cut | The same, or else one lost disk among three replicas would need an operator. |
+| An override is given to an old disk, which has forgotten a replacement. | an override to a sound disk | The host did wait, and the operator ended the wait. Only the skipped node knew. The command now names this risk. |
+| A pair's machine is resumed twice from a memory snapshot. | a pause | No process starts, so there is no moment at which to wait. |
+| A pair's machine is cloned with its firmware's id, and the partner is then rolled back. | a reboot | Waiting would do, if every reboot beside a dead node needed an operator. That was judged to cost too much, so this is a known issue. |
+
+Replacements had no safeguard while a node could run release 0.2. This release does not run in such a cluster.
