@@ -28,6 +28,15 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Replicas and moving nodes
 
+- [A pair took a retired folder back](pair-takes-a-retired-folder-back.md).
+- [A host resumed by itself after losing most of its folders](lost-majority-resumes-unasked.md).
+- [The separate nodes of a first machine served from an old disk](first-machine-on-an-old-disk.md).
+- [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
+- [One of two machines confirmed a read by itself](one-machine-confirms-a-read.md).
+- [A clone with the same network addresses passed for a reboot](clone-with-the-same-network-card.md).
+- [Two old disks and a silent node lost a commit among five replicas](two-old-disks-among-five.md).
+- [A rebuilt program stopped being permanent](rebuilt-program-is-not-permanent.md).
+- [A moved program kept its old machine's name](moved-program-keeps-its-machine.md).
 - [A replica was ignored after a crash before its map was saved](replica-ignored-after-a-crash.md).
 - [Two processes counted as one node](two-processes-as-one-node.md).
 - [An override let two majorities serve](override-makes-two-majorities.md).
