@@ -30,7 +30,7 @@ def apply(db: sqlite3.Connection, change: tessel.Change) -> None:
         db.execute("delete from stock where bin = ?", (change.key,))
     elif change.field == "count":
         db.execute("update stock set count = ? where bin = ?", (change.value, change.key))
-    else:
+    elif change.field is None:
         put(db, change.key, change.value)
 
 

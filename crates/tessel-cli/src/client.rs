@@ -30,6 +30,11 @@ impl Client {
         self.timeout.min(PROBE_TIMEOUT)
     }
 
+    /// The same client, with more nodes to try.
+    pub fn with_addresses(&self, more: impl IntoIterator<Item = String>) -> Self {
+        Self { address: self.address.iter().cloned().chain(more).collect(), ..*self }
+    }
+
     pub fn survey(&self) -> Result<Survey> {
         Ok(Survey::take(&self.address, self.probe_timeout())?)
     }

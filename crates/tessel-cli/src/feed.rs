@@ -61,10 +61,14 @@ impl Stop {
         Ok(Self(flag))
     }
 
+    pub fn is_asked(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
     /// Runs `work`, unless it is told to stop first.
     pub async fn unless<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let mut work = std::pin::pin!(work);
-        while !self.0.load(Ordering::Relaxed) {
+        while !self.is_asked() {
             if let Ok(result) = timeout(SIGNAL_CHECK, &mut work).await {
                 return Some(result);
             }

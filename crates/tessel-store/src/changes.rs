@@ -116,6 +116,21 @@ impl ChangeFolder {
         Ok(numbers)
     }
 
+    /// Deletes what a writer that was killed has left of its bases. The caller must hold the lock.
+    pub fn remove_unfinished_bases(&self) -> Result<()> {
+        for entry in fs::read_dir(&self.0).doing("list", &self.0)? {
+            let entry = entry.doing("list", &self.0)?;
+            if entry
+                .file_name()
+                .to_str()
+                .is_some_and(|it| it.contains(".base.") && it.ends_with(".partial"))
+            {
+                fs::remove_file(entry.path()).doing("delete", &entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Reads the head.
     pub fn head(&self) -> Result<Head> {
         Reader::open(&self.0.join(HEAD))?.value()

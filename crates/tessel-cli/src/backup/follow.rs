@@ -10,12 +10,13 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tessel::feed::{Feed, Loss, Options, Position};
 use tessel::{Error, Tessel, binding};
-use tessel_store::archive;
+use tessel_store::archive::{self, Archive};
 use tessel_store::changes::{ChangeFolder, ChangeWriter, Chunk, Head, Moment, Start};
 use tessel_wire::WallTime;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use super::chain::Chain;
 use super::leaders::is_forbidden;
 use super::{RETRY_AFTER, cut};
 use crate::client::Client;
@@ -27,6 +28,8 @@ use crate::output::{note, say, sentence};
 const FLUSH_EVERY: Duration = Duration::from_millis(500);
 /// Another file of changes is begun once one is this large.
 const FILE_BYTES: u64 = 64 << 20;
+/// How many of the cluster's nodes are asked for its map, besides those that the command was given.
+const SPARE_ADDRESSES: usize = 16;
 
 pub struct Limits {
     pub keep_bytes: Option<u64>,
@@ -131,6 +134,7 @@ impl<'a> Follower<'a> {
             "{path} follows cluster {}, and not {cluster}; name a new folder",
             head.cluster
         );
+        folder.remove_unfinished_bases()?;
         let since_base = bytes_since_base(&folder, &numbers);
         let number = numbers.last().copied().unwrap_or(0);
         Ok(Self { tessel, client, limits, folder, head, number, base: None, since_base })
@@ -234,7 +238,11 @@ impl<'a> Follower<'a> {
         feed: &Feed,
         end: Option<Moment>,
     ) -> Result<(ChangeWriter, Moment)> {
-        let client = self.client.clone();
+        // The nodes that the command was given may have gone since.
+        let map = self.tessel.map().await?;
+        let client = self.client.with_addresses(
+            map.members.values().take(SPARE_ADDRESSES).map(|it| it.address.clone()),
+        );
         let (mut cut, mut contents) =
             spawn_blocking(move || cut(&client)).await?.map_err(no_base)?;
         let time = feed.latest_wall_time().await?.max(end.unwrap_or_default().time);
@@ -264,7 +272,7 @@ impl<'a> Follower<'a> {
 
     fn report(&self, word: &str, time: WallTime) -> Result<()> {
         let (folder, time) = (self.folder.0.to_string_lossy(), moment::print(time));
-        Ok(match self.client.json {
+        let said = match self.client.json {
             true => say(
                 json!({ "cluster": self.head.cluster.to_string(), "folder": folder, word: time }),
             ),
@@ -272,7 +280,12 @@ impl<'a> Follower<'a> {
                 "{folder} can restore cluster {} {word} {time}.",
                 self.head.cluster
             )),
-        }?)
+        };
+        // The backup matters more than whoever was reading its reports.
+        match said {
+            Err(why) if why.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+            said => Ok(said?),
+        }
     }
 }
 
@@ -304,13 +317,16 @@ impl Run {
     }
 }
 
-/// The size of the changes since the last base that was cut, unless that was never finished.
+/// The size of the changes since the last base, unless that base and those changes cannot all be restored.
 fn bytes_since_base(folder: &ChangeFolder, numbers: &[u32]) -> Option<u64> {
     let mut bytes = 0;
-    for &number in numbers.iter().rev() {
+    for (nth, &number) in numbers.iter().enumerate().rev() {
         bytes += folder.changes(number).metadata().ok()?.len();
-        if folder.open(number).ok()?.start.base.is_some() {
-            return folder.base(number).exists().then_some(bytes);
+        if let Some(mut chain) = Chain::open(folder, &numbers[nth..]).ok()? {
+            let mut base = Archive::open(&folder.base(number)).ok()?;
+            while base.next_part().ok()?.is_some() {}
+            chain.by_ref().for_each(drop);
+            return chain.check_end().ok().map(|()| bytes);
         }
     }
     None

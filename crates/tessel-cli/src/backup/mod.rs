@@ -16,19 +16,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, iter, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use tessel_server::Restoring;
 use tessel_store::StoreError;
 use tessel_store::archive::{self, Archive, Contents};
-use tessel_wire::{ClusterMap, Format, HostId, WallTime};
+use tessel_wire::{ClusterMap, HostId, WallTime};
 
 use self::leaders::{Cut, is_forbidden};
 use self::needs::Needs;
 use self::source::Source;
 use self::transplant::{Ids, Transplant};
 use crate::client::{Client, seconds};
+use crate::feed::Stop;
 use crate::init::wait_until_whole;
 use crate::moment;
 use crate::output::{counted, note, say};
@@ -71,7 +72,12 @@ impl Backup {
         }
         let (mut cut, contents) = cut(&self.client).context("no backup was taken")?;
         let held_ms = cut.held.as_secs_f64() * 1e3;
-        let bytes = archive::write(&self.file, cut.format, &contents, cut.parts())
+        // The first signal fails the write, which then deletes its file.
+        let (stop, format) = (Stop::on_signals()?, cut.format);
+        let parts = cut
+            .parts()
+            .map(|part| if stop.is_asked() { Err(anyhow!("it was stopped")) } else { part });
+        let bytes = archive::write(&self.file, format, &contents, parts)
             .context("no backup was taken; try again")?;
 
         let (cluster, file) = (contents.cluster.to_string(), self.file.to_string_lossy());
@@ -115,6 +121,8 @@ impl Dump {
 
 /// Takes one state of the cluster, trying again for as long as `client` allows.
 fn cut(client: &Client) -> Result<(Cut, Contents)> {
+    // A cut has a connection for each host.
+    tessel_server::raise_file_limit();
     let deadline = Instant::now() + client.timeout;
     let cut = loop {
         let survey = client.survey()?;
@@ -206,12 +214,6 @@ fn found(
 ) -> Result<Arc<ClusterMap>> {
     let mut restoring = Restoring::begin(addresses, patience).context(UNCHANGED)?;
     let (needed, known) = (source.format(), restoring.map().formats.in_use);
-    ensure!(
-        known >= Format::OLDEST,
-        "{UNCHANGED}, since some of the nodes know no format after {known}, and this build restores \
-         only to {} or later",
-        Format::OLDEST
-    );
     ensure!(
         needed <= known,
         "{UNCHANGED}, since {} is in format {needed}, and some of the nodes know none after {known}",

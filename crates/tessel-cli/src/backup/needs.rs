@@ -53,6 +53,13 @@ impl Needs {
                 (*shape == Shape::RecordTable)
                     .then_some((Format::V0_3, "a part of a record map or an ordered map"))
             }
+            Mutation::Create(_, Shape::Array { len: 0, fill: Content::Value(fill) }, _)
+                if handles_in(fill).iter().any(|it| {
+                    matches!(it.kind(), Kind::SpreadVarArray | Kind::SpreadCounterArray)
+                }) =>
+            {
+                Some((Format::V0_4, "a part of an array that has been spread anew"))
+            }
             Mutation::Create(_, shape, _) => of_value(&value_in(shape)?),
             Mutation::Cell(key, cell) => {
                 let expires = self.last_tables.get(&key.host()) == Some(&key.var)

@@ -238,3 +238,27 @@ async fn a_backup_that_meets_a_dying_leader_is_right_or_leaves_no_file() {
         Ledger::audit_restored(&auditor, &before, &after).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_raises_its_limit_on_files_and_leaves_none_when_it_is_stopped() {
+    let (data, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let cluster = Plan { hosts: Some(24), ..Plan::new(BINARY, data.path(), 1) }.start().unwrap();
+    let address = cluster.node(0).address();
+    let worker = Tessel::connect(address).await.unwrap();
+    let mut ballast = Vec::new();
+    for _ in 0..40 {
+        ballast.push(worker.var("x".repeat(500_000)).await.unwrap());
+    }
+    let back_up = |name| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", r#"ulimit -Sn 20 && exec "$@""#, "sh", BINARY, "backup", name]);
+        crate::rig::Process::start(shell.args(["--timeout", "50", "-a", address]).current_dir(&out))
+    };
+    let files = || Vec::from_iter(fs::read_dir(&out).unwrap().map(|it| it.unwrap().path()));
+    let stopped = back_up("first");
+    crate::rig::eventually("it writes", || files().pop());
+    crate::rig::signal(stopped.pid(), rustix::process::Signal::TERM);
+    stopped.output();
+    back_up("second").ok();
+    assert!(files().iter().all(|it| it.extension().is_none()), "{:?}", files());
+}

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::backup::candidates;
 use crate::feed::{await_progress, follow, now, stop};
-use crate::rig::{Process, Rig, in_time, read, tessel, text};
+use crate::rig::{PATIENCE, Process, Rig, command, eventually, in_time, read, tessel, text};
 
 /// A node that has been restored from a file or a folder, and a worker of it.
 pub async fn restored(source: &Path, flags: &[&str]) -> (Tessel, (Cluster, TempDir)) {
@@ -186,4 +186,48 @@ async fn a_pushed_letter_that_is_given_a_priority_is_restored_as_itself() {
     worker.atomically(async |tx| jobs.set_priority(tx, &id, 5).await).await.unwrap();
     stop(follower);
     assert_eq!(dead(&restored(&folder, &[]).await.0).await, dead(&worker).await);
+}
+
+#[test]
+fn a_follower_mends_a_broken_folder_though_its_first_node_and_its_reader_have_gone() {
+    let mut rig = Rig::new(3);
+    let folder = rig.dir.path().join("folder");
+    stop(follow(&rig, &folder, &[]));
+    stop(resume(&rig, &folder));
+    std::fs::remove_file(folder.join("00000002.changes")).unwrap();
+    let litter = folder.join("00000001.base.7.partial");
+    std::fs::write(&litter, "").unwrap();
+
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut follower = command(&["backup", "--follow", text(&folder), "--base-every", "50KiB"]);
+    let follower = follower.args(["--timeout", "50", "-a", rig.node(0).address()]).stdout(writer);
+    let _follower =
+        scopeguard::guard(follower.spawn().unwrap(), |mut it| _ = it.kill().and(it.wait()));
+    drop(reader);
+    let bases = || {
+        std::fs::read_dir(&folder)
+            .unwrap()
+            .flatten()
+            .filter(|it| text(&it.path()).ends_with(".base"))
+            .count()
+    };
+    eventually("it takes a new base", || (bases() == 2).then_some(()));
+    rig.node_mut(0).kill();
+    rig.wait_until_served(PATIENCE).unwrap();
+    let large = format!("{:?}", "x".repeat(100_000));
+    eventually("a change commits", || {
+        rig.tessel(&["set", "large", &large]).output().status.success().then_some(())
+    });
+    eventually("it takes another", || (bases() > 2).then_some(()));
+    assert!(!litter.exists());
+}
+
+#[test]
+fn a_damaged_base_is_not_named_as_a_moment_that_can_be_restored() {
+    let (rig, early) = (Rig::new(1), now());
+    let folder = rig.dir.path().join("folder");
+    stop(follow(&rig, &folder, &[]));
+    std::fs::write(folder.join("00000001.base"), "").unwrap();
+    tessel(&["restore", text(&folder), "--check", "--at", &early])
+        .fails_with("no moment can be restored");
 }
