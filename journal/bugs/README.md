@@ -168,6 +168,29 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [TypeScript rewrote 2.0 as 2](whole-float-rewritten.md). Fixed, except where no design can tell the two apart.
 - [A second connection stored a handle that led nowhere](handle-from-an-abandoned-branch.md)
 
+### Backups, the feed and commands
+
+- [A restored moment lacked earlier commits](moment-lacks-earlier-commits.md).
+- [A base was dated by the follower's clock](base-dated-by-the-follower.md).
+- [A consumer went on from a lost history](consumer-from-a-lost-history.md).
+- [A continuous backup swapped one dead job for another](replay-swaps-dead-jobs.md).
+- [A restore dropped an edited dead job](edited-dead-job-dropped.md).
+- [An expiry in a dump spoilt an ordered map](expiry-in-an-ordered-maps-dump.md).
+- [Data went to a release that could not hold it](data-too-new-for-its-target.md).
+- [Restored leases and delays ended early](restored-spans-end-early.md).
+- [`tessel set` destroyed a copied variable](set-destroys-a-root.md).
+- [`tessel up` founded an empty cluster beside data](up-beside-data.md).
+- [`tessel watch` skipped changes](watch-skips-changes.md).
+- [The feed gave a pointer in place of a count](feed-gives-a-pointer.md).
+- [A feed that was opened during a spread stayed silent](feed-opened-in-a-spread.md).
+- [A consumer stayed after its opening had failed](refused-consumer-stays.md).
+- [A consumer was opened with other variables](consumer-with-other-variables.md).
+- [A consumer of a copied variable was lost](consumer-of-a-copy-lost.md).
+- [A dormant map was reclaimed under another id](dormant-variable-reclaimed-as-a-var.md).
+- [A continuous backup stopped protecting its cluster in three ways](follower-vouches-for-a-broken-folder.md).
+- [A stopped backup left a file, and a large one ran out of descriptors](backup-leaves-a-partial-file.md).
+- [A restore recommended a damaged base](restore-names-a-damaged-base.md).
+
 ### Security and hostile callers
 
 - [A worker could act for another session](forged-session.md) **(safety)**
