@@ -63,8 +63,10 @@ impl Tx {
     /// Takes in a host's word that `var` is missing.
     pub(super) async fn note_missing(&self, var: VarId) -> Result<(), Stop> {
         let worker = self.worker();
-        let (is_misled, used) = self.with(|State { attempt, .. }| {
-            Ok((worker.may_be_misled(attempt, var), attempt.forwards.clone()))
+        let (is_misled, used) = self.with(|state| {
+            let is_lost_copy = state.forget_list_with(var, worker);
+            let State { attempt, .. } = state;
+            Ok((is_lost_copy || worker.may_be_misled(attempt, var), attempt.forwards.clone()))
         })?;
         if worker.is_forwarded(&used, var).await? || is_misled { Err(self.rerun()) } else { Ok(()) }
     }

@@ -25,6 +25,7 @@ mod membership;
 mod moments;
 mod nonsense;
 mod outcomes;
+mod overridden_copies;
 mod parking;
 mod paths;
 mod raw;

@@ -15,10 +15,10 @@
 
 use smallvec::SmallVec;
 use tessel_wire::worker::Reason;
-use tessel_wire::{Bounds, Found, HostId, Key, Seen, Timestamp, Value, Want};
+use tessel_wire::{Bounds, Found, HostId, Key, Seen, Timestamp, Value, VarId, Want};
 
 use super::cache::Stamped;
-use super::{Copied, Copies};
+use super::{Copied, Copies, HostCopy};
 use crate::tx::State;
 use crate::view::Sighting;
 use crate::{Lease, Stop, Tx, Worker, rules};
@@ -116,6 +116,20 @@ impl State {
         self.copied.iter().all(|Reading { var, assumed, .. }| {
             assumed.as_ref().is_some_and(|it| worker.copied().take_lease(*var, it.stamp, lease))
         })
+    }
+
+    /// If a cached list of copies has led the attempt to the `missing` variable, has the session forget
+    /// that list. Returns whether it did.
+    pub(crate) fn forget_list_with(&self, missing: VarId, worker: &Worker) -> bool {
+        let is_missing = |copy: HostCopy| [copy.stamp.var, copy.value.var].contains(&missing);
+        let misled = |it: &&Reading| {
+            it.copies.on(missing.host).is_some_and(is_missing) && !self.knows_root(it.var)
+        };
+        self.copied
+            .iter()
+            .find(misled)
+            .inspect(|it| worker.copied().forget_copies(it.var))
+            .is_some()
     }
 
     /// The count in a stamp that was prefetched for this attempt.
@@ -236,6 +250,9 @@ impl Tx {
         };
         self.worker().copied().forget_value(failed.var);
         self.with(|state| {
+            if new.iter().any(|it| it.key == failed.key && it.seen.found == Found::Missing) {
+                state.forget_list_with(failed.key.var, self.worker());
+            }
             if state.attempt.may_presume {
                 failed.presume(state);
             }

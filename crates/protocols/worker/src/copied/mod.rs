@@ -1,7 +1,7 @@
 //! A variable with a copy on each host. It is built from values and counters, and hosts know nothing
 //! of it.
 //!
-//! A copy is a value and a **stamp**, which counts the variable's changes. The *root* refers to all
+//! A copy is a value and a **stamp**, which marks the variable's changes. The *root* refers to all
 //! the copies.
 //!
 //! - In every state, all copies have the same value and the same stamp. A write changes them all, and
@@ -13,6 +13,9 @@
 //!
 //! A body that has asked no host anything yet is given the cached value, as an
 //! [assumption](assumptions). Any other body reads the copy on a host that it has used.
+//!
+//! An operator's override may undo commits that a session remembers. So a stamp rises by a random step, lest
+//! a new value get the stamp of a lost one. And a session that finds a copy missing fetches the list again.
 
 mod assumptions;
 mod cache;
@@ -36,7 +39,7 @@ pub struct Copied(pub VarId);
 /// One host's copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostCopy {
-    /// The counter of the variable's changes.
+    /// The counter that rises with each of the variable's changes.
     pub stamp: Key,
     /// The cell that holds the value. Its id comes just after the stamp's.
     pub value: Key,
@@ -97,6 +100,9 @@ impl Copies {
 impl Copied {
     /// The most copies. A write involves them all, and this leaves its request room for other hosts.
     pub const MAX_COPIES: usize = limits::HOSTS - 24;
+
+    /// The most that one change adds to a stamp. This leaves room for a million million changes.
+    const MAX_STEP: u64 = 1 << 24;
 
     /// Makes a variable with its root on `home`, and a copy there and on each of `hosts`, as far as
     /// [`Self::MAX_COPIES`] allows.
@@ -165,13 +171,14 @@ impl Copied {
         let near = copies.nearest([self.0.host], tx.home()).value;
         // Because it reads the stamps, a rerun locks them exclusively, and so readers wait for it.
         let stamps = Vec::from_iter(copies.all().iter().map(|copy| copy.stamp));
+        let step = 1 + (tx.worker().session().names.random() % Self::MAX_STEP) as i64;
         tx.hold(value.refs());
         tx.run(|attempt| {
             attempt.require_known(near, &stamps)?;
             let is_change = attempt.read_stored(near)? != value;
             for copy in copies.all() {
                 attempt.write(copy.value, value.clone())?;
-                attempt.changes.change(copy.stamp, Change::Add(is_change.into()));
+                attempt.changes.change(copy.stamp, Change::Add(if is_change { step } else { 0 }));
             }
             Ok(())
         })

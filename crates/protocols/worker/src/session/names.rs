@@ -17,6 +17,7 @@ pub struct Names {
     next_numbers: FxHashMap<HostId, u64>,
     numbers_taken: u64,
     job_numbers_taken: u64,
+    draws: u64,
     /// Follows every timestamp that the session hears of.
     pub clock: Clock,
 }
@@ -33,6 +34,7 @@ impl Names {
             next_numbers: FxHashMap::default(),
             numbers_taken: 0,
             job_numbers_taken: 0,
+            draws: 0,
             clock: Clock::default(),
         }
     }
@@ -56,6 +58,12 @@ impl Names {
     pub fn job_numbers(&mut self, count: u64) -> u64 {
         self.job_numbers_taken += count;
         JobKey::DRAWN + self.maker % (JobKey::DRAWN / 2) + self.job_numbers_taken - count
+    }
+
+    /// The next of a random sequence that is the session's own.
+    pub fn random(&mut self) -> u64 {
+        self.draws += 1;
+        scramble(self.maker.wrapping_add(self.draws))
     }
 
     /// Ids that differ only in their serials, which are consecutive.
