@@ -244,7 +244,7 @@ impl Subject {
         };
         let mut map = self.client.amend_map(edit)?;
         if !self.no_wait {
-            map = watch(&self.client, map);
+            map = watch(&self.client, map)?;
         }
         let outcome = match map.standings.get(&node) {
             Some(&standing) => under_way::describe_node(&map, node, standing),
@@ -270,7 +270,8 @@ impl Subject {
 }
 
 /// Returns the map once no replica or leader will move any more, unless a node returns or joins.
-pub fn watch(client: &Client, mut map: ClusterMap) -> ClusterMap {
+/// Fails if the cluster does not say how far it has come, or does not plan the moves.
+pub fn watch(client: &Client, mut map: ClusterMap) -> Result<ClusterMap> {
     let (mut said, mut progress) = (Vec::new(), Progress { last_seen: Instant::now() });
     loop {
         thread::sleep(LOOK_EVERY);
@@ -278,15 +279,21 @@ pub fn watch(client: &Client, mut map: ClusterMap) -> ClusterMap {
         let staying = map.members.iter().filter(|(node, _)| map.is_active(**node));
         let addresses: Vec<_> = staying.map(|(_, it)| it.address.clone()).take(3).collect();
         let survey = Survey::take(&addresses, client.probe_timeout());
-        let Ok(survey) = survey.or_else(|_| client.survey()) else { continue };
-        if survey.map.epoch >= map.epoch {
+        let survey =
+            survey.or_else(|_| client.survey()).ok().filter(|it| it.map.epoch >= map.epoch);
+        if let Some(survey) = &survey {
             map = ClusterMap::clone(&survey.map);
-            let news = under_way::find(&survey);
+            let news = under_way::find(survey);
             news.iter().filter(|it| !said.contains(*it) && !is_still(&map)).for_each(note);
             said = news;
-            if progress.has_ended(&survey, Instant::now()) {
-                return map;
-            }
+        }
+        if progress.has_ended(survey.as_ref(), Instant::now()) {
+            ensure!(
+                survey.is_some() && is_planned(&map),
+                "the cluster took the order, but has stopped answering or acting on it; it will go \
+                 on once its nodes are back, so see `tessel status`"
+            );
+            return Ok(map);
         }
     }
 }
@@ -298,15 +305,19 @@ struct Progress {
 }
 
 impl Progress {
-    fn has_ended(&mut self, survey: &Survey, now: Instant) -> bool {
+    /// There is no `survey` if no node answered with a current map.
+    fn has_ended(&mut self, survey: Option<&Survey>, now: Instant) -> bool {
+        let is_overdue = now - self.last_seen > PATIENCE;
+        let Some(survey) = survey else { return is_overdue };
         let map = &survey.map;
         let all = |test: fn(&Survey, HostId) -> bool| map.moves.keys().all(|&it| test(survey, it));
-        if !all(is_held_up) || !is_planned(map) {
+        let is_planned = is_planned(map);
+        if !all(is_held_up) || !(is_planned || is_held_up(survey, HostId::DIRECTORY)) {
             self.last_seen = now;
             return false;
         }
         // A home on a slow machine may not be given the lead at all.
-        (all(needs_lost_node) && !is_handing_over(survey)) || now - self.last_seen > PATIENCE
+        (is_planned && all(needs_lost_node) && !is_handing_over(survey)) || is_overdue
     }
 }
 
@@ -401,8 +412,8 @@ mod tests {
     }
 
     /// Whether a command has ended at once, after 89 seconds, and after 91.
-    fn endings(survey: &Survey) -> [bool; 3] {
-        let start = Instant::now();
+    fn endings<'a>(survey: impl Into<Option<&'a Survey>>) -> [bool; 3] {
+        let (survey, start) = (survey.into(), Instant::now());
         let mut progress = Progress { last_seen: start };
         [0, 89, 91].map(|it| progress.has_ended(survey, start + Duration::from_secs(it)))
     }
@@ -414,6 +425,15 @@ mod tests {
         assert_eq!(endings(&survey(&map, &[], staying)), [false; 3]);
         // Every host that moves is to be on all of nodes 1 to 3.
         assert_eq!(endings(&survey(&map, &[1], staying)), [false, false, true]);
+    }
+
+    #[test]
+    fn a_command_gives_up_if_no_node_answers_or_the_directory_cannot_plan() {
+        assert_eq!(endings(None), [false, false, true]);
+        let mut map = draining(4, 4);
+        map.moves.clear();
+        assert_eq!(endings(&survey(&map, &[], |host| map.hosts[&host][0])), [false; 3]);
+        assert_eq!(endings(&survey(&map, &[1, 2, 3], |_| NodeId(1))), [false, false, true]);
     }
 
     #[test]

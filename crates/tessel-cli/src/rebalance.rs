@@ -64,7 +64,7 @@ impl Rebalance {
                 Ok(())
             })?;
             if !self.no_wait {
-                watch(&self.client, map);
+                watch(&self.client, map)?;
             }
         }
         if self.client.json {
@@ -110,7 +110,7 @@ impl Move {
             if self.pin { pin(map, host) } else { Ok(()) }
         })?;
         if !self.no_wait {
-            map = watch(client, map);
+            map = watch(client, map)?;
         }
         let done = map.hosts[&host][0] == node;
         ensure!(

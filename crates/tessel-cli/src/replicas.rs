@@ -30,7 +30,7 @@ impl Replicas {
             None => ClusterMap::clone(&self.client.survey()?.map),
         };
         if waits {
-            map = watch(&self.client, map);
+            map = watch(&self.client, map)?;
         }
         let (count, pending) = (map.replication().count(), pending(&map));
         let mut outcome = format!("Each host is to have {count} replicas.");
