@@ -37,7 +37,9 @@ struct Waiting {
 /// If the node has a `name`, each line says so.
 pub fn start(format: LogFormat, name: Option<String>) -> Result<Arc<Spool>> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let filter = filter.with_env_var("TESSEL_LOG").from_env().context("TESSEL_LOG is not valid")?;
+    let wanted = std::env::var_os("TESSEL_LOG").unwrap_or_default();
+    let filter =
+        filter.parse(wanted.to_string_lossy().trim()).context("TESSEL_LOG is not valid")?;
     let label = name.map_or(String::new(), |name| match format {
         LogFormat::Text => format!("{name} "),
         LogFormat::Json => format!(r#""folder":"{name}","#),

@@ -17,11 +17,10 @@ use tessel::NodeOptions;
 use tessel_launch::LIFELINE_VARIABLE;
 use tessel_server::{Config, Listener, Memory, NodeError, Pace, Retention};
 use tessel_store::Folder;
-use tessel_tls::FOLDER_VARIABLE;
 
 use crate::console::Console;
 use crate::logging::{self, Spool};
-use crate::settings::{DEFAULT_ADDRESS, Settings};
+use crate::settings::{DEFAULT_ADDRESS, Settings, ignore_blank_variable};
 use crate::siblings::{self, Sibling};
 use crate::{memory, whereabouts};
 
@@ -29,6 +28,7 @@ use crate::{memory, whereabouts};
 #[command(
     after_help = "TESSEL_LOG says what is logged to standard error, such as `debug` or `warn`."
 )]
+#[command(mut_args = ignore_blank_variable)]
 pub struct Node {
     #[command(flatten)]
     settings: Settings,
@@ -42,12 +42,11 @@ impl Node {
     pub fn run(self, tls: Option<PathBuf>) -> Result<()> {
         memory::give_back_in_background();
         let from_file = self.config.as_deref().map(Settings::read).transpose()?;
-        let mut settings = self.settings.or(from_file.unwrap_or_default());
-        settings.split_lists()?;
+        let mut settings = self.settings.or(from_file.unwrap_or_default())?;
         let sibling = Sibling::of_this_process(&mut settings)?;
         settings.core.map(tessel_server::check_core).transpose()?;
         if let (None, None, Some(folder)) =
-            (tls, env::var_os(FOLDER_VARIABLE), &settings.tls_folder)
+            (tls, tessel_tls::folder_in_environment(), &settings.tls_folder)
         {
             tessel_tls::use_identity(folder)?;
         }
@@ -110,7 +109,8 @@ fn start(
         folder.set_log_limit(limit.as_u64());
     }
     let listen = settings.listen.as_deref().unwrap_or(DEFAULT_ADDRESS);
-    let mut listener = Listener::bind_with(listen, settings.insecure)?;
+    let insecure = settings.is_insecure();
+    let mut listener = Listener::bind_with(listen, insecure)?;
     let may_move = settings.may_move();
     if let Some(address) = settings.advertise {
         listener = listener.advertise(address);
@@ -119,7 +119,7 @@ fn start(
         check_address(&folder, listener.address())?;
     }
     let address = listener.local_addr().to_string();
-    let serve = |http: String| Console::start(&http, settings.insecure, address.clone(), dir);
+    let serve = |http: String| Console::start(&http, insecure, address.clone(), dir);
     let console = settings.http.map(serve).transpose()?;
     folder.await_room()?;
     let joining_in = settings.join.is_some().then(|| folder.path());
@@ -152,7 +152,7 @@ fn start(
 
 fn join(dir: &Path, seeds: &[String], settings: &Settings) -> Result<()> {
     let listen = settings.listen.as_deref().unwrap_or(DEFAULT_ADDRESS);
-    let options = NodeOptions::new(dir).listen(listen).insecure(settings.insecure);
+    let options = NodeOptions::new(dir).listen(listen).insecure(settings.is_insecure());
     let mut options = options.join(seeds).permanent(true);
     for (value, set) in [
         (&settings.advertise, NodeOptions::advertise as fn(_, String) -> _),

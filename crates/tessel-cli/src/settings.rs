@@ -1,4 +1,7 @@
 //! A node's settings. A flag overrides the environment, which overrides the file.
+//!
+//! An empty value never takes effect, since it usually comes from a template whose variable was not set.
+//! A blank environment variable counts as unset, and so does an empty list. Any other empty value is refused.
 
 use std::fmt::Display;
 use std::fs::File;
@@ -35,13 +38,14 @@ pub struct Settings {
     pub listen: Option<String>,
     /// The address at which others reach this node, if it is not the one it listens on
     #[arg(long, env = "TESSEL_ADVERTISE", value_name = "HOST:PORT")]
-    #[arg(value_parser = typed::address)]
-    #[serde(deserialize_with = "address_in_file")]
+    #[arg(value_parser = advertised)]
+    #[serde(deserialize_with = "advertised_in_file")]
     pub advertise: Option<String>,
     /// Take this address though the folder has another. A node with --peers does so anyway, since
     /// they show whether the folder is from their cluster
-    #[arg(long, env = "TESSEL_NEW_ADDRESS")]
-    pub new_address: bool,
+    #[arg(long, env = "TESSEL_NEW_ADDRESS", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub new_address: Option<bool>,
     /// Run several nodes, to use a large machine whole: a number, or `auto` for one to every four
     /// cores. Workers are spread over them at --listen, and their own ports follow that one
     #[arg(long, env = "TESSEL_NODES", value_name = "N|auto")]
@@ -61,18 +65,19 @@ pub struct Settings {
     /// A name shared by nodes that fail together, so that a host's replicas are kept apart
     /// [default: this machine's identity]
     #[arg(long, env = "TESSEL_MACHINE", value_name = "NAME")]
-    #[arg(value_parser = typed::word)]
-    #[serde(deserialize_with = "word_in_file")]
+    #[arg(value_parser = typed::name)]
+    #[serde(deserialize_with = "name_in_file")]
     pub machine: Option<String>,
     /// A name shared by machines that may fail together, such as a rack. A host's replicas go to
     /// different zones where possible
     #[arg(long, env = "TESSEL_ZONE", value_name = "NAME")]
-    #[arg(value_parser = typed::word)]
-    #[serde(deserialize_with = "word_in_file")]
+    #[arg(value_parser = typed::name)]
+    #[serde(deserialize_with = "name_in_file")]
     pub zone: Option<String>,
     /// Listen beyond loopback without TLS. Whoever can reach the node can then do anything
-    #[arg(long, env = "TESSEL_INSECURE")]
-    pub insecure: bool,
+    #[arg(long, env = "TESSEL_INSECURE", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub insecure: Option<bool>,
     /// The file's key for `--tls`, which every command has.
     #[arg(skip)]
     #[serde(rename = "tls")]
@@ -141,18 +146,18 @@ impl Settings {
     }
 
     /// Fills in from `fallback` what is not set here.
-    pub fn or(self, fallback: Self) -> Self {
-        Self {
+    pub fn or(self, fallback: Self) -> Result<Self> {
+        Ok(Self {
             dir: self.dir.or(fallback.dir),
             listen: self.listen.or(fallback.listen),
             advertise: self.advertise.or(fallback.advertise),
-            new_address: self.new_address || fallback.new_address,
+            new_address: self.new_address.or(fallback.new_address),
             nodes: self.nodes.or(fallback.nodes),
-            peers: self.peers.or(fallback.peers),
-            join: self.join.or(fallback.join),
+            peers: listed(self.peers)?.or(listed(fallback.peers)?),
+            join: listed(self.join)?.or(listed(fallback.join)?),
             zone: self.zone.or(fallback.zone),
             machine: self.machine.or(fallback.machine),
-            insecure: self.insecure || fallback.insecure,
+            insecure: self.insecure.or(fallback.insecure),
             tls_folder: self.tls_folder.or(fallback.tls_folder),
             http: self.http.or(fallback.http),
             log_format: self.log_format.or(fallback.log_format),
@@ -161,7 +166,7 @@ impl Settings {
             reclaim_every: self.reclaim_every.or(fallback.reclaim_every),
             keep_outcomes: self.keep_outcomes.or(fallback.keep_outcomes),
             core: self.core.or(fallback.core),
-        }
+        })
     }
 
     pub fn dir(&self) -> Result<&Path> {
@@ -171,18 +176,34 @@ impl Settings {
     /// Whether an address that is not the folder's was meant as the node's new one.
     pub fn may_move(&self) -> bool {
         let is_named = self.listen.is_some() || self.advertise.is_some();
-        self.new_address || (is_named && (self.peers.is_some() || self.join.is_some()))
+        self.new_address == Some(true)
+            || (is_named && (self.peers.is_some() || self.join.is_some()))
     }
 
-    /// Makes each item of `peers` and `join` one address. That catches a mistyped one now, rather
-    /// than when the node first needs it.
-    pub fn split_lists(&mut self) -> Result<()> {
-        for list in [&mut self.peers, &mut self.join] {
-            let addresses = typed::addresses(&list.take().unwrap_or_default());
-            *list = Some(addresses.map_err(anyhow::Error::msg)?).filter(|it| !it.is_empty());
-        }
-        Ok(())
+    pub fn is_insecure(&self) -> bool {
+        self.insecure == Some(true)
     }
+}
+
+/// Keeps a flag from taking its value from an environment variable that is blank.
+pub fn ignore_blank_variable(flag: clap::Arg) -> clap::Arg {
+    match flag.get_env().and_then(std::env::var_os) {
+        Some(value) if value.to_string_lossy().trim().is_empty() => flag.env(None),
+        _ => flag,
+    }
+}
+
+/// The addresses in `list`, if it has any. A mistyped one is caught now, rather than when the node
+/// first needs it.
+fn listed(list: Option<Vec<String>>) -> Result<Option<Vec<String>>> {
+    let addresses = typed::addresses(&list.unwrap_or_default()).map_err(anyhow::Error::msg)?;
+    Ok(Some(addresses).filter(|it| !it.is_empty()))
+}
+
+fn advertised(text: &str) -> Result<String, String> {
+    let address = typed::address(text)?;
+    tessel_server::check_advertised(&address).map_err(|why| why.to_string())?;
+    Ok(address)
 }
 
 /// Checks a value of the file while it is read, so that an error has the value's line.
@@ -197,12 +218,16 @@ fn path_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<PathBuf>, 
     checked(value, typed::path)
 }
 
-fn word_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<String>, D::Error> {
-    checked(value, |text: String| typed::word(&text))
+fn name_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<String>, D::Error> {
+    checked(value, |text: String| typed::name(&text))
 }
 
 fn address_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<String>, D::Error> {
     checked(value, |text: String| typed::address(&text))
+}
+
+fn advertised_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<String>, D::Error> {
+    checked(value, |text: String| advertised(&text))
 }
 
 fn addresses_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<Vec<String>>, D::Error> {
@@ -278,7 +303,7 @@ mod tests {
     #[test]
     fn flags_override_the_file() {
         let file = parse("dir = 'a'\npeers = ['b:1']\nlog-limit = '8MiB'").unwrap();
-        let settings = Settings { dir: Some("c".into()), ..Settings::default() }.or(file);
+        let settings = Settings { dir: Some("c".into()), ..Settings::default() }.or(file).unwrap();
         assert_eq!(settings.dir, Some("c".into()));
         assert_eq!(settings.peers, Some(vec!["b:1".to_owned()]));
         assert_eq!(settings.log_limit, Some(ByteSize::mib(8)));
@@ -317,8 +342,7 @@ mod tests {
             assert_eq!(parse(&format!("peers = {list}\nmachine = 'm '")).unwrap(), clean);
         }
         let peers = Some(["a:1", " [::1]:2\r", ""].map(String::from).into());
-        let mut from_flags = Settings { peers, ..Settings::default() };
-        from_flags.split_lists().unwrap();
+        let from_flags = Settings { peers, ..Settings::default() }.or(Settings::default()).unwrap();
         assert_eq!(from_flags.peers, clean.peers);
     }
 
@@ -336,6 +360,9 @@ mod tests {
             ("dir = '~ann/a'", "only `~/` is expanded"),
             ("dir = 'a '", "has space around it"),
             ("dir = ''", "is empty"),
+            ("machine = ''", "is empty"),
+            ("zone = ' '", "is empty"),
+            ("advertise = '0.0.0.0:7400'", "cannot dial"),
             ("peers = ['a:1 b:2']", "`a:1 b:2` is not an address"),
             ("join = 'a:1;b:2'", "`a:1;b:2` is not an address"),
             ("peers = [7400]", "expected addresses"),

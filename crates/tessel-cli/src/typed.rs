@@ -20,9 +20,14 @@ pub fn lines(input: impl Read) -> impl Iterator<Item = Result<String>> {
     })
 }
 
-/// A name, without any space or carriage return around it.
+/// A word, without any space or carriage return around it.
 pub fn word(text: &str) -> Result<String, Infallible> {
     Ok(text.trim().into())
+}
+
+/// The name of a machine or a zone.
+pub fn name(text: &str) -> Result<String, &'static str> {
+    word(text).ok().filter(|name| !name.is_empty()).ok_or("the name is empty")
 }
 
 pub fn address(text: &str) -> Result<String, String> {

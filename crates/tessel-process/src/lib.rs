@@ -29,7 +29,7 @@ pub fn machine_identity() -> String {
 
 /// The [`machine_identity`], if the environment sets it.
 pub fn given_machine_identity() -> Option<String> {
-    std::env::var("TESSEL_MACHINE_ID").ok().filter(|name| !name.is_empty())
+    std::env::var("TESSEL_MACHINE_ID").ok().filter(|name| !name.trim().is_empty())
 }
 
 /// The machine's host name.

@@ -14,6 +14,20 @@ pub enum NodeError {
     /// The address is malformed, taken, or not this machine's.
     #[error("cannot listen on {0}: {1}")]
     Listen(String, Arc<io::Error>),
+    /// The address to advertise is malformed, or has a wildcard for its host or port.
+    #[error("others cannot dial `{0}`; advertise the HOST:PORT at which they reach this node")]
+    Undiallable(String),
+    /// A node that only its own machine can reach asked to join a cluster that has other machines.
+    #[error(
+        "this node's address, {own}, is on loopback, where the member at {other} cannot reach it; \
+         listen on, or advertise, an address that the cluster's other machines can reach"
+    )]
+    OnLoopback {
+        /// The joiner's address.
+        own: String,
+        /// The address of a member on another machine.
+        other: String,
+    },
     /// Without TLS, the node would obey anyone who can reach this address.
     #[error(
         "{0} can be reached from other machines, and there is no TLS; make certificates with \

@@ -40,7 +40,7 @@ pub use call::{CallError, fetch_map, in_parallel};
 pub use capacity::Memory;
 pub use error::NodeError;
 pub use founding::{FoundError, found_cluster, found_cluster_with};
-pub use listener::Listener;
+pub use listener::{Listener, check_advertised};
 pub use node::{Config, Node};
 pub use probe::{Line, Probe, in_plain_words};
 pub use restoring::Restoring;

@@ -1,7 +1,8 @@
 //! The sockets that a node listens on.
 
 use std::io;
-use std::net::{Shutdown, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr, UdpSocket};
+use std::num::NonZeroU16;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ pub struct Listener {
     pub(crate) identity: Option<&'static Identity>,
     local: SocketAddr,
     address: String,
+    is_advertised: bool,
 }
 
 /// A socket that stops listening when it is dropped.
@@ -110,6 +112,7 @@ impl Listener {
             identity: None,
             local,
             address: format!("{host}:{}", local.port()),
+            is_advertised: false,
         })
     }
 
@@ -124,7 +127,7 @@ impl Listener {
     /// Makes others reach the node at `address`, which may be a proxy's.
     #[must_use]
     pub fn advertise(self, address: String) -> Self {
-        Self { address, ..self }
+        Self { address, is_advertised: true, ..self }
     }
 
     /// Also listens on `port`, together with the other nodes of this machine, so that workers can be
@@ -146,6 +149,49 @@ impl Listener {
     pub fn local_addr(&self) -> SocketAddr {
         self.local
     }
+
+    /// Fails if the node's address is on loopback, and one of the `others` is not on this machine.
+    /// There the same address would mean another node, or none.
+    pub fn check_reachable_from(&self, others: &[String]) -> Result<(), NodeError> {
+        if self.is_on_loopback()
+            && let Some(other) = others.iter().find(|it| !it.is_empty() && !is_local(it))
+        {
+            return Err(NodeError::OnLoopback { own: self.address.clone(), other: other.clone() });
+        }
+        Ok(())
+    }
+
+    /// An advertised name is not looked up, since a machine's name often means loopback only to itself.
+    fn is_on_loopback(&self) -> bool {
+        match self.address.rsplit_once(':').filter(|_| self.is_advertised) {
+            Some((host, _)) => {
+                host == "localhost" || ip_of(host).is_some_and(|ip| ip.is_loopback())
+            }
+            None => self.local.ip().to_canonical().is_loopback(),
+        }
+    }
+}
+
+/// Fails unless `address` names one host and one port, as an advertised address must.
+pub fn check_advertised(address: &str) -> Result<(), NodeError> {
+    let is_host =
+        |host: &str| !host.is_empty() && ip_of(host).is_none_or(|ip| !ip.is_unspecified());
+    match address.trim().rsplit_once(':') {
+        Some((host, port)) if is_host(host) && port.parse::<NonZeroU16>().is_ok() => Ok(()),
+        _ => Err(NodeError::Undiallable(address.into())),
+    }
+}
+
+fn ip_of(host: &str) -> Option<IpAddr> {
+    host.trim_matches(['[', ']']).parse().ok().map(|ip: IpAddr| ip.to_canonical())
+}
+
+/// Whether the host in `address` shares this process's loopback. Only then can a socket be bound to it.
+fn is_local(address: &str) -> bool {
+    system::resolve(address).into_iter().flatten().any(|mut place| {
+        place.set_port(0);
+        UdpSocket::bind(place).is_ok()
+    })
 }
 
 fn listen(address: &SockAddr, is_shared: bool) -> io::Result<Listening> {

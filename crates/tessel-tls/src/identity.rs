@@ -23,13 +23,18 @@ pub const FOLDER_VARIABLE: &str = "TESSEL_TLS";
 
 static IDENTITY: OnceLock<Option<Identity>> = OnceLock::new();
 
+/// The folder that `$TESSEL_TLS` names, unless it is unset or blank.
+pub fn folder_in_environment() -> Option<PathBuf> {
+    let folder = env::var_os(FOLDER_VARIABLE)?;
+    (!folder.to_string_lossy().trim().is_empty()).then(|| folder.into())
+}
+
 /// This process's identity: the one given to [`use_identity`], or else the one in `$TESSEL_TLS`.
 pub fn identity() -> Result<Option<&'static Identity>, FolderError> {
     if let Some(chosen) = IDENTITY.get() {
         return Ok(chosen.as_ref());
     }
-    let folder = env::var_os(FOLDER_VARIABLE).filter(|folder| !folder.is_empty());
-    let found = folder.map(|folder| Identity::read(folder.as_ref())).transpose()?;
+    let found = folder_in_environment().map(|folder| Identity::read(&folder)).transpose()?;
     Ok(IDENTITY.get_or_init(|| found).as_ref())
 }
 

@@ -15,7 +15,9 @@ mod session;
 mod stream;
 
 pub use authority::Authority;
-pub use identity::{FOLDER_VARIABLE, FolderError, Identity, identity, role_of, use_identity};
+pub use identity::{
+    FOLDER_VARIABLE, FolderError, Identity, folder_in_environment, identity, role_of, use_identity,
+};
 pub use session::{Session, TlsError};
 pub use stream::Stream;
 use tessel_wire::Role;

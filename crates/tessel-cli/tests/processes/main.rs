@@ -34,6 +34,7 @@ mod recovery;
 mod releases;
 mod replacements;
 mod rig;
+mod settings;
 mod siblings;
 mod starting;
 mod stranded;

@@ -90,7 +90,7 @@ impl NodeOptions {
 
     /// Accepts workers and other nodes at this `host:port`. Port 0 takes the last run's if it is
     /// free, and otherwise any. By default a node that joins listens on loopback, and a lone one
-    /// not at all.
+    /// not at all. A node on loopback cannot join a cluster that has members on other machines.
     ///
     /// A fixed address stands for its node: an emptied folder that joins with it is taken to be the
     /// same member, and is rebuilt from the followers.
@@ -159,8 +159,22 @@ impl NodeOptions {
     }
 
     async fn make_member(self) -> Step<Start> {
+        self.check()?;
         let start = unblock(move || Start::prepare(self)).await?;
         if start.must_join() { start.join().await } else { Ok(start) }
+    }
+
+    /// Refuses what would take effect wrongly. All nodes with an empty name would count as one machine.
+    fn check(&self) -> Step<()> {
+        for (what, name) in [("machine", &self.machine), ("zone", &self.zone)] {
+            if name.as_ref().is_some_and(|name| name.trim().is_empty()) {
+                return Err(format!("the name of the {what} is empty").into());
+            }
+        }
+        if self.folder.as_os_str().is_empty() {
+            return Err("the folder's path is empty".into());
+        }
+        Ok(self.advertise.as_deref().map_or(Ok(()), tessel_server::check_advertised)?)
     }
 
     fn bind(&self, before: Option<&Member>) -> Step<Option<Listener>> {
@@ -245,6 +259,7 @@ impl Start {
     async fn join(mut self) -> Step<Self> {
         let seed = Tessel::connect(&self.options.seeds).await?;
         if self.folder.membership().is_none() {
+            self = self.check_reachable(&*seed.map().await?).await?;
             let fixed_address = self.options.has_fixed_address();
             let returning = directory::return_unaided(&seed, &self.member, fixed_address).await?;
             if let Some((Enrolment { node, token, founded }, map)) = returning {
@@ -263,6 +278,16 @@ impl Start {
         let map = directory::record(&seed, identity.node, &self.member).await?;
         seed.close().await;
         self.enrol(identity, map, Vec::new()).await
+    }
+
+    async fn check_reachable(self, map: &ClusterMap) -> Step<Self> {
+        let staying = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
+        let others = Vec::from_iter(staying.map(|(_, member)| member.address.clone()));
+        unblock(move || {
+            self.listener.iter().try_for_each(|it| it.check_reachable_from(&others))?;
+            Ok(self)
+        })
+        .await
     }
 
     async fn enrol(mut self, me: Identity, map: ClusterMap, founded: Vec<HostId>) -> Step<Self> {
