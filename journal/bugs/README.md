@@ -84,6 +84,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Transactions in the clients
 
+- [A worker kept a copied variable's lost value after an override](copied-value-outlived-an-override.md) **(safety)**
+- [A worker kept reading a copy that an override had lost](copy-lost-by-an-override.md).
 - [A timeout around `gather` hid an applied take](timeout-hides-a-deferred-take.md).
 - [A timeout around `gather` hid a commit whose actions were running](timeout-hides-a-commit-with-actions.md).
 - [A timeout of asyncio or gevent was lost with a retry](cancellation-lost-with-a-retry.md).
@@ -193,6 +195,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Security and hostile callers
 
+- [An empty `TESSEL_TLS` turned the file's TLS off](empty-tls-variable.md)
+- [`TESSEL_INSECURE=false` did not override the file](switch-could-not-be-turned-off.md)
 - [A worker could act for another session](forged-session.md) **(safety)**
 - [A made-up chain of certificates froze a node](long-certificate-chain.md)
 - [One value made `/metrics` exhaust a node's memory](metrics-exhaust-memory.md)
@@ -216,6 +220,9 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Starting, joining and removing nodes
 
+- [An empty machine name made all machines one](empty-machine-name.md) **(safety)**
+- [A node on another machine joined with a loopback address](joiner-on-loopback.md).
+- [`tessel drain` never gave up once no node answered](drain-waited-for-a-dead-cluster.md).
 - [`tessel remove` succeeded without removing its node](remove-succeeds-without-removing.md).
 - [`tessel remove` waited for ever for a move to a lost node](move-to-a-lost-node.md).
 - [Commands waited for ever for a move that could not end](commands-wait-for-a-stuck-move.md).
