@@ -34,6 +34,8 @@ pub use self::write::write;
 /// raise the number if they change the meaning of any.
 const TITLE: &str = "tessel_dump";
 const VERSION: u64 = 1;
+/// The key of a line that names the format which the rest of the dump needs.
+const NEEDS: &str = "needs";
 
 /// The version of everything that is read but items, and the lengths that count them.
 const FIRST: Timestamp = Timestamp(1);

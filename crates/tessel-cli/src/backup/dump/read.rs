@@ -12,14 +12,16 @@ use serde_json::json;
 use tessel::{Id, binding};
 use tessel_wire::jobs::{bag_of, dead_letters_of};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Cell, ClusterId, Content, Delivery, HostId, Shape, Timestamp, Value, VarId};
+use tessel_wire::{
+    Cell, ClusterId, Content, Delivery, Format, HostId, Shape, Timestamp, Value, VarId,
+};
 
 use super::jobs::Queues;
 use super::lines::Lines;
 use super::maps::Maps;
 use super::outline::{Outline, Room};
 use super::values::{Values, handles_in, natural, take_schedule, value_in, variable, within_limit};
-use super::{FIRST, Line, TITLE, VERSION, field};
+use super::{FIRST, Line, NEEDS, TITLE, VERSION, field};
 use crate::json::text;
 use crate::output::counted;
 
@@ -142,6 +144,16 @@ impl Reader {
             self.refer_to(&[id.variable()]);
             let sharers = self.names.entry(binding::index_of_name(name)?).or_default();
             ensure!(sharers.insert(name.into(), id).is_none(), "that name is given twice");
+        } else if let Some(format) = line.remove(NEEDS) {
+            let numbers = text(&format)?.split_once('.');
+            let needed = numbers.and_then(|(major, minor)| {
+                Some(Format::of_release(major.parse().ok()?, minor.parse().ok()?))
+            });
+            let why = line.remove("since").unwrap_or_default();
+            ensure!(
+                needed.is_some_and(|it| it <= Format::NEWEST),
+                "it needs release {format}, since {why}"
+            );
         } else {
             let end =
                 line.remove("end").context("it has none of `create`, `in`, `name` and `end`")?;

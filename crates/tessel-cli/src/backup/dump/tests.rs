@@ -359,3 +359,28 @@ fn a_dump_for_an_older_release_names_what_that_cannot_hold() {
         assert!(format!("{:#}", rewritten(mutations, true).unwrap_err()).contains(what));
     }
 }
+
+#[test]
+fn a_dump_with_data_of_format_0_4_has_a_line_that_release_0_3_refuses() {
+    let forward =
+        r#"{"create":"1.a.1","kind":"array","len":0,"value":{"$ref":"spread-var-array:1.a.9:5"}}"#;
+    let mutations = read(dump(&[forward]).as_bytes()).unwrap().0;
+    let text = rewritten(mutations.clone(), false).unwrap();
+    assert!(text.contains(r#"{"needs":"0.4","#) && read(text.as_bytes()).unwrap().0 == mutations);
+    assert!(refusal(text.replace("0.4", "9.9")).starts_with("line 2 of dump: it needs release"));
+}
+
+#[test]
+fn the_jobs_of_a_queue_that_has_had_only_puts_keep_their_ids() {
+    let with_root = |root| {
+        let (letters, bag) =
+            (r#"{"create":"1.a.1","kind":"queue"}"#, r#"{"create":"1.a.2","kind":"bag"}"#);
+        let text = dump(&[letters, bag, r#"{"in":"1.a.2","value":7}"#, root]);
+        rewritten(read(text.as_bytes()).unwrap().0, false).unwrap()
+    };
+    assert!(
+        with_root(r#"{"create":"1.a.3","kind":"cell","raw":"","refs":["1.a.1","1.a.2"]}"#)
+            .contains(r##""job":"#2""##)
+    );
+    assert!(with_root("").contains(r#".2","value":7}"#));
+}

@@ -8,14 +8,15 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
 use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
-use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, dead_letters_of, with_tries};
+use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, dead_letters_of, root_content, with_tries};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Delivery, Format, HostId, Key, Shape, Value, VarId, WallTime, expiry};
 
 use super::records::Counts;
 use super::values::{Values, put_schedule};
-use super::{Line, TITLE, VERSION, jobs};
+use super::{Line, NEEDS, TITLE, VERSION, jobs};
 use crate::backup::needs::Needs;
+use crate::output::note;
 
 /// The last line is written only if every part could be read.
 pub fn write(
@@ -33,17 +34,33 @@ pub fn write(
         counts: Counts::default(),
         work_queues: HashSet::new(),
         letters: HashMap::new(),
+        unsorted: BTreeMap::new(),
         dead: BTreeMap::new(),
         dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
-    let mut needs = Needs::within(if as_dates { Format::V0_2 } else { Format::NEWEST });
+    let mut needs = Needs::within(if as_dates { Format::V0_2 } else { Format::V0_3 });
+    let mut is_marked = false;
     for part in parts {
         for mutation in part?.1 {
-            needs.check(&mutation).context("the dump is not complete")?;
+            match needs.check(&mutation) {
+                Err(why) if as_dates => return Err(why.context("the dump is not complete")),
+                // An older release refuses this line, and so cannot restore the rest wrongly.
+                Err(why) if !std::mem::replace(&mut is_marked, true) => {
+                    note(format_args!("No older release can restore this dump, since {why}."));
+                    writer.line(
+                        json!({ NEEDS: Format::NEWEST.to_string(), "since": why.to_string() }),
+                        None,
+                    )?;
+                }
+                _ => {}
+            }
             writer.mutation(mutation)?;
         }
     }
+    Vec::from_iter(writer.unsorted.keys().copied())
+        .into_iter()
+        .try_for_each(|it| writer.sort_out(it, None))?;
     for (letter, (line, job)) in std::mem::take(&mut writer.dead) {
         // A job whose letter has been taken is gone.
         if writer.letters.get(&letter.var).is_some_and(|it| it.binary_search(&letter.index).is_ok())
@@ -65,6 +82,8 @@ struct Writer<W: Write> {
     work_queues: HashSet<VarId>,
     /// The indexes of the items in each queue, since any may be a work queue's dead letters.
     letters: HashMap<VarId, Vec<u64>>,
+    /// The items of each host's latest bag, if that may be a work queue's. The next variable will tell.
+    unsorted: BTreeMap<HostId, Vec<(Key, Value)>>,
     /// The lines of dead jobs. They come last, in the order of their letters, which may be equal.
     dead: BTreeMap<Key, (Json, Value)>,
     /// If delays and leases are written as dates, the end of the second in which the state was taken.
@@ -75,6 +94,7 @@ impl<W: Write> Writer<W> {
     fn mutation(&mut self, mutation: Mutation) -> Result<()> {
         match mutation {
             Mutation::Create(var, shape, _) => {
+                self.sort_out(var.host, Some(&shape))?;
                 self.shapes.insert(var.host, shape.clone());
                 if matches!(shape, Shape::Queue { capacity: None }) {
                     self.letters.insert(var, Vec::new());
@@ -85,18 +105,34 @@ impl<W: Write> Writer<W> {
             Mutation::Cells(first, cells) => (first.index..)
                 .zip(cells)
                 .try_for_each(|(index, cell)| self.cell(first.var.at(index), cell.content)),
-            Mutation::Item(Key { var, index }, Some(item)) if self.work_queues.contains(&var) => {
-                self.job(var.at(JobKey::Generated.at(index)), Job::of_item(index, &item))
+            Mutation::Item(key, Some(item))
+                if self.shapes.get(&key.host()) == Some(&Shape::Bag)
+                    && self.letters.contains_key(&dead_letters_of(key.var))
+                    && !self.work_queues.contains(&key.var) =>
+            {
+                self.unsorted.entry(key.host()).or_default().push((key, item));
+                Ok(())
             }
-            Mutation::Item(key, Some(item)) => {
-                if let Some(indexes) = self.letters.get_mut(&key.var) {
-                    indexes.push(key.index);
-                }
-                self.line(json!({ "in": key.var.to_string() }), Some(Content::Value(item)))
-            }
+            Mutation::Item(key, Some(item)) => self.item(key, item),
             Mutation::TimestampBound(_) => Ok(()),
             other => bail!("a dump has no line for {other:?}"),
         }
+    }
+
+    /// Writes a host's unsorted items. They are jobs if the `next` variable is their work queue's root.
+    fn sort_out(&mut self, host: HostId, next: Option<&Shape>) -> Result<()> {
+        let items = self.unsorted.remove(&host).unwrap_or_default();
+        let bag = items.first().map(|it| it.0.var);
+        self.work_queues.extend(bag.filter(|&bag| next == Some(&Shape::One(root_content(bag)))));
+        items.into_iter().try_for_each(|(key, item)| self.item(key, item))
+    }
+
+    fn item(&mut self, Key { var, index }: Key, item: Value) -> Result<()> {
+        if self.work_queues.contains(&var) {
+            return self.job(var.at(JobKey::Generated.at(index)), Job::of_item(index, &item));
+        }
+        self.letters.entry(var).and_modify(|indexes| indexes.push(index));
+        self.line(json!({ "in": var.to_string() }), Some(Content::Value(item)))
     }
 
     fn create(&mut self, var: VarId, shape: Shape) -> Result<()> {
