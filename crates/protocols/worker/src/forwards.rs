@@ -63,9 +63,7 @@ impl Forwards {
     ) -> Result<Option<(VarId, Arc<Moved>)>, Error> {
         let whole = match self.get(part) {
             Some(known) => Some(known.whole),
-            None => {
-                value_in(read(part.at(FORWARD)).await?).and_then(|it| it.refs().first().copied())
-            }
+            None => target_of(read(part.at(FORWARD)).await?),
         };
         let Some(whole) = whole else { return Ok(None) };
         let moved = value_in(read(whole.head()).await?).as_ref().and_then(Moved::stored_in);
@@ -90,15 +88,23 @@ impl Worker {
         }
     }
 
+    /// The array that `var` is a forward to, if it is one.
+    pub async fn forward_of(&self, var: VarId) -> Result<Option<VarId>, Error> {
+        Ok(target_of(self.look_at(var.at(FORWARD)).await?))
+    }
+
+    /// Reads one cell, outside any transaction.
+    pub(super) async fn look_at(&self, key: Key) -> Result<Option<Seen>, Error> {
+        let ask = Ask { key, want: Want::Exact, lock: Lock::None };
+        Ok(match self.ask(key.host(), Query::ConfirmedRead(vec![ask])).await? {
+            Answer::Read { mut seen, .. } => seen.pop(),
+            _ => None,
+        })
+    }
+
     /// Whether an attempt that `used` these forwards, and found `var` missing, would now find its elements.
     pub(super) async fn is_forwarded(&self, used: &Forwards, var: VarId) -> Result<bool, Error> {
-        let read = |key: Key| async move {
-            let ask = Ask { key, want: Want::Exact, lock: Lock::None };
-            Ok(match self.ask(key.host(), Query::ConfirmedRead(vec![ask])).await? {
-                Answer::Read { mut seen, .. } => seen.pop(),
-                _ => None,
-            })
-        };
+        let read = |key| self.look_at(key);
         let Some((whole, moved)) = used.news(var, read).await? else { return Ok(false) };
         lock(&self.0.forwards.forwards).add(whole, &moved);
         self.0.forwards.is_needed.store(true, Ordering::Release);
@@ -161,4 +167,8 @@ impl Tx {
 
 fn value_in(seen: Option<Seen>) -> Option<Value> {
     if let Found::Value(value) = seen?.found { Some(value) } else { None }
+}
+
+fn target_of(forward: Option<Seen>) -> Option<VarId> {
+    value_in(forward)?.refs().first().copied()
 }

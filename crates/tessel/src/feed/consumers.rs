@@ -10,7 +10,7 @@ use tessel_wire::{ClusterId, Value};
 use tessel_worker::Standing;
 
 use super::Position;
-use super::selection::{Digest, Digests, Selection};
+use super::selection::Digest;
 use crate::{Attempt, Error, Result, TVar, Tessel, Tx};
 
 /// The name of a consumer's variable is this, and then the consumer's own.
@@ -31,10 +31,6 @@ pub enum Loss {
     TakenOver,
     #[error("its saved position is {0}, and cannot go back")]
     Saved(Position),
-    #[error(
-        "a collection that it follows has been spread anew; drop it, and start again from a snapshot"
-    )]
-    Respread,
     #[error(
         "it was made to follow other variables; open it with those, or drop it and start again from a snapshot"
     )]
@@ -98,18 +94,17 @@ impl Bookmark {
         tessel: &Tessel,
         name: &str,
         terms: Terms,
-        selection: &Selection,
+        selection: Digest,
     ) -> Result<(Self, [wire::Position; 2])> {
-        let (path, digests) = (path_of(name)?, selection.digests());
+        let path = path_of(name)?;
         let take = |start| {
             let path = path.clone();
-            tessel.atomically(async move |tx: &Tx| Self::take(tx, &path, start, digests).await)
+            tessel.atomically(async move |tx: &Tx| Self::take(tx, &path, start, selection).await)
         };
         if let Some(opened) = take(None).await? {
             return Ok(opened);
         }
-        let start =
-            Position::new(tessel.cluster(), subscribe(tessel, name, terms, selection).await?);
+        let start = Position::new(tessel.cluster(), subscribe(tessel, name, terms).await?);
         match take(Some(start)).await {
             Ok(opened) => Ok(opened.expect("it makes a consumer that is missing")),
             Err(error) => Err(withdraw(tessel, name, error).await),
@@ -120,7 +115,7 @@ impl Bookmark {
         tx: &Tx,
         path: &str,
         start: Option<Position>,
-        digests: Digests,
+        selection: Digest,
     ) -> Attempt<Option<(Self, [wire::Position; 2])>> {
         let var = match (find(tx, path).await?, start) {
             (Some(var), _) => var,
@@ -129,7 +124,7 @@ impl Bookmark {
                 let var = tx.var(Saved {
                     tessel_feed_position: at,
                     quiet_until: at,
-                    selection: digests.own,
+                    selection,
                     openings: 0,
                 })?;
                 tx.register(path, &var).await.map(|()| var)?
@@ -137,8 +132,9 @@ impl Bookmark {
         };
         let saved = reopen(tx, &var).await?;
         let range = saved.range(tx.welcome.cluster)?;
-        digests.check(saved.selection).map_err(Error::FeedLost)?;
-        var.write(tx, Saved { selection: digests.own, ..saved })?;
+        if saved.selection.chosen != selection.chosen {
+            return Err(Error::FeedLost(Loss::OtherVariables).into());
+        }
         Ok(Some((Self { var, opening: saved.openings }, range)))
     }
 
@@ -187,18 +183,8 @@ impl Bookmark {
 }
 
 /// Has the hosts keep their changes for a new consumer, and returns where it starts.
-pub(super) async fn subscribe(
-    tessel: &Tessel,
-    name: &str,
-    terms: Terms,
-    selection: &Selection,
-) -> Result<wire::Position> {
-    let subscribe = async {
-        let start = tessel.link().worker.subscribe(name, terms).await.map_err(Error::from_core)?;
-        // The feed would not show a spread that has ended since the parts were read.
-        selection.check_parts(tessel).await.map(|()| start)
-    };
-    match subscribe.await {
+pub(super) async fn subscribe(tessel: &Tessel, name: &str, terms: Terms) -> Result<wire::Position> {
+    match tessel.link().worker.subscribe(name, terms).await.map_err(Error::from_core) {
         Err(error) => Err(withdraw(tessel, name, error).await),
         start => start,
     }

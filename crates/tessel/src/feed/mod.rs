@@ -77,7 +77,6 @@ pub struct Feed(Arc<Shared>);
 struct Shared {
     tessel: Tessel,
     name: String,
-    selection: Selection,
     /// A temporary consumer has none.
     bookmark: Option<Bookmark>,
     reader: Mutex<Reader>,
@@ -86,6 +85,9 @@ struct Shared {
 }
 
 struct Reader {
+    selection: Selection,
+    /// Whether the selection and the follower have the parts that were in use at the follower's position.
+    is_placed: bool,
     follower: Follower,
     ready: VecDeque<wire::Transaction>,
     /// The last transaction that was returned, or else the saved position that reading began with.
@@ -98,10 +100,20 @@ struct Reader {
 }
 
 impl Reader {
-    fn new(follower: Follower, returned: wire::Position) -> Self {
+    fn new(selection: Selection, follower: Follower, returned: wire::Position) -> Self {
         let (saved, now, ready) = (follower.position(), Instant::now(), VecDeque::new());
         let (trim_at, interval) = (now + TRIM_INTERVAL, BUSY_INTERVAL);
-        Self { follower, ready, returned, saved, trim_at, poll_at: now, interval }
+        Self {
+            selection,
+            is_placed: false,
+            follower,
+            ready,
+            returned,
+            saved,
+            trim_at,
+            poll_at: now,
+            interval,
+        }
     }
 }
 
@@ -125,18 +137,19 @@ impl Tessel {
         let terms = Terms { keep_bytes, is_temporary: options.name.is_none() };
         let (name, bookmark, [saved, start]) = match options.name {
             Some(name) => {
-                let (bookmark, range) = Bookmark::open(self, &name, terms, &selection).await?;
+                let (bookmark, range) =
+                    Bookmark::open(self, &name, terms, selection.digest()).await?;
                 (name, Some(bookmark), range)
             }
             None => {
                 let name = format!("temporary-{:016x}", crate::link::random());
-                let start = consumers::subscribe(self, &name, terms, &selection).await?;
+                let start = consumers::subscribe(self, &name, terms).await?;
                 (name, None, [start; 2])
             }
         };
-        let reader = Reader::new(self.link().worker.follow(&name, selection.vars(), start), saved);
+        let reader = Reader::new(selection, self.link().worker.follow(&name, None, start), saved);
         let (tessel, reader, position) = (self.clone(), reader.into(), start.into());
-        Ok(Feed(Arc::new(Shared { tessel, name, selection, bookmark, reader, position })))
+        Ok(Feed(Arc::new(Shared { tessel, name, bookmark, reader, position })))
     }
 }
 
@@ -163,13 +176,13 @@ impl Feed {
 
     /// As [`next`](Self::next), but it asks the hosts at most once, and so may return none.
     pub async fn poll(&self) -> Result<Vec<Transaction>> {
-        self.poll_as(|it| changes::decode(it, &self.0.selection, self.0.tessel.cluster())).await
+        self.poll_as(|it, selection| changes::decode(it, selection, self.0.tessel.cluster())).await
     }
 
     /// As [`poll`](Self::poll), with the changes as hosts store them, and the position after them.
     #[doc(hidden)]
     pub async fn poll_stored(&self) -> Result<(Vec<wire::Transaction>, wire::Position)> {
-        Ok((self.poll_as(Some).await?, *self.0.position.lock()))
+        Ok((self.poll_as(|it, _| Some(it)).await?, *self.0.position.lock()))
     }
 
     /// Every transaction up to this position has been returned. It advances while nothing changes, too.
@@ -210,15 +223,17 @@ impl Feed {
     /// kept in another database, beside the changes that it covers. A position that the cluster has not
     /// given, or has lost, fails with [`Error::FeedLost`].
     pub async fn seek(&self, position: Position) -> Result<()> {
-        let (Shared { tessel, name, selection, .. }, mut reader) =
-            (&*self.0, self.0.reader.lock().await);
-        selection.check_parts(tessel).await?;
+        let (Shared { tessel, name, .. }, mut reader) = (&*self.0, self.0.reader.lock().await);
         self.check_given(position).await?;
         let [saved, start] = match &self.0.bookmark {
             Some(bookmark) => bookmark.save(tessel, position).await?,
             None => [position.within(tessel.cluster())?; 2],
         };
-        *reader = Reader::new(tessel.link().worker.follow(name, selection.vars(), start), saved);
+        *reader = Reader::new(
+            reader.selection.clone(),
+            tessel.link().worker.follow(name, None, start),
+            saved,
+        );
         *self.0.position.lock() = start;
         Ok(())
     }
@@ -253,7 +268,10 @@ impl Feed {
         self.0.bookmark.as_ref().ok_or_else(|| Error::Misuse(why.into()))
     }
 
-    async fn poll_as<T>(&self, convert: impl Fn(wire::Transaction) -> Option<T>) -> Result<Vec<T>> {
+    async fn poll_as<T>(
+        &self,
+        convert: impl Fn(wire::Transaction, &Selection) -> Option<T>,
+    ) -> Result<Vec<T>> {
         let reader = &mut *self.0.reader.lock().await;
         if reader.ready.is_empty() {
             match self.fetch(reader).await {
@@ -262,15 +280,19 @@ impl Feed {
                 Err(error) => return Err(self.trim(reader).await.err().unwrap_or(error)),
             }
         }
-        let selection = &self.0.selection;
-        reader.ready.front().map_or(Ok(()), |first| selection.outlasts(first))?;
+        if let Some(switch) = reader.ready.pop_front_if(|it| reader.selection.is_switch(it)) {
+            reader.follower =
+                self.0.tessel.link().worker.follow(&self.0.name, None, switch.position);
+            (reader.is_placed, reader.ready) = (false, VecDeque::new());
+        }
+        let selection = &reader.selection;
         let (mut converted, mut changes, mut position) =
             (Vec::new(), 0, reader.follower.position());
         while changes < CHANGES_AT_ONCE
-            && let Some(next) = reader.ready.pop_front_if(|it| selection.outlasts(it).is_ok())
+            && let Some(next) = reader.ready.pop_front_if(|it| !selection.is_switch(it))
         {
             (changes, position) = (changes + next.changes.len(), next.position);
-            converted.extend(convert(next).inspect(|_| reader.returned = position));
+            converted.extend(convert(next, selection).inspect(|_| reader.returned = position));
         }
         *self.0.position.lock() =
             if reader.ready.is_empty() { reader.follower.position() } else { position };
@@ -284,6 +306,12 @@ impl Feed {
         if reader.trim_at <= began {
             reader.trim_at = began + TRIM_INTERVAL;
             self.trim(reader).await?;
+        }
+        if !reader.is_placed {
+            let (Shared { tessel, name, .. }, position) = (&*self.0, reader.follower.position());
+            reader.selection = reader.selection.at(tessel, name, [reader.saved, position]).await?;
+            reader.follower = tessel.link().worker.follow(name, reader.selection.vars(), position);
+            reader.is_placed = true;
         }
         reader.ready = reader.follower.poll(reader.saved).await.map_err(Error::from_core)?.into();
         reader.interval = match reader.ready.is_empty() {

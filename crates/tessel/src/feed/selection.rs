@@ -1,14 +1,17 @@
 //! What a feed follows: from the handles that a program has chosen, to the variables that hosts know.
+//!
+//! Those change when a collection is spread anew. So a reader [finds them](Selection::at) for the position at which
+//! it starts, and again after each such **switch**.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tessel_wire::{VarId, feed as wire, frame};
-use tessel_worker::{Copies, WorkQueue};
+use tessel_wire::forward::Moved;
+use tessel_wire::{Key, VarId, feed as wire, frame};
+use tessel_worker::{Copies, WorkQueue, Worker};
 use twox_hash::XxHash64;
 
-use super::Loss;
-use crate::kinds::respread::read_layout;
+use crate::kinds::respread::{can_be_respread, layout_in, read_layout};
 use crate::{AnyHandle, Attempt, Error, Id, Kind, Result, Tessel, Tx};
 
 /// How a stored variable belongs to a chosen one.
@@ -24,14 +27,13 @@ impl Role {
     pub const WHOLE: Self = Self::Part { place: 0, of: 1 };
 }
 
+#[derive(Clone)]
 pub(super) struct Selection {
     /// They keep the chosen variables alive.
     handles: BTreeMap<Id, AnyHandle>,
     roles: BTreeMap<VarId, Vec<(Id, Role)>>,
     /// The variables that list the parts of the chosen collections.
     lists: BTreeSet<VarId>,
-    /// For each copy that is followed, its variable's first copy, which release 0.3 followed instead.
-    first_copies: BTreeMap<VarId, VarId>,
     pub has_everything: bool,
 }
 
@@ -39,24 +41,15 @@ impl Selection {
     pub async fn of(tessel: &Tessel, handles: Vec<AnyHandle>, everything: bool) -> Result<Self> {
         let handles = BTreeMap::from_iter(handles.into_iter().map(|it| (it.id(), it)));
         let mut roles = BTreeMap::<_, Vec<_>>::new();
-        let mut first_copies = BTreeMap::new();
         for (id, handle) in handles.clone() {
-            if id.kind == Kind::Copied {
-                let [own, first] =
-                    tessel.atomically(async move |tx| copies_of(tx, &handle).await).await?;
-                roles.entry(own).or_default().push((id, Role::Cell(0)));
-                first_copies.insert(own, first);
-                continue;
-            }
             for (var, role) in
                 tessel.atomically(async move |tx| stored_in(tx, &handle).await).await?
             {
                 roles.entry(var).or_default().push((id, role));
             }
         }
-        let lists = handles.keys().filter(|id| can_be_respread(id.kind)).map(|id| id.var).collect();
         let has_everything = everything || handles.is_empty();
-        Ok(Self { has_everything, handles, roles, lists, first_copies })
+        Ok(Self { has_everything, handles, roles, lists: BTreeSet::new() })
     }
 
     /// The variables to ask the hosts for, or `None` for all.
@@ -64,23 +57,45 @@ impl Selection {
         (!self.has_everything).then(|| self.roles.keys().chain(&self.lists).copied().collect())
     }
 
-    /// Fails if this transaction has given a chosen collection new parts.
-    pub fn outlasts(&self, transaction: &wire::Transaction) -> Result<()> {
-        let is_switch = |it: &wire::Change| matches!(it, wire::Change::Cell { key, .. } if self.lists.contains(&key.var));
-        match transaction.changes.iter().any(is_switch) {
-            true => Err(Error::FeedLost(Loss::Respread)),
-            false => Ok(()),
+    /// The same selection, with the parts that were in use at the second of these positions. The first is the
+    /// consumer's saved position.
+    pub async fn at(
+        &self,
+        tessel: &Tessel,
+        name: &str,
+        range: [wire::Position; 2],
+    ) -> Result<Self> {
+        let (mut placed, mut roles) = (self.clone(), BTreeMap::new());
+        for &id in self.handles.keys() {
+            let found = spread_in(&tessel.link().worker, id, name, range).await;
+            if let Some((list, parts)) = found.map_err(Error::from_core)? {
+                placed.lists.insert(list);
+                roles.insert(id, parts);
+            }
         }
+        placed.roles.retain(|_, old| {
+            old.retain(|(id, _)| !roles.contains_key(id));
+            !old.is_empty()
+        });
+        for (id, parts) in roles {
+            parts
+                .into_iter()
+                .for_each(|(var, role)| placed.roles.entry(var).or_default().push((id, role)));
+        }
+        Ok(placed)
     }
 
-    /// Fails if a chosen collection has other parts by now.
-    pub async fn check_parts(&self, tessel: &Tessel) -> Result<()> {
-        let spread = self.handles.values().filter(|it| can_be_respread(it.kind()));
-        let now = Self::of(tessel, spread.cloned().collect(), false).await?;
-        match now.roles.keys().all(|var| self.roles.contains_key(var)) {
-            true => Ok(()),
-            false => Err(Error::FeedLost(Loss::Respread)),
-        }
+    /// Whether this transaction gives new parts to a chosen collection, or to the array of a chosen element.
+    pub fn is_switch(&self, wire::Transaction { changes, .. }: &wire::Transaction) -> bool {
+        use wire::Change::{Cell, Free, Other};
+        let is_created =
+            |var| changes.iter().any(|it| matches!(*it, Other(other, _) if other == var));
+        changes.iter().any(|change| match *change {
+            Cell { key, .. } => self.lists.contains(&key.var),
+            // Nothing tells an element's array until its part has become a forward.
+            Free(var, _) => self.roles.contains_key(&var) && is_created(var),
+            _ => false,
+        })
     }
 
     /// The chosen variables that `var` belongs to.
@@ -88,52 +103,44 @@ impl Selection {
         self.roles.get(&var).map_or(&[], Vec::as_slice)
     }
 
-    pub fn digests(&self) -> Digests {
+    pub fn digest(&self) -> Digest {
         let ids = self.handles.keys().filter(|_| !self.has_everything);
         let chosen = ids.fold(0, |seed, id| XxHash64::oneshot(seed, id.to_string().as_bytes()));
-        let digest = |vars: Option<BTreeSet<VarId>>| Digest {
-            chosen: chosen as u32,
-            stored: XxHash64::oneshot(0, &frame::encode(&vars)) as u32,
-        };
-        let first_copy = |var| self.first_copies.get(&var).copied().unwrap_or(var);
-        Digests {
-            own: digest(self.vars()),
-            of_0_3: digest(self.vars().map(|vars| vars.into_iter().map(first_copy).collect())),
-            has_parts: !self.lists.is_empty(),
-        }
+        let stored = XxHash64::oneshot(0, &frame::encode(&self.vars()));
+        Digest { chosen: chosen as u32, stored: stored as u32 }
     }
 }
 
-/// It is equal for selections that have the same changes.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// What a consumer records of the selection that it was made for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Digest {
-    chosen: u32,
+    /// It is equal for selections of the same variables.
+    pub chosen: u32,
+    /// Only clients of 0.3 compare this.
     stored: u32,
 }
 
-/// What a selection is compared by, with the one that a consumer was made for.
-#[derive(Clone, Copy)]
-pub(super) struct Digests {
-    pub own: Digest,
-    of_0_3: Digest,
-    has_parts: bool,
-}
-
-impl Digests {
-    pub fn check(self, saved: Digest) -> Result<(), Loss> {
-        if saved.chosen != self.own.chosen {
-            Err(Loss::OtherVariables)
-        } else if self.has_parts && ![self.own, self.of_0_3].contains(&saved) {
-            Err(Loss::Respread)
-        } else {
-            Ok(())
-        }
+/// The variable that lists the parts of `id`, and where `id` was stored at the end of `range`. It gives nothing
+/// unless `id` is a spread collection, or an element of an array that has been spread anew.
+async fn spread_in(
+    worker: &Worker,
+    id: Id,
+    name: &str,
+    range: [wire::Position; 2],
+) -> Result<Option<(VarId, Vec<(VarId, Role)>)>, tessel_worker::Error> {
+    let list = match id.kind {
+        Kind::Var | Kind::Counter => worker.forward_of(id.var).await?,
+        kind => can_be_respread(kind).then_some(id.var),
+    };
+    let Some(list) = list else { return Ok(None) };
+    let Some(stored) = worker.value_at(name, list.head(), range).await? else { return Ok(None) };
+    if list == id.var {
+        return Ok(layout_in(id.kind, &stored).map(|layout| (list, as_parts(&layout.parts))));
     }
-}
-
-fn can_be_respread(kind: Kind) -> bool {
-    use Kind::*;
-    matches!(kind, RecordMap | SpreadMap | SpreadVarArray | SpreadCounterArray)
+    let locate =
+        |it: Moved| Some(it.locate(it.first.iter().position(|&var| var == id.var)?, id.extent));
+    let cell = Moved::stored_in(&stored).and_then(locate).unwrap_or(id.key());
+    Ok(Some((list, vec![(cell.var, Role::Cell(cell.index))])))
 }
 
 /// The variables that hold what a handle stands for.
@@ -141,6 +148,7 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
     let id = tx.admit(handle)?;
     Ok(match id.kind {
         Kind::Var | Kind::Counter | Kind::MVar | Kind::Sem => vec![(id.var, Role::Cell(id.extent))],
+        Kind::Copied => vec![(own_copy(tx, id.var.head()).await?, Role::Cell(0))],
         Kind::WorkQueue => vec![(WorkQueue { root: id.var, max_tries: 1 }.ready(), Role::WHOLE)],
         Kind::Chan => {
             let why = format!("a feed cannot follow the channel {id}; read a `dup` of it instead");
@@ -152,18 +160,19 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
     })
 }
 
-/// The values of two of a variable's copies: the one beside its root, which it has always had, and the first.
-async fn copies_of(tx: &Tx, copied: &AnyHandle) -> Attempt<[VarId; 2]> {
-    let root = tx.admit(copied)?.var.head();
+/// The value of the copy that is beside a copied variable's root. The variable has always had that one.
+async fn own_copy(tx: &Tx, root: Key) -> Attempt<VarId> {
     let copies = Copies::listed_in(&tx.core.read(root).await?).ok_or(Error::Mislabelled(root))?;
-    let (first, mut all) = (&copies.all()[0], copies.all().iter());
-    Ok([all.find(|it| it.value.host() == root.host()).unwrap_or(first), first]
-        .map(|it| it.value.var))
+    let own = copies.all().iter().find(|it| it.value.host() == root.host());
+    Ok(own.unwrap_or(&copies.all()[0]).value.var)
 }
 
 /// It reads the list, since the one that the connection remembers may be out of date.
 async fn parts_of(tx: &Tx, collection: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
-    let parts = read_layout(tx, collection).await?.parts;
+    Ok(as_parts(&read_layout(tx, collection).await?.parts))
+}
+
+fn as_parts(parts: &[Id]) -> Vec<(VarId, Role)> {
     let of = parts.len() as u64;
-    Ok(parts.iter().zip(0..).map(|(part, place)| (part.var, Role::Part { place, of })).collect())
+    parts.iter().zip(0..).map(|(part, place)| (part.var, Role::Part { place, of })).collect()
 }

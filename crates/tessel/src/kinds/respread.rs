@@ -79,18 +79,25 @@ fn hash_of(tessel: &Tessel, map: Kind, cell: Key, entry: &Value) -> Result<u64> 
 /// A collection's parts. It has counter fields only if it is a record map.
 pub(crate) async fn read_layout(tx: &Tx, collection: &AnyHandle) -> Attempt<RecordLayout> {
     let id = tx.admit(collection)?;
-    let layout = match id.kind {
-        Kind::RecordMap => RecordLayout::stored_in(&tx.core.read(id.var.head()).await?),
-        Kind::SpreadMap | Kind::SpreadVarArray | Kind::SpreadCounterArray => {
-            let directory = Directory::stored_in(&tx.core.read(id.var.head()).await?);
-            directory.map(|it| RecordLayout { parts: it.parts.to_vec(), counters: Vec::new() })
-        }
-        _ => {
-            let why = format!("{id} is not a spread map, a spread array or a record map");
-            return Err(Error::Invalid(why).into());
-        }
-    };
+    if !can_be_respread(id.kind) {
+        let why = format!("{id} is not a spread map, a spread array or a record map");
+        return Err(Error::Invalid(why).into());
+    }
+    let layout = layout_in(id.kind, &tx.core.read(id.var.head()).await?);
     Ok(layout.ok_or(Error::Mislabelled(id.var.head()))?)
+}
+
+pub(crate) fn can_be_respread(kind: Kind) -> bool {
+    use Kind::*;
+    matches!(kind, RecordMap | SpreadMap | SpreadVarArray | SpreadCounterArray)
+}
+
+/// The layout in the variable of such a collection.
+pub(crate) fn layout_in(kind: Kind, stored: &Value) -> Option<RecordLayout> {
+    if kind == Kind::RecordMap {
+        return RecordLayout::stored_in(stored);
+    }
+    Some(RecordLayout { parts: Directory::stored_in(stored)?.parts.to_vec(), counters: Vec::new() })
 }
 
 /// Makes the new parts. If they are arrays, it also returns what their elements hold.

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, maybe_done};
 use serde::{Deserialize, Serialize};
 use tessel::binding::{parts_of_spread, respread};
-use tessel::{AnyHandle, Error, HostId, TVar, Tessel, Tx};
+use tessel::{AnyHandle, HostId, TVar, Tessel, Tx};
 use tokio::join;
 
 use crate::support::{Cluster, eventually, in_time, parked};
@@ -188,27 +188,84 @@ async fn entries_expire_while_they_are_moved_and_afterwards() {
     assert!(in_time(last_expiry).await.unwrap().is_some());
 }
 
+/// The values of a feed's next `count` changes.
+async fn values(feed: &tessel::feed::Feed, count: usize) -> Vec<i64> {
+    let mut all = Vec::new();
+    while all.len() < count {
+        let changes = in_time(feed.next()).await.unwrap().into_iter().flat_map(|it| it.changes);
+        all.extend(changes.map(|change| change.value.as_i64().unwrap()));
+    }
+    all
+}
+
 #[tokio::test]
-async fn a_consumer_of_the_old_parts_is_told_to_start_again() {
+async fn a_consumer_outlasts_spreads_whether_it_is_open_or_not() {
     let cluster = Cluster::start();
     cluster.settle().await;
     let (mover, tessel) = (cluster.worker(0).await, cluster.worker(1).await);
-    let map = tessel.atomically(async |tx| tx.spread_map::<u8, u8>(FIRST)).await.unwrap();
-    let insert = async |key| tessel.atomically(async |tx| map.insert(tx, key, 0).await).await;
-    let open = || tessel.feed("it", [map.clone().erase()]);
-    let is_lost = |error| matches!(error, Error::FeedLost(tessel::feed::Loss::Respread));
-    let feed = open().await.unwrap();
-    insert(1).await.unwrap();
-    spread(&mover, &map.clone().erase(), &[HostId(2), HostId(3)]).await;
+    let create = async |tx: &Tx| {
+        let array = tx.spread_array(FIRST, 9, 0_i64)?;
+        Ok((tx.spread_map::<i64, i64>(FIRST)?, array.at(tx, 5).await?, array))
+    };
+    let (map, element, array) = tessel.atomically(create).await.unwrap();
+    let open = async |name| tessel.feed(name, [map.erase(), element.erase()]).await.unwrap();
+    let (prompt, _) = (open("prompt").await, open("late").await);
+    let hosts = mover.hosts().await.unwrap();
+    for round in 1..=3 {
+        let change =
+            async |tx: &Tx| element.write(tx, round).and(map.insert(tx, round, round).await);
+        tessel.atomically(change).await.unwrap();
+        for collection in [map.erase(), array.erase()] {
+            spread(&mover, &collection, &hosts[round as usize % 2..]).await;
+        }
+        assert_eq!(values(&prompt, 2).await, [round; 2]);
+    }
+    assert_eq!(values(&open("late").await, 6).await, [1, 1, 2, 2, 3, 3]);
+}
 
-    let now = tessel.snapshot(async |it| it.position().await).await.unwrap();
-    assert!(feed.seek(now).await.is_err_and(is_lost));
-    assert_eq!(in_time(feed.next()).await.unwrap().len(), 1);
-    assert!(in_time(feed.next()).await.is_err_and(is_lost));
-    assert!(open().await.is_err_and(is_lost));
+/// The opening is stopped after each number of its steps in turn, while the map is spread.
+#[tokio::test]
+async fn a_feed_that_is_opened_across_a_spread_follows_the_new_parts() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let (mover, tessel) = (cluster.worker(0).await, cluster.worker(1).await);
+    for steps in 1..5 {
+        let map = tessel.atomically(async |tx| tx.spread_map::<i64, i64>(FIRST)).await.unwrap();
+        let mut opening = std::pin::pin!(maybe_done(tessel.feed("it", [map.erase()])));
+        for _ in 0..steps {
+            futures_util::FutureExt::now_or_never(&mut opening);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        spread(&mover, &map.erase(), &[HostId(2), HostId(3)]).await;
+        opening.as_mut().await;
+        tessel.atomically(async |tx| map.insert(tx, 1, steps).await).await.unwrap();
+        assert_eq!(values(&opening.take_output().unwrap().unwrap(), 1).await, [steps]);
+        tessel.drop_feed("it").await.unwrap();
+    }
+}
 
-    tessel.drop_feed("it").await.unwrap();
-    let feed = open().await.unwrap();
-    insert(2).await.unwrap();
-    assert_eq!(in_time(feed.next()).await.unwrap()[0].changes[0].key, 2.into());
+#[tokio::test]
+#[should_panic(expected = "the spread reran the body")]
+async fn known_issue_a_spread_does_not_rerun_a_parked_call() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let (here, there) = (cluster.worker(0).await, cluster.worker(1).await);
+    let map = here.atomically(async |tx| tx.spread_map::<u8, u8>(FIRST)).await.unwrap();
+    let in_vain = Cell::new(0);
+    let waiting = there.atomically(async |tx| {
+        let found = map.get(tx, 1).await?;
+        in_vain.update(|it| it + u32::from(found.is_none()));
+        tx.check(found.is_some())
+    });
+    let answer = async {
+        parked(&there, 1).await;
+        let before = in_vain.get();
+        for hosts in [&here.hosts().await.unwrap(), FIRST].repeat(3) {
+            spread(&here, &map.erase(), hosts).await;
+            parked(&there, 1).await;
+        }
+        assert_eq!(in_vain.get(), before, "the spread reran the body");
+        here.atomically(async |tx| map.insert(tx, 1, 7).await).await.unwrap();
+    };
+    in_time(async { join!(waiting, answer) }).await.0.unwrap();
 }

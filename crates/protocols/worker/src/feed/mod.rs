@@ -25,7 +25,9 @@ use tessel_wire::feed::{
 };
 use tessel_wire::snapshot::Failure;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, Format, HostId, Query, Timestamp, VarId, WallTime, limits};
+use tessel_wire::{
+    Answer, Content, Format, HostId, Key, Query, Seen, Timestamp, Value, VarId, WallTime, limits,
+};
 
 use self::joiner::{Joiner, Stream};
 use crate::reader::inapt;
@@ -158,6 +160,33 @@ impl Worker {
         hosts.retain(|&host| has(host));
         self.ask_all(&hosts, stamp, give).await?;
         Ok(Position::after(stamp))
+    }
+
+    /// The value that a cell had at `position`, unless its variable is missing. If the cell has changed since,
+    /// this searches the consumer's feed for the first change. `saved` is as for [`Follower::poll`].
+    pub async fn value_at(
+        &self,
+        name: &str,
+        cell: Key,
+        [saved, position]: [Position; 2],
+    ) -> Result<Option<Value>, Error> {
+        let Some(Seen { found: tessel_wire::Found::Value(value), version, .. }) =
+            self.look_at(cell).await?
+        else {
+            return Ok(None);
+        };
+        let mut follower = self.follow(name, Some([cell.var].into()), position);
+        // A version is at least the stamp of the transaction that gave it.
+        while follower.position() < Position::after(version) {
+            for change in follower.poll(saved).await?.into_iter().flat_map(|it| it.changes) {
+                if let feed::Change::Cell { key, old: Content::Value(old), .. } = change
+                    && key == cell
+                {
+                    return Ok(Some(old));
+                }
+            }
+        }
+        Ok(Some(value))
     }
 
     /// Follows a consumer's feed from just after `position`.
