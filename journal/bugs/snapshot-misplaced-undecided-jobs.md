@@ -9,6 +9,9 @@ on the leader's clocks, and on the later commits that have overtaken the decisio
 
 **The fix.** The leader notes all that as it applies such a part. A snapshot's image waits until that is durable, and then does the same (`host/src/participant/settling.rs`). If the leader changes first, the cut starts again.
 
+**What failed.** Seeds of `--trees` then tripped the assertion that a part's reads are current as it is applied. A placing had raised a version in the image, with no change of content. An image now asserts
+that before any placing (`an_image_applies_a_reader_whose_version_a_placing_has_passed`).
+
 **The cost.** A snapshot opens only once those decisions are durable, which is usually before it would have opened anyway. If a gateway has died, it waits for the recovery. Commits do not wait.
 A backup does not wait either, and uses the leader's notes only if it has them all.
 

@@ -17,7 +17,7 @@ use tessel_wire::host::Request;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::snapshot::{Failure, Message};
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, Standing, VarId};
-use tessel_worker::Error;
+use tessel_worker::{Error, Items};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);
@@ -294,6 +294,29 @@ fn images_cast_votes() {
         world.call(2, [Count(counter)]);
         world.run_for(ms(2));
         world.release();
+        Ok(())
+    });
+}
+
+/// The image gives a queue the version that it had when a put was placed. An undecided reader of that queue, which
+/// the leader had applied before, is then applied to the image.
+#[test]
+fn an_image_applies_a_reader_whose_version_a_placing_has_passed() {
+    holds(3, |world| {
+        let shapes = [Shape::Queue { capacity: None }, Shape::Bag];
+        let vars = world.create(0, shapes.map(|shape| Create(HostId(2), shape)))?;
+        let (letters, bag) = (Items::Queue(vars[0]), Items::Bag(vars[1]));
+        world.run_for(ms(100));
+        world.hold(|it| it.to == TWO && matches!(it.request(), Some(Request::Decide(..))));
+        world.complete(0, [Len(letters), Set(A)])?;
+        world.complete(0, [Put(bag), Set(C)])?;
+        let snapshot = world.snapshot(0, [Len(letters), Len(bag)]);
+        world.run_for(ms(20));
+        let first = world.held().remove(0);
+        world.pass(first);
+        world.complete(1, [Put(letters)])?;
+        world.release();
+        assert_eq!(end_of(world, snapshot)?, End::Done);
         Ok(())
     });
 }

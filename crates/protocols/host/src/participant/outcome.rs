@@ -97,6 +97,7 @@ impl Participant {
                 None
             }
             Decision::Commit(timestamp) => {
+                self.assert_reads_hold(id, step);
                 let resolved = self.finish(id, timestamp, returns, step);
                 match step.state().outcome(id) {
                     None if needs_read_index => {
@@ -125,6 +126,15 @@ impl Participant {
         }
     }
 
+    pub(super) fn assert_reads_hold(&self, id: TxId, step: &Step) {
+        let hold =
+            |it: &Prepared| super::access::reads_are_current(step.state(), &it.proposal.part);
+        debug_assert!(
+            self.intents.get(id).is_none_or(hold) || !Rule::all_kept(),
+            "a part's intents keep its read conditions true until it is decided"
+        );
+    }
+
     pub(super) fn finish(
         &mut self,
         id: TxId,
@@ -133,11 +143,6 @@ impl Participant {
         step: &mut Step,
     ) -> Option<Resolved> {
         let prepared = self.remove_prepared(id, step)?;
-        debug_assert!(
-            super::access::reads_are_current(step.state(), &prepared.proposal.part)
-                || !Rule::all_kept(),
-            "a part's intents keep its read conditions true until it is decided"
-        );
         if rules::DecisionRaisesClock.kept() {
             self.clock.raise(timestamp, step);
         }

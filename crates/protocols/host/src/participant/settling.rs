@@ -86,6 +86,8 @@ impl Participant {
         let mut speculative = SpeculativeState::new(image);
         let step = &mut Step { speculative: &mut speculative, now: Time(0) };
         let mut participant = Self::with_intents(host, Term(0), 0, step);
+        // A placing may raise a version that one of them has read, though the content stays.
+        clocks.votes.keys().for_each(|&id| participant.assert_reads_hold(id, step));
         for (id, placing, _) in clocks.placings(&is_in).unwrap_or_default() {
             participant.go_to(placing, step);
             participant.finish(id, placing.timestamp, returns.get(&id).cloned(), step);
