@@ -212,7 +212,7 @@ pub fn decode(value: &Value) -> Option<Dynamic> {
 
 /// The bytes in any cell that is not a count.
 pub async fn read(tx: &Tx, cell: Key) -> Attempt<Value> {
-    Ok(tx.core.read(cell).await?)
+    Ok(tx.core.read(tx.core.locate(cell)).await?)
 }
 
 /// As [`read`], for the value of a copied variable.

@@ -147,6 +147,8 @@ async fn a_handle_on_an_element_works_after_every_spread() {
         assert_eq!(mover.atomically(at).await.unwrap(), (counter.clone(), expected));
     }
     assert_eq!(var.host(), hosts[1]);
+    let as_commands_do = async |tx: &Tx| tessel::binding::read(tx, var.id().key()).await;
+    assert_eq!(mover.atomically(as_commands_do).await.unwrap().bytes(), [54]);
     let total = async |tx: &Tx| {
         let (mut scan, mut total) = (tx.scan(&counters), var.read(tx).await?);
         while let Some(page) = scan.next_page().await? {
