@@ -303,8 +303,22 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Some wakes were late under overload](late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](timers-a-little-early.md). Patched for a clock that is up to a second ahead, and then fixed by [elapsed time](../elapsed-time.md).
 
+### Spreading and snapshots
+
+- [A spread parted records from their counts](spread-parted-records-from-counts.md).
+- [A spread made entries expire early](spread-turned-delays-into-dates.md).
+- [A spread broke handles on an array's elements](spread-broke-element-handles.md).
+- [After a spread, an open snapshot gave a handle on a deleted variable](spread-freed-what-a-snapshot-reached.md).
+- [A spread lost the feed's consumers](spread-lost-consumers.md), and still reruns parked calls. **Open.**
+- [A snapshot gave handles on deleted variables, beside deferred takes](snapshot-missed-deferred-results.md).
+- [A reader that was paused inside a snapshot lost a handle](paused-snapshot-reader.md).
+- [Snapshots listed jobs under ids that they never had](snapshot-misplaced-undecided-jobs.md).
+
 ### Reclaiming
 
+- [A variable was deleted after a commit had read it and stored its handle](revived-garbage-was-deleted.md).
+- [A finished `tessel gone` ended a worker that started later](gone-condemned-a-later-worker.md).
+- [An armed timer keeps a queue that no one can reach](timer-keeps-unreachable-queue.md). **Open.**
 - [A deletion that was taken back leaked its cycle](deletion-taken-back.md).
 - [Collections walked the empty pages of sparse arrays](sparse-arrays-in-collections.md).
 - [A hurried collection ran in one turn](hurried-collection-in-one-turn.md).
