@@ -300,6 +300,10 @@ class Attempt(Variables):
         """Whether the caller's work is part of the attempt, and not of an abandoned branch."""
         return True
 
+    def _abandoned_coroutines(self) -> list[Any]:
+        """What the tasks of its abandoned branches are still running."""
+        return []
+
     def _admit(self) -> None:
         """Fails the attempt if the caller may not use it just now."""
         self._admit_thread()

@@ -6,7 +6,8 @@ twin is nearly always freed as the body returns. Otherwise the attempt waits for
 use of `tx` meanwhile fails the attempt, and so does a holder that outlasts the wait. That goes for
 an abandoned branch's `tx` too, since any of the body's work may have been given it.
 
-Garbage and tracebacks can hold `tx` but can never use it, so they do not count.
+Garbage and tracebacks can hold `tx` but can never use it, so they do not count. Nor can the tasks
+that an abandoned branch has started.
 """
 
 from __future__ import annotations
@@ -76,9 +77,13 @@ def _is_only_in_tracebacks(tx: Attempt, generation: int) -> bool:
 
     As the collector does, this subtracts the references that come from inside a group of objects.
     Whatever has other references is in use, and so is all that it leads to. So is a coroutine,
-    which the body must not leave unawaited.
+    which the body must not leave unawaited. Those of an abandoned branch count as tracebacks.
     """
-    found, edges = _search(_native.tracebacks(generation))
+    # To list the tasks takes time, so that is left until the attempt has waited for a while.
+    excused = tx._abandoned_coroutines() if generation == 2 else []
+    found, edges = _search(_native.tracebacks(generation) + excused)
+    harmless = {*map(id, excused), *(key for key in found if type(found[key]) is TracebackType)}
+    del excused
     found[0] = object()  # Its count shows how many references are the search's own.
     outside = {key: sys.getrefcount(found[key]) for key in found}
     own = outside[0]
@@ -88,7 +93,7 @@ def _is_only_in_tracebacks(tx: Attempt, generation: int) -> bool:
         outside[key] -= 1
     pending = [key for key in found if outside[key] != own or type(found[key]) is CoroutineType]
     while pending:
-        if (key := pending.pop()) in found and type(found[key]) is not TracebackType:
+        if (key := pending.pop()) in found and key not in harmless:
             del found[key]
             pending += edges.get(key, ())
     return all(twin is None or id(twin) in found for twin in (weak() for weak in tx._lent))

@@ -12,11 +12,14 @@ commit only if each of those belongs to a branch that was abandoned.
 from __future__ import annotations
 
 import asyncio
+import gc
 import traceback
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from dataclasses import dataclass
+from types import CoroutineType
+from typing import cast
 
 from . import _native
 from ._errors import Misuse, Retry
@@ -53,6 +56,12 @@ class Scope:
 _scope: ContextVar[Scope | None] = ContextVar("scope", default=None)
 
 
+def _context_of(task: object) -> Context:
+    if hasattr(task, "get_context"):  # It is new in Python 3.12.
+        return cast(Context, task.get_context())
+    return next((it for it in gc.get_referents(task) if type(it) is Context), Context())
+
+
 class Scopes:
     """The scopes of one attempt."""
 
@@ -76,6 +85,16 @@ class Scopes:
     def is_wanted(self, token: object) -> bool:
         """Whether an unfinished operation is still part of the attempt."""
         return self._unfinished[token][0].is_kept()
+
+    def abandoned_coroutines(self) -> Iterator[object]:
+        """What the tasks of abandoned branches are running. None of it can use the attempt."""
+        for task in asyncio.all_tasks():
+            scope = _context_of(task).get(_scope)
+            if scope and scope.attempt is self._native and not scope.is_kept():
+                coroutine: object = task.get_coro()
+                while isinstance(coroutine, CoroutineType):
+                    yield coroutine
+                    coroutine = coroutine.cr_await
 
     def finish(self, token: object) -> None:
         del self._unfinished[token]

@@ -295,6 +295,9 @@ class Tx(Attempt):
     def _is_wanted(self) -> bool:
         return self._scopes.is_kept()
 
+    def _abandoned_coroutines(self) -> list[Any]:
+        return list(self._scopes.abandoned_coroutines())
+
     def _drop(self, coroutine: Any) -> None:
         if coroutine.cr_code is not Tx._finish.__code__:  # Those were counted when they were made.
             self._scopes.start(f"`{coroutine.__qualname__}`")

@@ -844,9 +844,8 @@ async def test_what_an_older_futures_callback_would_do_applies_nothing(t, cluste
     assert await t.atomically(count.get) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=tessel.Misuse)
 @asynchronous
-async def test_known_issue_a_body_commits_beside_a_slow_task_of_an_abandoned_gather(t, cluster):
+async def test_a_body_commits_beside_a_slow_task_of_an_abandoned_gather(t, cluster):
     empty, has_ended = await t.counter(0), asyncio.Event()
 
     async def slowly(tx):
@@ -860,3 +859,19 @@ async def test_known_issue_a_body_commits_beside_a_slow_task_of_an_abandoned_gat
         await t.atomically(lambda tx: tx.or_else(branch, empty.add))
     finally:
         has_ended.set()
+
+
+@asynchronous
+async def test_such_a_task_does_not_excuse_other_work_that_has_the_same_tx(t, cluster):
+    empty, kept, has_ended = await t.counter(0), [], asyncio.Event()
+
+    async def slowly(tx):
+        kept.append(tx)
+        await has_ended.wait()
+
+    async def branch(tx):
+        await asyncio.gather(slowly(tx), empty.take(tx))
+
+    with pytest.raises(tessel.Misuse, match="still held"):
+        await t.atomically(lambda tx: tx.or_else(branch, empty.add))
+    has_ended.set()
