@@ -185,8 +185,8 @@ func (c *Client) ask(ctx context.Context, result any, verb string, arguments ...
 	return contextError(ctx, err)
 }
 
-// commit is ask, for a request that runs a transaction of its own.
-func (c *Client) commit(ctx context.Context, result any, verb string, arguments ...any) error {
+// askOutside is ask, for a request that a body must not make, since no rerun could undo it.
+func (c *Client) askOutside(ctx context.Context, result any, verb string, arguments ...any) error {
 	if err := refuseNesting(ctx); err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func (c *Client) openFeed(ctx context.Context, name string, of []Variable, keepB
 		named = name
 	}
 	f := &Feed{client: c}
-	if err := c.commit(ctx, &f.number, "feed.open", named, spread(of), keepBytes); err != nil {
+	if err := c.askOutside(ctx, &f.number, "feed.open", named, spread(of), keepBytes); err != nil {
 		return nil, err
 	}
 	return f, nil
@@ -100,12 +100,12 @@ func (c *Client) openFeed(ctx context.Context, name string, of []Variable, keepB
 
 // DropFeed ends the consumer with this name, if there is one, so that nothing is kept for it.
 func (c *Client) DropFeed(ctx context.Context, name string) error {
-	return c.commit(ctx, nil, "feed.drop", name)
+	return c.askOutside(ctx, nil, "feed.drop", name)
 }
 
 // Next waits for the next transactions, through outages too. Nothing is lost if ctx ends first.
 func (f *Feed) Next(ctx context.Context) (transactions []Transaction, err error) {
-	if err := f.client.ask(ctx, &transactions, "feed.next", f.number); err != nil {
+	if err := f.client.askOutside(ctx, &transactions, "feed.next", f.number); err != nil {
 		return nil, err
 	}
 	for i, t := range transactions {
@@ -128,7 +128,7 @@ func (f *Feed) Position(ctx context.Context) (position Position, err error) {
 
 // Save records that the consumer is done up to position, and is to resume there.
 func (f *Feed) Save(ctx context.Context, position Position) error {
-	return f.client.commit(ctx, nil, "feed.save", f.number, string(position))
+	return f.client.askOutside(ctx, nil, "feed.save", f.number, string(position))
 }
 
 // SaveIn is [Feed.Save], as part of a transaction.
@@ -138,7 +138,7 @@ func (f *Feed) SaveIn(tx *Tx, position Position) error {
 
 // Seek saves position and goes on from there. It may be a snapshot's, or be kept in another database.
 func (f *Feed) Seek(ctx context.Context, position Position) error {
-	return f.client.commit(ctx, nil, "feed.seek", f.number, string(position))
+	return f.client.askOutside(ctx, nil, "feed.seek", f.number, string(position))
 }
 
 // Close stops reading. A consumer that has a name stays, until [Client.DropFeed].

@@ -72,5 +72,7 @@
     - do: [do, [feed.open, a, ~/f, [list, $x]], [let, at, [feed.position, a]]]
     - { tx: [feed.save, a, $at], fails: Misuse }
     - { tx: [feed.seek, a, $at], fails: Misuse }
+    - tx: [var.write, $x, 1]
+    - { tx: [feed.read, a, 1], fails: Misuse }
     - { tx: [feed.drop, ~/f], fails: Misuse }
     - do: [feed.drop, ~/f]

@@ -35,6 +35,7 @@ public final class Feed implements AutoCloseable {
 
   /** Waits for the next transactions, through outages too. A timeout or interrupt loses nothing. */
   public List<Transaction> next() {
+    Tessel.refuseNesting();
     List<List<?>> reply = tessel.ask(List.class, "feed.next", number);
     return reply.stream().map(Feed::transaction).toList();
   }
@@ -66,7 +67,15 @@ public final class Feed implements AutoCloseable {
   /** Stops reading. A consumer that has a name stays, until {@link Tessel#dropFeed}. */
   @Override
   public void close() {
-    tessel.ask(Object.class, "feed.close", number);
+    // An interrupt is how a reader is stopped, and must not keep it from closing its feed.
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      tessel.ask(Object.class, "feed.close", number);
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   private static Transaction transaction(List<?> parts) {

@@ -342,4 +342,16 @@ class TesselTest {
     assertFails(MISUSE, () -> tessel.atomically(swallow));
     assertEquals(MISUSE, assertInstanceOf(TesselException.class, failure[0].getCause()).kind());
   }
+
+  @Test
+  void anInterruptedThreadClosesItsFeed() {
+    Feed feed = tessel.feed(null, counter);
+    Thread.currentThread().interrupt();
+    try {
+      feed.close();
+    } finally {
+      assertTrue(Thread.interrupted());
+    }
+    assertEquals(MISUSE, assertThrows(TesselException.class, feed::position).kind());
+  }
 }
