@@ -15,10 +15,11 @@ once the main thread has ended.
 thread (`with_thread_locals`). The body still runs on the caller's. The classes are looked up as the
 extension loads. `tessel.aio` starts a thread of its own to connect or close.
 
-**What is open.** The same call in a Rust program panics, and a panic in a C hook aborts. A Rust body need
-not be `Send`, so it cannot move to another thread, and the timers that it polls need Tokio's local value.
+**In Rust.** The same call aborted a Rust program. A Rust body need not be `Send`, so it cannot move to another thread. A
+blocking call is therefore still polled on the caller's, and a new thread only waits for it, and makes its timers
+(`thread_locals.rs`). The library's own local values have no destructors.
 
 **Cost.** In such a hook, each operation starts a thread.
 
 **Tests.** `python/tests/test_interpreter.py`. In `crates/tessel/tests/exits.rs`,
-`known_issue_a_c_exit_hook_makes_a_call_on_the_exiting_thread` is expected to fail.
+`a_c_exit_hook_makes_a_call_on_the_exiting_thread`.

@@ -22,6 +22,7 @@ mod values;
 
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTraceback};
+use tessel::binding::with_thread_locals;
 
 #[pyo3::pymodule]
 mod _native {
@@ -58,16 +59,6 @@ fn tracebacks(py: Python<'_>, oldest: u8) -> PyResult<Vec<Bound<'_, PyAny>>> {
         found.extend(objects.iter().filter(|it| it.is_exact_instance_of::<PyTraceback>()));
     }
     Ok(found)
-}
-
-/// Runs `work`, which needs thread-local values, on a new thread if this one has lost its own. C's
-/// `exit` destroys them, and then runs the program's exit hooks.
-fn with_thread_locals<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    if !tokio::runtime::Handle::try_current().is_err_and(|it| it.is_thread_local_destroyed()) {
-        return work();
-    }
-    let result = std::thread::scope(|threads| threads.spawn(work).join());
-    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// A panic reaches Python as an exception, and leaves nothing half done under these locks.

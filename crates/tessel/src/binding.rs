@@ -26,6 +26,7 @@ pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 pub use crate::load::{Loader, next_chunk_len};
 pub use crate::taking::{give_back, take};
+pub use crate::thread_locals::with_thread_locals;
 use crate::unknown::memory;
 use crate::{
     Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Kind, Tessel, Tx, value,

@@ -20,7 +20,6 @@
 //! A thread that waits does the connection's I/O itself. None of this may be called, or dropped,
 //! inside an async runtime.
 
-use std::cell::RefCell;
 use std::error::Error as StdError;
 use std::ops::Deref;
 use std::pin::pin;
@@ -38,6 +37,7 @@ use tokio::sync::Notify;
 #[cfg(feature = "open")]
 use crate::NodeOptions;
 use crate::link::Link;
+use crate::thread_locals::{self, Scoped, with_thread_locals};
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, Outcome, Result, Schema,
     Storable, TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap,
@@ -46,7 +46,7 @@ use crate::{
 
 thread_local! {
     /// The engine of the call that this thread is in.
-    static ENGINE: RefCell<Option<Arc<Engine>>> = const { RefCell::new(None) };
+    static ENGINE: Scoped<Arc<Engine>> = const { thread_locals::unset() };
 }
 
 /// The blocking form of [`crate::Tessel`]. Clones share it, and many threads may use it at once.
@@ -94,7 +94,11 @@ impl Tessel {
         Self::start(options.open())
     }
 
-    fn start(connecting: impl Future<Output = Result<crate::Tessel>>) -> Result<Self> {
+    fn start(connecting: impl Future<Output = Result<crate::Tessel>> + Send) -> Result<Self> {
+        with_thread_locals(|| Self::start_here(connecting))
+    }
+
+    fn start_here(connecting: impl Future<Output = Result<crate::Tessel>>) -> Result<Self> {
         let runtime = (runtime::Builder::new_current_thread().enable_all().build())
             .map_err(|error| Error::Invalid(format!("could not set up for I/O: {error}")))?;
         let inner = runtime.block_on(connecting)?;
@@ -105,7 +109,7 @@ impl Tessel {
 
     /// See [`crate::Tessel::close`].
     pub fn close(self) {
-        self.engine.run(self.inner.close());
+        with_thread_locals(move || self.engine.run(self.inner.close()));
     }
 
     /// As [`close`](Self::close), for a binding that has cancelled every call. It stops this program's node even
@@ -280,7 +284,10 @@ pub trait Wait: Future + Sized {
     ///
     /// If this thread is not running the body of a blocking transaction.
     fn wait(self) -> Self::Output {
-        ENGINE.with_borrow(Clone::clone).expect("`wait` is for use inside a body").run(self)
+        ENGINE
+            .with_borrow(|it| Option::clone(it))
+            .expect("`wait` is for use inside a body")
+            .run(self)
     }
 }
 
@@ -295,19 +302,30 @@ struct Engine {
 impl Engine {
     /// The future is polled outside the runtime, so that it can itself call this.
     fn run<T>(self: &Arc<Self>, future: impl Future<Output = T>) -> T {
-        let _outer = scopeguard::guard(ENGINE.replace(Some(self.clone())), |it| ENGINE.set(it));
+        let _outer = thread_locals::set(&ENGINE, self.clone());
         scopeguard::defer!(self.link.leave_unattended());
-        let _timers = self.runtime.enter();
+        let _timers = (!thread_locals::are_lost()).then(|| self.runtime.enter());
         let bell = Arc::new(Bell(Notify::new()));
         let waker = Waker::from(bell.clone());
         let mut future = pin!(future);
         loop {
             match self.link.then_flush(|| future.as_mut().poll(&mut Context::from_waker(&waker))) {
                 Poll::Ready(result) => return result,
-                Poll::Pending => self.runtime.block_on(bell.0.notified()),
+                Poll::Pending => with_thread_locals(|| self.runtime.block_on(bell.0.notified())),
             }
         }
     }
+}
+
+/// Makes a timer or a task. A blocking call needs this for any that it makes on its caller's thread, which
+/// may be [unable to use Tokio](thread_locals).
+pub(crate) fn in_runtime<T: Send>(make: impl FnOnce() -> T + Send) -> T {
+    let engine = thread_locals::are_lost().then(|| ENGINE.with_borrow(|it| Option::clone(it)));
+    let Some(engine) = engine.flatten() else { return make() };
+    with_thread_locals(|| {
+        let _timers = engine.runtime.enter();
+        make()
+    })
 }
 
 impl std::fmt::Debug for Engine {

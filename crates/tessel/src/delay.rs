@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tessel_worker::Stop;
 use tokio::time::{Sleep, sleep_until};
 
+use crate::blocking::in_runtime;
 use crate::{Attempt, Tx};
 
 /// A span of time that a transaction can wait for. Make it outside the body, or each rerun would
@@ -89,7 +90,7 @@ impl Alarm {
     pub(crate) fn set_by(&self, tx: &Tx) {
         let alarm = tx.notes.lock().alarm;
         if let Some(at) = alarm.filter(|_| tx.core.stopped() == Some(Stop::Retry)) {
-            *self.0.lock() = State::Set(Box::pin(sleep_until(at.into())));
+            *self.0.lock() = State::Set(Box::pin(in_runtime(|| sleep_until(at.into()))));
         }
     }
 

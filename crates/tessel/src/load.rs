@@ -17,6 +17,7 @@ use tokio::runtime;
 use tokio::sync::watch;
 
 use crate::binding::Branch;
+use crate::blocking::in_runtime;
 use crate::key::Canonical;
 use crate::kinds::spread::place_of;
 use crate::{Attempt, Error, Failure, Handle, Result, Tessel, Tx};
@@ -165,12 +166,13 @@ where
     pub fn start(self, chunk: Vec<(M::Key, M::Value)>) -> impl Future<Output = Result<()>> {
         let (wanted, _) = watch::channel(());
         let stop = wanted.subscribe();
-        let storing = tokio::task::spawn_blocking(move || {
+        let store = move || {
             let result = self.store_chunk(&chunk, &stop);
             // The next chunk need not wait while this one is freed.
             tokio::task::spawn_blocking(move || drop(chunk));
             result
-        });
+        };
+        let storing = in_runtime(|| tokio::task::spawn_blocking(store));
         async move {
             let _wanted = wanted;
             match storing.await.map_err(|failure| failure.try_into_panic()) {

@@ -13,6 +13,7 @@ use pin_project_lite::pin_project;
 use tessel_worker::{self as worker, OperationId};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::blocking::in_runtime;
 use crate::{Attempt, Tx};
 
 pin_project! {
@@ -51,9 +52,10 @@ impl Tx {
         self.operation(name, async move {
             loop {
                 let before = self.core.mutations()?;
-                let result = read().await?;
-                if self.core.mutations()? == before {
-                    return Ok(result);
+                let result = read().await;
+                // An error too may have come of reading partly before a write and partly after it.
+                if self.core.mutations().ok().is_none_or(|after| after == before) {
+                    return result;
                 }
             }
         })
@@ -87,7 +89,8 @@ impl<T, F: Future<Output = Attempt<T>>> Future for Operation<'_, F> {
         if poll.is_ready() {
             core.finish_operation(*this.id);
         } else if let Some(deadline) = *deadline {
-            let timer = this.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+            let timer =
+                this.timer.get_or_insert_with(|| Box::pin(in_runtime(|| sleep_until(deadline))));
             if timer.as_mut().poll(cx).is_ready() {
                 return time_out();
             }

@@ -6,7 +6,8 @@ use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 use std::{env, thread};
 
-use tessel::{Tessel, blocking};
+use tessel::blocking::{self, Wait};
+use tessel::{Delay, Tessel};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 
@@ -64,19 +65,33 @@ async fn other_threads_abort_if_a_call_fails() {
 
 /// `exit` destroys its thread's local values before it runs the hooks, and Tokio needs those.
 #[test]
-#[should_panic(expected = "Thread Local Storage")]
 #[allow(unsafe_code, reason = "it registers a hook with C's `atexit`")]
-fn known_issue_a_c_exit_hook_makes_a_call_on_the_exiting_thread() {
+fn a_c_exit_hook_makes_a_call_on_the_exiting_thread() {
     static TESSEL: OnceLock<blocking::Tessel> = OnceLock::new();
     extern "C" fn hook() {
-        TESSEL.get().unwrap().counter(0).unwrap();
+        make_calls(TESSEL.get().unwrap());
+        blocking::Tessel::open(tempfile::tempdir().unwrap().path()).unwrap().close();
     }
     unsafe extern "C" {
         safe fn atexit(hook: extern "C" fn()) -> i32;
     }
-    let name = "known_issue_a_c_exit_hook_makes_a_call_on_the_exiting_thread";
+    let name = "a_c_exit_hook_makes_a_call_on_the_exiting_thread";
     let Some(folder) = folder_in_child(name) else { return };
-    TESSEL.get_or_init(|| blocking::Tessel::open(folder).unwrap()).counter(0).unwrap();
+    make_calls(TESSEL.get_or_init(|| blocking::Tessel::open(folder).unwrap()));
     atexit(hook);
     process::exit(STATUS)
+}
+
+/// Between them, these use a body, a handle in a value, each kind of timer, and other threads.
+fn make_calls(tessel: &blocking::Tessel) {
+    let (map, empty) = (tessel.tmap::<u8, u8>().unwrap(), tessel.queue::<u8>().unwrap());
+    let (holder, feed) = (tessel.var(empty).unwrap(), tessel.feed("all", []).unwrap());
+    let (moment, patience) = (Duration::from_millis(20), Duration::from_secs(90));
+    let delay = Delay::new(moment);
+    let pop = |tx: &blocking::Tx| holder.read(tx).wait()?.pop(tx).wait().map(drop);
+    tessel.atomically_within(patience, |tx| tx.or_else(pop, |tx| delay.wait(tx))).unwrap();
+    tessel.atomically_within(moment, pop).unwrap_err();
+    assert_eq!(tessel.load(&map, [(1, 1)], drop).unwrap(), 1);
+    tessel.block_on(feed.next()).unwrap();
+    tessel.new_host().unwrap();
 }

@@ -45,6 +45,7 @@ use self::consumers::Bookmark;
 pub use self::consumers::{Consumer, Loss};
 pub use self::position::Position;
 use self::selection::Selection;
+use crate::blocking::in_runtime;
 use crate::{AnyHandle, Attempt, Error, Result, Tessel, Tx};
 
 /// The time between two polls of the hosts, unless they have a backlog. It is longer while nothing comes.
@@ -300,7 +301,7 @@ impl Feed {
     }
 
     async fn fetch(&self, reader: &mut Reader) -> Result<()> {
-        sleep_until(reader.poll_at).await;
+        in_runtime(|| sleep_until(reader.poll_at)).await;
         let began = Instant::now();
         reader.poll_at = began + reader.interval;
         if reader.trim_at <= began {

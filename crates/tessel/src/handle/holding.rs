@@ -6,7 +6,7 @@
 //! of its variable, even one that only [lingers](crate::link::anchor), or else it waits for the
 //! variable's host through an [escort](super::escort).
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::mem;
 use std::panic::{RefUnwindSafe, UnwindSafe};
@@ -21,6 +21,7 @@ use super::escort::Escort;
 use crate::link::Routes;
 use crate::link::anchor::Anchor;
 use crate::per_process::PerProcess;
+use crate::thread_locals::{self, Scoped};
 use crate::tx::Notes;
 use crate::{Error, Result, Tx};
 
@@ -58,8 +59,8 @@ struct Running {
 
 thread_local! {
     static NEEDS_NO_HOLDS: Cell<bool> = const { Cell::new(false) };
-    static DECODING: RefCell<Option<Worker>> = const { RefCell::new(None) };
-    static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) };
+    static DECODING: Scoped<Worker> = const { thread_locals::unset() };
+    static RUNNING: Scoped<Running> = const { thread_locals::unset() };
 }
 
 /// Lists a connection as open, for as long as this lasts.
@@ -99,7 +100,7 @@ pub(super) fn locate(cluster: ClusterId, key: Key) -> Key {
 
 /// Has `worker` hold the handles that `decode` makes.
 pub(crate) fn decoding_for<T>(worker: &Worker, decode: impl FnOnce() -> T) -> T {
-    let _outer = scopeguard::guard(DECODING.replace(Some(worker.clone())), |it| DECODING.set(it));
+    let _outer = thread_locals::set(&DECODING, worker.clone());
     decode()
 }
 
@@ -113,7 +114,8 @@ pub(crate) fn without_holds<T>(decode: impl FnOnce() -> T) -> T {
 pub(crate) async fn running<F: Future>(tx: &Tx, mut body: Pin<&mut F>) -> F::Output {
     let (worker, notes) = (tx.core.worker().clone(), tx.notes.clone());
     let mut running = Some(Running { cluster: tx.welcome.cluster, worker, notes });
-    let swap = |with: &mut Option<Running>| RUNNING.with_borrow_mut(|it| mem::swap(it, with));
+    let swap =
+        |with: &mut Option<Running>| RUNNING.with_borrow_mut(|it| mem::swap(&mut **it, with));
     poll_fn(|cx| {
         swap(&mut running);
         let _outer = scopeguard::guard(&mut running, swap);
@@ -127,7 +129,7 @@ pub(super) fn hold_decoded(cluster: ClusterId, var: VarId) -> Result<Keeper> {
     if NEEDS_NO_HOLDS.get() {
         return Ok(Keeper::Other(Arc::new(())));
     }
-    let reader = DECODING.with_borrow(Clone::clone).or_else(|| {
+    let reader = DECODING.with_borrow(|it| Option::clone(it)).or_else(|| {
         RUNNING.with_borrow(|running| {
             let running = running.as_ref().filter(|it| it.cluster == cluster)?;
             let notes = running.notes.lock();

@@ -1,6 +1,5 @@
 //! The records in a value: each map that it is stored with, and the Rust type that wrote that map.
 
-use std::cell::RefCell;
 use std::io;
 
 use serde::Serialize;
@@ -8,6 +7,7 @@ use serde::Serialize;
 use super::memory;
 use crate::exact;
 use crate::key::marking::Marked;
+use crate::thread_locals::{self, Scoped};
 use crate::value::{self, Item};
 
 #[derive(Clone, Default)]
@@ -52,7 +52,7 @@ impl Record {
 
 thread_local! {
     /// It is set only while [`of`] runs.
-    static STARTED: RefCell<Option<Vec<Record>>> = const { RefCell::new(None) };
+    static STARTED: Scoped<Vec<Record>> = const { thread_locals::unset() };
 }
 
 /// The records of `value`, which is `encoded`, in the order in which they start.
@@ -66,9 +66,9 @@ pub(super) fn of(value: &impl Serialize, encoded: &[u8]) -> Vec<Record> {
 
 /// As [`of`], but quicker, since the records have no digests or keys.
 pub(super) fn types_in(value: &impl Serialize) -> Vec<Record> {
-    let _outer = scopeguard::guard(STARTED.replace(Some(Vec::new())), |it| STARTED.set(it));
+    let _outer = thread_locals::set(&STARTED, Vec::new());
     _ = rmp_serde::encode::write_named(&mut io::sink(), &Marked::<_, false>(value));
-    STARTED.take().unwrap_or_default()
+    STARTED.with_borrow_mut(|it| it.take()).unwrap_or_default()
 }
 
 /// Runs `encode`, and returns the records that it starts instead of listing them.

@@ -154,18 +154,23 @@ impl Attempt {
 impl WorkQueue {
     /// How many jobs can be claimed now.
     pub async fn len(self, tx: &Tx) -> Result<u64, Stop> {
-        if tx.with(|state| Ok(state.attempt.changes.has_job_writes(self.ready())))? {
-            tx.record_own_puts(self.ready())?;
-            return Ok(tx.run(|attempt| attempt.count_jobs(self)).await?.claimable);
+        let count_items = |attempt: &mut Attempt| match attempt.changes.has_job_writes(self.ready())
+        {
+            true => Ok(None),
+            false => attempt.len(Items::Bag(self.ready())).map(Some),
+        };
+        match tx.run(count_items).await? {
+            Some(len) => Ok(len.cast_unsigned()),
+            None => {
+                Ok(self.run_on_records(tx, |attempt| attempt.count_jobs(self)).await?.claimable)
+            }
         }
-        Ok(tx.len(Items::Bag(self.ready())).await?.cast_unsigned())
     }
 
     /// How many jobs are in each state.
     pub async fn counts(self, tx: &Tx) -> Result<JobCounts, Stop> {
         tx.require_job_records().await?;
-        tx.record_own_puts(self.ready())?;
-        let mut counts = tx.run(|attempt| attempt.count_jobs(self)).await?;
+        let mut counts = self.run_on_records(tx, |attempt| attempt.count_jobs(self)).await?;
         counts.now = counts.now.max(tx.priority().drawn);
         let Counts { ready, delayed, leased, dead, .. } = counts;
         Ok(JobCounts { ready, delayed, leased, dead, oldest: counts.oldest() })
@@ -185,7 +190,24 @@ impl WorkQueue {
             return Err(Error::Invalid(why).into());
         }
         tx.require_job_records().await?;
-        tx.record_own_puts(self.ready())?;
-        tx.run(|attempt| attempt.list_jobs(self, state, from, most as u16)).await
+        self.run_on_records(tx, |attempt| attempt.list_jobs(self, state, from, most as u16)).await
+    }
+
+    /// Runs an operation that sees only records. A joined operation may put a plain job while it waits.
+    async fn run_on_records<T>(
+        self,
+        tx: &Tx,
+        operation: impl Fn(&mut Attempt) -> Result<T, Halt>,
+    ) -> Result<T, Stop> {
+        let unless_put = |attempt: &mut Attempt| {
+            let has_no_puts = attempt.changes.traffic(Items::Bag(self.ready())).kept().is_empty();
+            has_no_puts.then(|| operation(attempt)).transpose()
+        };
+        loop {
+            tx.record_own_puts(self.ready())?;
+            if let Some(result) = tx.run(unless_put).await? {
+                return Ok(result);
+            }
+        }
     }
 }
