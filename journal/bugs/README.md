@@ -94,6 +94,25 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A feed that was shared or interrupted skipped transactions](shared-feed-skips-transactions.md).
 - [A call that left a batch had seen a later commit without an earlier one](attempt-saw-commits-out-of-order.md).
 - [Two calls of `modify` in one body committed one change](concurrent-modify.md).
+- [`resolve_with_results` left out a taken item](results-in-two-places.md).
+- [The handle in a Rust `Later` kept nothing after its connection had gone](later-keeps-nothing.md).
+- [Gathered calls of `modify` committed one change in asyncio](put-off-write-is-missed.md).
+- [`modify` lost a deferred addition that ran beside it](modify-beside-add-later.md).
+- [TypeScript's `insertMany` stored nothing in a rerun](typescript-iterator-used-up.md).
+- [A body that read a feed lost transactions when it reran](feed-used-in-a-body.md).
+- [What an attempt had only assumed reached its caller](assumption-reaches-the-caller.md).
+- [`resolve` of an applied commit failed with errors that mean "not applied"](resolve-says-not-applied.md).
+- [Threads that shared a Python snapshot took each other's retries](snapshot-threads-share-a-retry.md).
+- [A feed's `save` raised `Timeout`, and was applied](feed-save-hides-its-commit.md).
+- [A joined operation believed the write of a branch that was never kept](tangled-branch-misses-a-look.md).
+- [A delay did not wake a call that waited to store a result](delay-before-a-deferred-store.md).
+- [A forked child hung in its first call](forked-child-inherits-a-lock.md).
+- [A listing that was gathered with a write failed with a false `Misuse`](false-misuse-beside-a-write.md).
+- [A slow task of an abandoned branch failed its call in asyncio](abandoned-task-holds-tx.md).
+- [A read of a copied variable needed the host of its maker](copied-read-needs-the-root.md).
+- [A C call with a token of 2^63 or more could not end](large-token.md).
+- [Python's `close` returned while its own node still ran](close-leaves-the-node.md).
+- [Java's `Feed.close` did nothing on an interrupted thread](java-feed-stays-open.md).
 - [Tasks and joined futures in a Rust body lost writes, or kept undone ones](tasks-in-a-rust-body.md).
 - [One Python thread's abandoned branch undid another's writes](threads-in-a-python-body.md).
 - [An operation was refused, and the rest of the body committed](swallowed-refusals.md).

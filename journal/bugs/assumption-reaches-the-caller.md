@@ -9,6 +9,7 @@ panicked, because of the old value. So did a branch that went on from a `deduct`
 
 **Fix.** `call/unchecked.rs` is the one exit for guesses, cached copied values, presumptions, deferred steps and speculative values.
 The rerun assumes nothing. A call that is given up makes its session forget the values that it had not checked.
+Python treats a body's own `sys.exit` as it does any other exception.
 
 **Cost.** A true error of such an attempt takes one more attempt, so `Unreachable` can come twice as late. A Rust program
 with `panic = "abort"` uses no cached copied values.

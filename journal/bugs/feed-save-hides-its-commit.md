@@ -9,7 +9,12 @@
 **Fix.** At the limit, the transaction inside is stopped as any other is (`limited.rs`), and gives `InDoubt` if its commit was on
 the way. Go, Java and TypeScript also let a body call `save` or `seek`, which stood though the body failed. That is now `Misuse`.
 
-**Cost.** Such a call may return up to 200 ms after its limit.
+A seek that ends in doubt has not moved its reader, so the feed fetches nothing more until a seek succeeds. At first the limit also
+stopped the read by which a failed `feed` undoes its subscription, which left the consumer behind.
+
+**What is open.** In Python, Ctrl-C or a task's cancellation still drops such a call with no doubt. It was not attempted.
+
+**Cost.** Such a call may return up to a second after its limit. Once `drop_feed` has committed, it waits for every host.
 
 **Tests.** `test_a_save_that_runs_out_of_time_says_truly_whether_it_was_applied`, and the case "a body cannot save a position apart
 from its transaction".

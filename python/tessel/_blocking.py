@@ -459,7 +459,9 @@ def _run_actions(tx: Tx) -> None:
         raise interruption
 
 
-def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any, Exception | None]:
+def _run(
+    body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
+) -> tuple[Any, BaseException | None]:
     token = None
     try:
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
@@ -474,7 +476,7 @@ def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any,
             for seconds in pauses(tx):
                 time.sleep(seconds)
         return result, None
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         if is_from_signal(error):
             raise
         return None, error

@@ -120,6 +120,7 @@ class _Open:
         return self._read_to if self._batch[1] else after
 
     def _take_one(self) -> Transaction | None:
+        self._client._outside_body()
         if not (unread := self._batch[1]):
             return None
         first = unread[-1]
@@ -128,6 +129,7 @@ class _Open:
         return first
 
     def _take_all(self) -> list[Transaction]:
+        self._client._outside_body()
         unread = self._batch[1]
         taken = unread[::-1]
         del unread[:]

@@ -46,7 +46,7 @@ class Trace:
             self._attempts = tx.attempt
             self._start("tessel.attempt", {"tessel.number": tx.attempt, "tessel.reason": tx.reason})
 
-    def end_attempt(self, error: Exception | None) -> None:
+    def end_attempt(self, error: BaseException | None) -> None:
         if self._tracer is not None:
             failure = "stopped" if isinstance(error, Retry) else "failed"
             # An attempt's error may never reach the caller, so only the transaction reports one.

@@ -531,7 +531,7 @@ async def _run_actions(tx: Tx, ending: Ending | None = None) -> None:
 
 async def _run(
     body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
-) -> tuple[Any, Exception | None]:
+) -> tuple[Any, BaseException | None]:
     token, cancelled = None, cancellations()
     try:
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
@@ -549,7 +549,7 @@ async def _run(
         if cancellations() > cancelled:
             await raise_lost_cancellation()
         return result, None
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         if is_from_signal(error):
             raise
         if cancellations() > cancelled:

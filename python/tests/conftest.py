@@ -30,7 +30,10 @@ class Cluster:
 
     def ask(self, *words):
         """What the `tessel` command says."""
-        return json.loads(subprocess.check_output(self._command(*words)))
+        return json.loads(self.output(*words))
+
+    def output(self, *words):
+        return subprocess.check_output(self._command(*words), text=True)
 
     def _command(self, *words):
         return [BUILD / "tessel", *words, "--json", "--address", ",".join(self.addresses)]

@@ -1,8 +1,11 @@
 """An error means that nothing was applied, in the calls that are not `atomically` too."""
 
+import asyncio
 import random
+import sys
 
 import pytest
+from test_aio import asynchronous
 
 import tessel
 
@@ -20,6 +23,11 @@ def test_a_save_that_runs_out_of_time_says_truly_whether_it_was_applied(t, verb)
                 is_applied, limit = True, limit * 0.8
             except tessel.InDoubt as doubt:
                 is_applied = t.resolve(doubt.id)
+                if verb == "seek":
+                    with pytest.raises(tessel.Misuse, match="seek again"):
+                        feed.next(timeout=1)
+                    feed.seek(position)
+                    is_applied = True
             except tessel.Timeout:
                 is_applied, limit = False, limit * 1.2
             if is_applied:
@@ -29,6 +37,26 @@ def test_a_save_that_runs_out_of_time_says_truly_whether_it_was_applied(t, verb)
             else:
                 feed.save(saved)
     t.drop_feed(f"timed-{verb}")
+
+
+def test_an_open_or_a_drop_that_runs_out_of_time_changes_nothing(lone):
+    def is_listed():
+        return "timed" in lone.output("feed", "--list")
+
+    dice, limit = random.Random(0), 0.004
+    with tessel.connect(lone.address) as t:
+        for _ in range(100):
+            call = t.drop_feed if (was_listed := is_listed()) else t.feed
+            try:
+                call("timed", timeout=limit * dice.random())
+                assert is_listed() != was_listed
+                limit *= 0.7
+            except tessel.InDoubt as doubt:
+                t.resolve(doubt.id)
+                t.drop_feed("timed")
+            except tessel.Timeout:
+                assert is_listed() == was_listed
+                limit *= 1.1
 
 
 def test_a_commit_is_still_in_doubt_when_resolve_runs_out_of_time(lone):
@@ -41,3 +69,52 @@ def test_a_commit_is_still_in_doubt_when_resolve_runs_out_of_time(lone):
                 with pytest.raises(tessel.InDoubt) as again:
                     resolve(first.value.id, timeout=0.1)
                 assert again.value.id == first.value.id
+
+
+def test_a_body_does_not_exit_because_of_what_it_has_only_presumed(t):
+    empty = t.counter(0)
+
+    def exit_if_stocked(tx):
+        empty.deduct(tx)
+        sys.exit()
+
+    assert t.atomically(lambda tx: tx.or_else(exit_if_stocked, lambda _: "short")) == "short"
+
+
+def test_a_body_cannot_take_a_transaction_that_its_feed_has_fetched(t):
+    var = t.var(0)
+    with t.feed(of=var) as feed:
+        for number in range(1, 5):
+            t.atomically(var.write, number)
+        next(feed)
+        for read in (lambda _: next(feed), lambda _: feed.next()):
+            with pytest.raises(tessel.Misuse):
+                t.atomically(read)
+
+
+class HiddenCommit(Exception):
+    """A call was applied, though it ended as if it had not been."""
+
+
+@pytest.mark.xfail(strict=True, raises=HiddenCommit)
+@asynchronous
+async def test_known_issue_a_cancelled_save_is_in_doubt_if_it_may_be_applied(t, lone):
+    var, dice, span = await t.var(0), random.Random(0), 0.002
+    feed = await t.feed("cancelled", var)
+    saved = await feed.position()
+    for number in range(1, 2000):
+        await t.atomically(var.write, number)
+        position = (await feed.next())[-1].position
+        saving = asyncio.create_task(feed.save(position))
+        await asyncio.sleep(span * dice.random())
+        span *= 1.2 if saving.cancel() else 0.8
+        try:
+            await saving
+        except tessel.InDoubt as doubt:
+            await t.resolve(doubt.id)
+        except asyncio.CancelledError:
+            try:
+                await feed.save(saved)
+            except tessel.FeedLost as lost:
+                raise HiddenCommit from lost
+        await feed.save(saved := position)

@@ -70,6 +70,7 @@ export class Feed {
 
   /** Waits for the next transactions, through outages too. A timeout or an abort loses nothing. */
   async next(options?: Options): Promise<Transaction[]> {
+    refuseNesting();
     while (this.#unread.length === 0) await this.#fetch(options, this.#batch + 1);
     return this.#unread.splice(0).reverse();
   }
@@ -124,6 +125,7 @@ export class Feed {
 
   async *[Symbol.asyncIterator](): AsyncIterator<Transaction> {
     for (;;) {
+      refuseNesting();
       while (this.#unread.length === 0) await this.#fetch(undefined, this.#batch + 1);
       const transaction = this.#unread.pop()!;
       this.#readTo = transaction.position;

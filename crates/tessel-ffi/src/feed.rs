@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -26,6 +26,8 @@ struct Open {
     /// Held from the start of a fetch or a seek until `batch` shows its result.
     turn: tokio::sync::Mutex<()>,
     batch: Mutex<Batch>,
+    /// Whether a seek has been cut short. It may have saved its position, but the reader has not moved.
+    is_adrift: AtomicBool,
 }
 
 struct Batch {
@@ -38,14 +40,21 @@ struct Batch {
 impl Open {
     fn new(feed: Feed) -> Self {
         let batch = Batch { number: 0, span: [feed.position(); 2], transactions: Vec::new() };
-        Self { feed, turn: ().into(), batch: batch.into() }
+        Self { feed, turn: ().into(), batch: batch.into(), is_adrift: false.into() }
+    }
+
+    async fn poll(&self) -> Result<Vec<Transaction>, Error> {
+        if self.is_adrift.load(Ordering::Relaxed) {
+            return Err(Error::Misuse("this feed's last seek was cut short; seek again".into()));
+        }
+        self.feed.poll().await
     }
 
     /// Asks the hosts once, unless there is a batch after the one that the client `has`.
     async fn fetch(&self, has: u64) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         if self.batch.lock().number <= has {
-            let transactions = self.feed.poll().await?;
+            let transactions = self.poll().await?;
             let batch = &mut *self.batch.lock();
             if !transactions.is_empty() {
                 (batch.number, batch.span[0]) = (batch.number + 1, batch.span[1]);
@@ -59,7 +68,11 @@ impl Open {
     /// A seek makes an empty batch, which replaces whatever the client has not handed out.
     async fn seek<E>(&self, seek: impl Future<Output = Result<(), E>>) -> Result<(), E> {
         let _turn = self.turn.lock().await;
-        seek.await?;
+        let if_dropped = scopeguard::guard((), |()| self.is_adrift.store(true, Ordering::Relaxed));
+        let sought = seek.await;
+        scopeguard::ScopeGuard::into_inner(if_dropped);
+        sought?;
+        self.is_adrift.store(false, Ordering::Relaxed);
         let (batch, span) = (&mut *self.batch.lock(), [self.feed.position(); 2]);
         *batch = Batch { number: batch.number + 1, span, transactions: Vec::new() };
         Ok(())
@@ -142,7 +155,7 @@ impl Feeds {
     /// Looks the feed up for each poll, so that closing it ends the wait.
     async fn next(&self, number: u64) -> Reply {
         loop {
-            let transactions = self.get(number)?.feed.poll().await?;
+            let transactions = self.get(number)?.poll().await?;
             if !transactions.is_empty() {
                 return Ok(transactions.into_iter().map(transaction).collect());
             }

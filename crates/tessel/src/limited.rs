@@ -13,7 +13,7 @@ use std::time::Duration;
 use crate::{DoubtId, Error, Failure};
 
 /// How long the work goes on after its limit, to undo what it has prepared. It can commit no more.
-const CLEAN_UP: Duration = Duration::from_millis(200);
+const CLEAN_UP: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
     static LIMIT: Arc<Limit>;
@@ -22,6 +22,7 @@ tokio::task_local! {
 #[derive(Default)]
 struct Limit {
     is_reached: AtomicBool,
+    is_lifted: AtomicBool,
     doubt: OnceLock<DoubtId>,
 }
 
@@ -42,7 +43,16 @@ pub async fn until<T>(
         () = stop => limit.is_reached.store(true, Ordering::Relaxed),
         result = &mut work => return result,
     }
-    tokio::time::timeout(CLEAN_UP, work).await.unwrap_or(Err(Error::Cancelled.into()))
+    match tokio::time::timeout(CLEAN_UP, &mut work).await {
+        Ok(result) => result,
+        Err(_) if limit.is_lifted.load(Ordering::Relaxed) => work.await,
+        Err(_) => Err(Error::Cancelled.into()),
+    }
+}
+
+/// Lets the calling work run to its end whatever its limit, because it has committed.
+pub(crate) fn lift() {
+    _ = LIMIT.try_with(|it| it.is_lifted.store(true, Ordering::Relaxed));
 }
 
 /// Completes once the work that polls it has reached its limit, if it has one. [`until`] then polls again.

@@ -2,6 +2,7 @@
 //!
 //! A saved position is in an ordinary variable that has a name, so any transaction can move it.
 
+use std::future::pending;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -194,7 +195,8 @@ pub(super) async fn subscribe(tessel: &Tessel, name: &str, terms: Terms) -> Resu
 async fn withdraw(tessel: &Tessel, name: &str, error: Error) -> Error {
     let path = format!("{PREFIX}{name}");
     let is_made = async move |tx: &Tx| Ok(find(tx, &path).await?.is_some());
-    if let Ok(false) = tessel.atomically(is_made).await {
+    // This must run even if the error is that the caller's limit has passed.
+    if let Ok(false) = tessel.atomically_until(pending(), is_made).await {
         _ = tessel.link().worker.unsubscribe(name).await;
     }
     error
@@ -212,7 +214,14 @@ impl Tessel {
             tx.unregister(&path).await.map(drop)
         };
         self.atomically(unregister).await?;
-        self.link().worker.unsubscribe(name).await.map_err(Error::from_core)
+        // From here on, an error would wrongly say that the consumer is still there.
+        crate::limited::lift();
+        loop {
+            match self.link().worker.unsubscribe(name).await.map_err(Error::from_core) {
+                Err(Error::Unreachable(_) | Error::Disconnected) => {}
+                ended => return ended,
+            }
+        }
     }
 
     /// Every consumer of the feed, in the order of their names.
