@@ -77,7 +77,7 @@ To know a record by the name of its Rust type had faults of its own, which other
 - Only a handle's own type was checked, or cleared a digest. So an `Order` could not be written back once any equal part had lost a
   field elsewhere. Now each read in a process that has met a loss lists its records' types, at the cost of one more encoding.
 
-A flattened struct gives its fields to the outer map with no name. To store it elsewhere makes the same calls as to store
+[A later fix](bugs/unknown-fields-after-a-move.md) refuses the following moves too. A flattened struct gives its fields to the outer map with no name. To store it elsewhere makes the same calls as to store
 another type with some of those fields, which must work. So that is not refused. Go can see an embedded struct, but many types may
 embed one, and to refuse them all would stop a program that reads a newer order and makes an invoice.
 

@@ -41,12 +41,20 @@ func (e *exchange) decode(result any) error {
 
 func (e *exchange) decodeValue(v reflect.Value) error {
 	code, err := e.decoder.PeekCode()
+	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8 && code != msgpcode.Nil {
+		e.noteForm(v, asList, isArray(code))
+	} else if isNumberWithText(v) {
+		e.noteForm(v, asText, msgpcode.IsString(code))
+	}
 	switch kind := v.Kind(); {
 	case err != nil:
 		return err
 	case code == msgpcode.Nil:
 		if !isNilable(v.Type()) {
 			return fmt.Errorf("found nil in place of a %v", v.Type())
+		}
+		if kind == reflect.Slice || kind == reflect.Map {
+			e.noteForm(v, asNil, true)
 		}
 		v.SetZero()
 		return e.decoder.DecodeNil()
@@ -117,7 +125,7 @@ func assign(v reflect.Value, scalar any) error {
 	case from.Kind() == reflect.Slice && v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
 		v.SetBytes(from.Bytes())
 		return nil
-	case isText && v.Kind() == reflect.Struct:
+	case isText && (v.Kind() == reflect.Struct || isNumberWithText(v)):
 		if unmarshaler, ok := v.Addr().Interface().(encoding.TextUnmarshaler); ok {
 			return unmarshaler.UnmarshalText([]byte(text))
 		}
@@ -267,7 +275,7 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 		}
 		if i := slices.IndexFunc(fields, func(f field) bool { return f.name == name }); i >= 0 && name != unknownTag {
 			found[i] = true
-			err = e.decodeValue(v.FieldByIndex(fields[i].index))
+			err = e.inField(v, fields[i], e.decodeValue)
 		} else if layout.unknown != nil {
 			unknown := v.FieldByIndex(layout.unknown)
 			if unknown.IsNil() {

@@ -38,6 +38,15 @@ type field struct {
 // A mapKey is encoded with marks on its times and decimals. See docs/abi.md.
 type mapKey struct{ key any }
 
+// indexOptions are those of a [Range] of an index.
+type indexOptions mapKey
+
+// A fieldOf is encoded as that field of the record.
+type fieldOf struct {
+	record reflect.Value
+	field  field
+}
+
 // A reflected is encoded as the value that it holds.
 type reflected struct{ value reflect.Value }
 
@@ -227,6 +236,10 @@ func (e *exchange) encode(value any) error {
 		return e.encodePacked(&value)
 	case reflected:
 		return e.encodeValue(value.value, 0)
+	case indexOptions:
+		e.isInBound = true
+		defer func() { e.isInBound = false }()
+		return e.encode(mapKey(value))
 	case mapKey:
 		e.isInKey = true
 		defer func() { e.isInKey = false }()
@@ -254,6 +267,12 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		return err
 	case kind == reflect.Pointer || kind == reflect.Interface:
 		return e.encodeValue(v.Elem(), depth+1)
+	case (kind == reflect.Slice || kind == reflect.Map) && v.IsNil() && e.wasRead(v, asNil):
+		return e.encoder.EncodeNil()
+	case v.Type() == reflect.TypeFor[fieldOf]():
+		return e.encodeField(v.Interface().(fieldOf), depth)
+	case isNumberWithText(v) && (e.wasRead(v, asText) || isDecimal(v.Type()) && e.isInKey == e.isInBound):
+		return e.encodeMarshaled(v)
 	case kind == reflect.Bool:
 		return e.encoder.EncodeBool(v.Bool())
 	case v.Type() == reflect.TypeFor[time.Duration]():
@@ -266,11 +285,11 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		return e.encoder.EncodeFloat64(v.Float())
 	case kind == reflect.String:
 		return e.encodeText(v.String())
-	case kind == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+	case kind == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8 && !e.wasRead(v, asList):
 		e.encoder.EncodeBytesLen(v.Len())
 		e.request.Write(v.Bytes())
 		return nil
-	case kind == reflect.Array && v.Type().Elem() == reflect.TypeFor[byte]():
+	case kind == reflect.Array && v.Type().Elem() == reflect.TypeFor[byte]() && !e.wasRead(v, asList):
 		content := make([]byte, v.Len())
 		reflect.Copy(reflect.ValueOf(content), v)
 		return e.encodeValue(reflect.ValueOf(content), depth)
@@ -332,19 +351,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	}
 	layout := layoutOf(v.Type())
 	if layout.isMarshaler {
-		pointer := reflect.New(v.Type())
-		pointer.Elem().Set(v)
-		text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText()
-		if err == nil {
-			err = checkText(pointer.Elem(), text)
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrBadValue, err)
-		}
-		if e.isInKey {
-			e.encodeMark(v)
-		}
-		return e.encodeText(string(exactText(v, text)))
+		return e.encodeMarshaled(v)
 	}
 	if layout.flaw != nil {
 		return fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)
@@ -358,7 +365,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		maps.Copy(all, v.FieldByIndex(layout.unknown).Interface().(map[string]any))
 		for _, f := range fields {
 			if f.name != unknownTag {
-				all[f.name] = v.FieldByIndex(f.index).Interface()
+				all[f.name] = fieldOf{v, f}
 			}
 		}
 		return e.encodeMap(reflect.ValueOf(all), depth)
@@ -366,17 +373,40 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	e.encoder.EncodeMapLen(len(fields))
 	for _, f := range fields {
 		e.encoder.EncodeString(f.name)
-		if err := e.encodeValue(v.FieldByIndex(f.index), depth); err != nil {
+		if err := e.encodeField(fieldOf{v, f}, depth); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// encodeMark starts a marked array, if the struct whose text will follow is a time or a decimal.
+func (e *exchange) encodeField(it fieldOf, depth int) error {
+	return e.inField(it.record, it.field, func(v reflect.Value) error { return e.encodeValue(v, depth) })
+}
+
+// encodeMarshaled stores a TextMarshaler as its text.
+func (e *exchange) encodeMarshaled(v reflect.Value) error {
+	pointer := reflect.New(v.Type())
+	pointer.Elem().Set(v)
+	text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText()
+	if err == nil && v.Kind() == reflect.Struct {
+		text, err = exactText(v, text), checkText(pointer.Elem(), text)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadValue, err)
+	}
+	if e.isInKey {
+		e.encodeMark(v)
+	}
+	return e.encodeText(string(text))
+}
+
+func isDecimal(t reflect.Type) bool { return t.Name() == "Decimal" && isMarshaler(t) }
+
+// encodeMark starts a marked array, if the value whose text will follow is a time or a decimal.
 func (e *exchange) encodeMark(v reflect.Value) {
 	mark := byte('t')
-	if v.Type().Name() == "Decimal" {
+	if isDecimal(v.Type()) {
 		mark = 'd'
 	} else if _, isTime := v.Interface().(interface{ UTC() time.Time }); !isTime {
 		return

@@ -74,9 +74,13 @@ type exchange struct {
 	request bytes.Buffer
 	encoder *msgpack.Encoder
 	isInKey bool
-	room    [replyRoom]byte
-	reply   bytes.Reader
-	decoder *msgpack.Decoder
+	// The bounds on an index have marks as a key does, but are otherwise encoded as fields.
+	isInBound     bool
+	place         place
+	bareSightings *sync.Map // It is nil outside an attempt.
+	room          [replyRoom]byte
+	reply         bytes.Reader
+	decoder       *msgpack.Decoder
 	// The structs that the request stores, and those of the reply, with or without all their fields.
 	written []reflect.Value
 	whole   []reflect.Value
@@ -94,6 +98,7 @@ var exchanges = sync.Pool{New: func() any {
 
 func (e *exchange) release() {
 	clear(e.written)
+	e.bareSightings = nil
 	clear(e.handles)
 	e.handles = e.handles[:0]
 	e.written, e.whole, e.losses = e.written[:0], nil, nil

@@ -1,5 +1,10 @@
 package tessel
 
+import (
+	"reflect"
+	"slices"
+)
+
 // An OrderedMap can be read in the order of its keys, or of an index on its records' fields. It may
 // have counter fields, as a [RecordMap] does.
 //
@@ -17,23 +22,45 @@ type Schema struct {
 	Indexes map[string][]string
 	// Counters has the fields that are counters. No index may have one.
 	Counters []string
+	// Numbers has the indexed fields that hold decimals. A struct's field of a type that is named
+	// Decimal need not be listed.
+	Numbers []string
+}
+
+func numbersOf[V any](schema Schema) []string {
+	numbers := slices.Clone(schema.Numbers)
+	if record := pointee(reflect.TypeFor[V]()); record.Kind() == reflect.Struct {
+		for _, f := range layoutOf(record).fields {
+			if isDecimal(pointee(record.FieldByIndex(f.index).Type)) {
+				numbers = append(numbers, f.name)
+			}
+		}
+	}
+	return numbers
+}
+
+func pointee(t reflect.Type) reflect.Type {
+	if t.Kind() == reflect.Pointer {
+		return t.Elem()
+	}
+	return t
 }
 
 // NewOrderedMap makes an empty ordered map.
 func NewOrderedMap[K, V any](tx *Tx, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters)
+	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema))
 }
 
 // NewSpreadOrderedMap is like [NewOrderedMap], but the entries are spread evenly over hosts.
 func NewSpreadOrderedMap[K, V any](tx *Tx, hosts []Host, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters)
+	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema))
 }
 
 // A Range is some of an [OrderedMap]'s entries, in some order. The zero Range is all of them, in the
 // order of their keys. Each bound that is not nil narrows it.
 type Range struct {
-	// Index names the index to sort by. A bound is then a value of its field, or a slice of its
-	// fields, and not a key. A nil pointer stands for a field that a record lacks.
+	// Index names the index to sort by. A bound is then a value of its first field, or a slice of
+	// the first few, and not a key. A nil pointer stands for a field that a record lacks.
 	Index string
 	// Start and Through are in the range. After and Before are not.
 	Start, Through, After, Before any
@@ -52,7 +79,7 @@ type Range struct {
 // A Bookmark is where a page of a [Range] has ended.
 type Bookmark []byte
 
-func (r Range) options() mapKey {
+func (r Range) options() any {
 	options := map[string]any{"reverse": r.Reverse}
 	for name, bound := range map[string]any{
 		"start": r.Start, "through": r.Through, "after": r.After, "before": r.Before,
@@ -62,14 +89,15 @@ func (r Range) options() mapKey {
 			options[name] = bound
 		}
 	}
-	if r.Index != "" {
-		options["index"] = r.Index
-	}
 	if r.Limit != 0 {
 		options["limit"] = r.Limit
 	}
 	if len(r.Resume) > 0 {
 		options["resume"] = []byte(r.Resume)
+	}
+	if r.Index != "" {
+		options["index"] = r.Index
+		return indexOptions{options}
 	}
 	return mapKey{options}
 }

@@ -25,14 +25,15 @@ type Tx struct {
 
 // An attempt is one run of a body.
 type attempt struct {
-	client *Client
-	call   uint64
-	ctx    context.Context
-	scope  uint64
-	number int
-	reason string
-	ended  atomic.Bool
-	writes writeLocks
+	client    *Client
+	call      uint64
+	ctx       context.Context
+	scope     uint64
+	number    int
+	reason    string
+	ended     atomic.Bool
+	writes    writeLocks
+	sightings sync.Map
 	// mayRerun is false for a snapshot, whose function may therefore run transactions.
 	mayRerun bool
 	slots    slots
@@ -231,6 +232,7 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	c := tx.client
 	e := exchanges.Get().(*exchange)
 	defer e.release()
+	e.bareSightings = &tx.sightings
 	token := c.tokens.Add(1)
 	err := c.exchange(e, token, nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
 	if err == nil {

@@ -229,13 +229,16 @@ pub struct Reader {
     /// Gives the type's plan, and whether that may be kept.
     planner: Py<PyAny>,
     plan: OnceLock<Py<Plan>>,
+    /// Raises unless `None` is of the type.
+    check_none: Py<PyAny>,
+    has_none: OnceLock<()>,
 }
 
 #[pymethods]
 impl Reader {
     #[new]
-    fn new(planner: Py<PyAny>) -> Self {
-        Self { planner, plan: OnceLock::new() }
+    fn new(planner: Py<PyAny>, check_none: Py<PyAny>) -> Self {
+        Self { planner, plan: OnceLock::new(), check_none, has_none: OnceLock::new() }
     }
 
     fn read<'py>(&self, value: Object<'py>) -> PyResult<Object<'py>> {
@@ -244,6 +247,7 @@ impl Reader {
 
     fn __traverse__(&self, visit: PyVisit) -> Result<(), PyTraverseError> {
         visit.call(&self.planner)?;
+        visit.call(&self.check_none)?;
         visit.call(self.plan.get())
     }
 }
@@ -251,6 +255,10 @@ impl Reader {
 impl Reader {
     fn read_at<'py>(&self, value: Object<'py>, depth: usize) -> PyResult<Object<'py>> {
         if value.is_none() {
+            if self.has_none.get().is_none() {
+                self.check_none.call0(value.py())?;
+                _ = self.has_none.set(());
+            }
             return Ok(value);
         }
         if depth > DEPTH {

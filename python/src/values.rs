@@ -167,6 +167,7 @@ fn marked(object: &Bound<PyAny>, simple: Dynamic) -> PyResult<Dynamic> {
     let mark = MARK_OF.import(object.py(), "tessel._values", "mark_of")?.call1((object,))?;
     let (mark, rest) = match (mark.extract::<Option<String>>()?.as_deref(), simple) {
         (Some("set"), Dynamic::Array(items)) => (Mark::Set, items),
+        (Some("spellings"), Dynamic::Array(items)) => (Mark::Spellings, items),
         (Some("time"), text) => (Mark::Time, vec![text]),
         (Some("decimal"), text) => (Mark::Decimal, vec![text]),
         (_, simple) => return Ok(simple),

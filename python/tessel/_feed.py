@@ -47,7 +47,7 @@ class Change:
 
     def value_as(self, hint: Any) -> Any:
         """The value as this type. Without one, a dataclass is read as a dict."""
-        return revive(self.value, hint)
+        return None if (value := self.value) is None else revive(value, hint)
 
     def __repr__(self) -> str:
         parts = (self.variable, self.op, self.key, self.field, self.value, self.old)

@@ -13,6 +13,7 @@ from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values import check_write, revive, type_of
 from ._values.checking import check_writes, stored_form
+from ._values.keys import spelled
 from ._values.overwriting import possible_loss
 from ._values.simple import DEPTH
 
@@ -81,17 +82,17 @@ class TMap(Handle, Generic[K, T]):
     @operation_with_default
     def get(self, tx: Attempt, key: K, default: Any = None) -> T:
         """The value for `key`, or else `default`."""
-        return tx._ask(self, "get", Key(key), then=self._or(tx, key, default))
+        return tx._ask(self, "get", self._key(key), then=self._or(tx, key, default))
 
     @operation
     def contains(self, tx: Attempt, key: K) -> bool:
         """Whether it has `key`."""
-        return tx._ask(self, "get", Key(key), then=bool)
+        return tx._ask(self, "get", self._key(key), then=bool)
 
     @operation
     def wait_for(self, tx: Attempt, key: K) -> T:
         """The value for `key`, or retries if there is none."""
-        return tx._ask(self, "wait_for", Key(key), then=partial(self._revive_at, tx, key))
+        return tx._ask(self, "wait_for", self._key(key), then=partial(self._revive_at, tx, key))
 
     @operation
     def insert(self, tx: Attempt, key: K, value: T) -> T | None:
@@ -101,7 +102,9 @@ class TMap(Handle, Generic[K, T]):
         def replaced(found: list[Any]) -> Any:
             return self._replaced(tx, found[0], value) if found else None
 
-        return tx._take_out(self, "insert", Key(key), self._prepared(tx, key, value), then=replaced)
+        return tx._take_out(
+            self, "insert", self._key(key), self._prepared(tx, key, value), then=replaced
+        )
 
     @operation
     def get_many(self, tx: Attempt, keys: Iterable[K], default: T | None = None) -> list[T | None]:
@@ -114,7 +117,7 @@ class TMap(Handle, Generic[K, T]):
                 values[at] = self._revive_at(tx, keys[at], value)
             return values
 
-        return tx._ask(self, "get_many", Key(keys), then=placed)
+        return tx._ask(self, "get_many", Key(self._keys(keys)), then=placed)
 
     @operation
     def insert_many(self, tx: Attempt, entries: Mapping[K, T] | Iterable[tuple[K, T]]) -> int:
@@ -127,19 +130,19 @@ class TMap(Handle, Generic[K, T]):
         if tx._inexact:
             stored = list(map(partial(self._prepared, tx), keys, values))
         else:
-            stored = check_writes(values, self._type(1))
+            stored = self._checked(values)
 
         def counted(found: list[Any]) -> int:
             for at, old in found:
                 self._replaced(tx, old, values[at])
             return len(keys) - len(found)
 
-        return tx._take_out(self, "insert_many", Key(keys), stored, then=counted)
+        return tx._take_out(self, "insert_many", Key(self._keys(keys)), stored, then=counted)
 
     @operation_with_default
     def remove(self, tx: Attempt, key: K, default: Any = None) -> T:
         """Removes `key`, and returns the value that it had, or else `default`."""
-        return tx._take_out(self, "remove", Key(key), then=self._or(tx, key, default))
+        return tx._take_out(self, "remove", self._key(key), then=self._or(tx, key, default))
 
     @operation
     def expire(self, tx: Attempt, key: K, due: Due) -> bool:
@@ -147,12 +150,12 @@ class TMap(Handle, Generic[K, T]):
 
         It returns whether there is such a key. To insert the key again ends its expiry.
         """
-        return tx._ask(self, "expire", Key(key), _due_argument(due))
+        return tx._ask(self, "expire", self._key(key), _due_argument(due))
 
     @operation
     def expires(self, tx: Attempt, key: K) -> datetime | None:
         """When `key` is due to be removed, in UTC, or None if it is missing or has no expiry."""
-        return tx._ask(self, "expires", Key(key), then=_time)
+        return tx._ask(self, "expires", self._key(key), then=_time)
 
     @operation
     def len(self, tx: Attempt) -> int:
@@ -177,6 +180,17 @@ class TMap(Handle, Generic[K, T]):
         return tx._ask(
             self, "page", cursor, then=lambda it: (tx._revive_entries(self, it[0]), it[1])
         )
+
+    def _key(self, key: K) -> Key:
+        return Key(spelled(key, self._type(0)))
+
+    def _keys(self, keys: Iterable[K]) -> list[Any]:
+        hint = self._type(0)
+        return [spelled(key, hint) for key in keys]
+
+    def _checked(self, values: list[T]) -> list[Any]:
+        """What to store for values that replace nothing which the attempt has read."""
+        return check_writes(values, self._type(1))
 
     def _prepared(self, tx: Attempt, key: K, value: T) -> Any:
         hint = self._type(1)
@@ -218,17 +232,17 @@ class TRecordMap(TMap[K, T]):
     @operation
     def add(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
         """Raises a counter field. On a first attempt, only the commit finds a missing record."""
-        return tx._ask(self, "add", Key(key), field, amount)
+        return tx._ask(self, "add", self._key(key), field, amount)
 
     @operation
     def take(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
         """Lowers a counter field, or retries if it is less than `amount`."""
-        return tx._ask(self, "take", Key(key), field, amount)
+        return tx._ask(self, "take", self._key(key), field, amount)
 
     @operation
     def deduct(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
         """As `take`, but saves a round trip as `TCounter.deduct` does."""
-        return tx._ask(self, "deduct", Key(key), field, amount)
+        return tx._ask(self, "deduct", self._key(key), field, amount)
 
     @operation
     def check_field(
@@ -238,15 +252,17 @@ class TRecordMap(TMap[K, T]):
 
         Like `deduct`, a first attempt leaves that to the commit, and so saves a round trip.
         """
-        return tx._ask(self, "check_field", Key(key), field, min, max)
+        return tx._ask(self, "check_field", self._key(key), field, min, max)
 
     @operation
     def field(self, tx: Attempt, key: K, field: str, of: Any = None) -> Any:
         """One field, as the type `of`. This does not conflict with changes to other counts."""
-        return tx._ask(self, "field", Key(key), field, then=of and (lambda it: revive(it, of)))
+        return tx._ask(
+            self, "field", self._key(key), field, then=of and (lambda it: revive(it, of))
+        )
 
     @operation
     def field_many(self, tx: Attempt, keys: Iterable[K], field: str, of: Any = None) -> list[Any]:
         """The same field of several records, in one request."""
         then = of and (lambda found: [revive(it, of) for it in found])
-        return tx._ask(self, "field_many", Key(tx._listed(keys)), field, then=then)
+        return tx._ask(self, "field_many", Key(self._keys(tx._listed(keys))), field, then=then)

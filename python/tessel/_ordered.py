@@ -6,6 +6,7 @@ from ._maps import TRecordMap
 from ._native import Key
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
+from ._values.keys import bound_on_keys, conversions, converted
 
 if TYPE_CHECKING:
     from typing_extensions import TypedDict, Unpack
@@ -29,6 +30,8 @@ T = TypeVar("T")
 K = TypeVar("K")
 U = TypeVar("U")
 L = TypeVar("L")
+
+_BOUNDS = frozenset(("start", "after", "before", "through", "equal", "prefix"))
 
 
 class TOrderedMap(TRecordMap[K, T]):
@@ -63,7 +66,9 @@ class TOrderedMap(TRecordMap[K, T]):
         An option that is None is left out, except for `equal` and `after`. None sorts first, so
         those two find the records that lack an indexed field, and those that have it.
         """
-        return tx._ask(self, "range", _given(range), then=lambda it: tx._revive_entries(self, it))
+        return tx._ask(
+            self, "range", self._given(range), then=lambda it: tx._revive_entries(self, it)
+        )
 
     @operation
     def first(self, tx: Attempt, **range: Unpack[Range]) -> tuple[K, T] | None:
@@ -88,16 +93,30 @@ class TOrderedMap(TRecordMap[K, T]):
         def revived(page: list[Any]) -> tuple[list[tuple[K, T]], bytes | None]:
             return tx._revive_entries(self, page[0]), page[1]
 
-        return tx._ask(self, "range_page", _given(range), then=revived)
+        return tx._ask(self, "range_page", self._given(range), then=revived)
 
     def _end(self, tx: Attempt, verb: str, range: Range) -> Any:
         def revived(found: list[Any]) -> tuple[K, T] | None:
             return tx._revive_entries(self, found)[0] if found else None
 
-        return tx._ask(self, verb, _given(range), then=revived)
+        return tx._ask(self, verb, self._given(range), then=revived)
 
+    def _given(self, range: Range) -> Key:
+        given = {
+            name: it for name, it in range.items() if it is not None or name in ("equal", "after")
+        }
+        on_fields: list[Any] = []
+        for name in given.keys() & _BOUNDS:
+            if name == "prefix" and isinstance(given[name], (str, bytes)):
+                continue
+            if "index" in given:
+                on_fields += conversions(given[name], self._type(1))
+            given[name] = bound_on_keys(given[name], None if "index" in given else self._type(0))
+        return Key(given | {"conversions": on_fields})
 
-def _given(range: Range) -> Key:
-    return Key(
-        {name: it for name, it in range.items() if it is not None or name in ("equal", "after")}
-    )
+    # An index sorts by what is stored, so plain data must be stored as its declared type is.
+    def _checked(self, values: list[T]) -> list[Any]:
+        return [converted(it, self._type(1)) for it in super()._checked(values)]
+
+    def _prepared(self, tx: Attempt, key: K, value: T) -> Any:
+        return super()._prepared(tx, key, *self._checked([value]))

@@ -25,6 +25,8 @@ from ._kinds import (
 from ._ordered import TOrderedMap
 from ._typing import Any, TypeVar, overload
 from ._values import check_write, revive, type_of
+from ._values.hints import type_with
+from ._values.keys import decimal_fields
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -50,7 +52,7 @@ class Variables(ABC):
     def var(self, value: Any, *, of: Any, host: int | None = None) -> TVar[Any]: ...
     def var(self, value: Any, *, of: Any = None, host: int | None = None) -> TVar[Any]:
         """Makes a variable. It reads as the class of `value`, such as a dataclass or a datetime."""
-        return self._create("var", host, [value], of or type_of(value))
+        return self._create("var", host, [value], type_with(of or type_of(value), value))
 
     def counter(self, count: int = 0, *, host: int | None = None) -> TCounter:
         """Makes a counter."""
@@ -96,7 +98,7 @@ class Variables(ABC):
         self, length: int, fill: Any = None, *, of: Any = None, host: int | None = None
     ) -> TArray[TVar[Any]]:
         """Makes `length` variables that each hold `fill`, in the time that it takes to make one."""
-        of = of or type_of(fill)
+        of = type_with(of or type_of(fill), fill)
         check_write(fill, of, is_first=True)
         return self._create("array", host, [length, fill], of and TVar[of])
 
@@ -120,7 +122,9 @@ class Variables(ABC):
     def mvar(self, value: Any = ..., *, of: Any = None, host: int | None = None) -> TMVar[Any]: ...
     def mvar(self, value: Any = _EMPTY, *, of: Any = None, host: int | None = None) -> TMVar[Any]:
         """Makes a box, which is empty unless it is given a value."""
-        return self._create("mvar", host, [] if value is _EMPTY else [value], of or type_of(value))
+        return self._create(
+            "mvar", host, [] if value is _EMPTY else [value], type_with(of or type_of(value), value)
+        )
 
     @overload
     def chan(
@@ -189,7 +193,7 @@ class Variables(ABC):
         self, hosts: Iterable[int] | None, length: int, fill: Any = None, *, of: Any = None
     ) -> TSpreadArray[TVar[Any]]:
         """As `array`, but spread over `hosts`, or over the cluster if that is `None`."""
-        of = of or type_of(fill)
+        of = type_with(of or type_of(fill), fill)
         check_write(fill, of, is_first=True)
         return self._create(
             "spread_array", None, [self._hosts(hosts), length, fill], of and TVar[of]
@@ -212,7 +216,7 @@ class Variables(ABC):
 
         Any other host gets its copy when a transaction there first reads it, up to 1,000 in all.
         """
-        of = of or type_of(value)
+        of = type_with(of or type_of(value), value)
         check_write(value, of, is_first=True)
         return self._create("copied", None, [self._listed(hosts), value], of)
 
@@ -233,15 +237,19 @@ class Variables(ABC):
         *,
         indexes: Mapping[str, Sequence[str]] | None = None,
         counters: Sequence[str] = (),
+        numbers: Sequence[str] = (),
         of: tuple[Any, ...] = (),
         host: int | None = None,
     ) -> TOrderedMap[Any, Any]:
         """Makes a map that is sorted by its keys.
 
         `indexes` has the fields that each index sorts by, as in `{"expiry": ["expires"]}`.
-        `counters` is as for `record_map`. Neither can be changed later.
+        `numbers` has the indexed fields that hold decimals, unless `of` shows that. `counters` is
+        as for `record_map`. None of these can be changed later.
         """
-        return self._create("ordered_map", host, [dict(indexes or {}), counters], *of)
+        return self._create(
+            "ordered_map", host, [dict(indexes or {}), counters, _numbers(numbers, of)], *of
+        )
 
     def spread_ordered_map(
         self,
@@ -249,10 +257,11 @@ class Variables(ABC):
         *,
         indexes: Mapping[str, Sequence[str]] | None = None,
         counters: Sequence[str] = (),
+        numbers: Sequence[str] = (),
         of: tuple[Any, ...] = (),
     ) -> TOrderedMap[Any, Any]:
         """As `ordered_map`, but spread over `hosts`, or over the cluster if that is `None`."""
-        arguments = [self._hosts(hosts), dict(indexes or {}), counters]
+        arguments = [self._hosts(hosts), dict(indexes or {}), counters, _numbers(numbers, of)]
         return self._create("spread_ordered_map", None, arguments, *of)
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
@@ -312,6 +321,12 @@ class Variables(ABC):
 
     def _hosts(self, hosts: Iterable[int] | None) -> list[int] | None:
         return None if hosts is None else self._listed(hosts)
+
+
+def _numbers(declared: Sequence[str], of: tuple[Any, ...]) -> Sequence[str]:
+    if isinstance(declared, str) or len(of) < 2:  # The library refuses text in place of a list.
+        return declared
+    return [*declared, *decimal_fields(of[1])]
 
 
 def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:

@@ -2,16 +2,29 @@
 
 import contextlib
 from dataclasses import dataclass, make_dataclass
-from datetime import date
+from datetime import date, datetime, timezone
+from decimal import Decimal
+from typing import Literal
+from uuid import UUID
 
 import pytest
 
 import tessel
 
+ID, TEN = UUID(int=7), datetime(2031, 5, 1, 10, tzinfo=timezone.utc)
+
+
+@dataclass(frozen=True)
+class Pick:
+    count: int = 0
+
 
 @dataclass
-class Pick:
-    count: int
+class Refund:
+    at: datetime
+    kind: Literal["refund"] = "refund"
+    by: UUID = None
+    price: Decimal | None = None
 
 
 def test_a_dict_whose_keys_would_be_stored_alike_is_refused(t):
@@ -64,3 +77,58 @@ def test_a_value_of_the_wrong_type_stays_though_the_body_swallows_the_error(t):
     t.atomically(swallow)
     for take in takes():
         assert t.atomically(tessel.Tx.or_else, take, lambda _: "gone") == "text"
+
+
+@pytest.mark.parametrize("stored", [{"at": TEN, "kind": "sale"}, None, {"at": None}])
+def test_another_tag_or_nil_is_not_of_the_type(t, stored):
+    with pytest.raises(tessel.WrongType):
+        t.atomically(t.var(stored).of(Refund).read)
+
+
+def test_none_is_of_the_type_where_it_is_the_first_value_or_the_default(t):
+    assert t.atomically(t.array(3, of=Refund)[0].read) is None
+    assert t.atomically(t.var(Refund(TEN)).read).by is None
+
+
+@pytest.mark.parametrize(
+    ("kind", "plain", "key"),
+    [
+        ("map", str(ID), ID),
+        ("spread_map", str(ID), ID),
+        ("ordered_map", [1, str(ID)], (1, ID)),
+        ("ordered_map", TEN.isoformat(), TEN),
+        ("map", 5, Decimal(5)),
+        ("map", {}, Pick()),
+        ("map", [2, 1], frozenset([1, 2])),
+    ],
+)
+def test_a_key_is_converted_and_an_entry_from_before_that_is_still_found(t, kind, plain, key):
+    entries = getattr(t, kind)(of=(tuple[int, UUID] if type(key) is tuple else type(key), int))
+    t.atomically(entries.insert, plain, 1)
+    t.load(entries, [(plain, 2)])
+    assert t.atomically(entries.get_many, [key, plain]) == [2, 2]
+    t.atomically(entries.of().insert, plain, 3)
+    assert [t.atomically(entries.remove, plain) for _ in range(3)] == [3, 2, None]
+
+
+def test_a_time_that_was_read_with_nanoseconds_finds_its_record(t):
+    refunds = t.ordered_map(indexes={"at": ["at"]}, of=(datetime, Refund))
+    for text in (f"2031-02-03T12:00:0{n}.123456789Z" for n in range(3)):
+        t.atomically(refunds.of().insert, text, {"at": text})
+    _, middle, last = t.atomically(refunds.range)
+    assert t.atomically(refunds.get, middle[0]) == middle[1]
+    for index in ("at", None):
+        assert t.atomically(refunds.range, index=index, equal=middle[1].at) == [middle]
+        assert t.atomically(refunds.range, index=index, after=middle[1].at) == [last]
+
+
+def test_an_index_compares_fields_and_bounds_as_their_declared_types(t):
+    refunds = t.ordered_map(indexes={"by": ["by", "price"]}, of=(int, Refund))
+    t.atomically(refunds.insert, 0, {"at": TEN, "by": str(ID), "price": 10})
+    t.load(refunds, {1: Refund(TEN, by=str(ID), price=Decimal("9.50"))})
+
+    def keys(**bound):
+        return [key for key, _ in t.atomically(refunds.range, index="by", **bound)]
+
+    assert keys(equal=ID) == keys(equal=str(ID)) == [1, 0]
+    assert keys(through=(str(ID), Decimal("9.5"))) == [1]

@@ -383,10 +383,17 @@ def test_so_does_a_time_that_goes_to_another_process_and_back(t):
     assert (same, same.fold) == (ordinary, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
+class NanosecondsLost(Exception):
+    """A time was stored with its microseconds alone."""
+
+
+@pytest.mark.xfail(strict=True, raises=NanosecondsLost)
 def test_known_issue_a_pickled_time_keeps_its_nanoseconds(t):
     read = t.atomically(t.var(NANOS).of(datetime).read)
-    assert t.atomically(t.var(pickle.loads(pickle.dumps(read))).of().read) == NANOS
+    stored = t.atomically(t.var(pickle.loads(pickle.dumps(read))).of().read)
+    if stored == read.isoformat() and stored[:26] == NANOS[:26]:
+        raise NanosecondsLost
+    assert stored == NANOS
 
 
 class Labelled(str, enum.Enum):

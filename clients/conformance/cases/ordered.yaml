@@ -74,3 +74,19 @@
     - tx: [ordered-map.insert, $m, bin, 2]
     - { finish: waiter, gives: [[bin, 2]] }
     - { do: [notes], gives: [ran, ran] }
+
+- case: an instant finds the entry that has JavaScript's text for it
+  except: { typescript: it has no times in its values }
+  steps:
+    - tx: [ordered-map.insert, [let, m, [new.ordered_map, [schema, {}, [list]]]], "2031-05-01T10:00:00.000Z", 1]
+    - tx: [ordered-map.insert, $m, [instant, "2031-05-01T12:00:00+02:00"], 2]
+    - { tx: [ordered-map.range, $m, [range, {}]], gives: [["2031-05-01T10:00:00.000Z", 2]] }
+    # Text is still only itself.
+    - { tx: [do, [ordered-map.insert, $m, "2031-05-01T10:00:00Z", 3], [ordered-map.len, $m]], gives: 2 }
+
+- case: JavaScript's text for a time finds the entry of that instant
+  except: { rust: it has times, python: it has times, go: it has times, java: it has times }
+  steps:
+    - tx: [ordered-map.insert, [let, m, [new.ordered_map, [schema, {}, [list]]]], [list, "2031-05-01T10:00:00Z"], 1]
+    - tx: [insert_many, $m, [list, [list, [list, "2031-05-01T10:00:00.000Z"], 2], [list, "2031-05-01T11:00:00.000Z", 3]]]
+    - { tx: [ordered-map.range, $m, [range, {}]], gives: [["2031-05-01T11:00:00.000Z", 3], [["2031-05-01T10:00:00Z"], 2]] }

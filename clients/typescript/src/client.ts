@@ -11,6 +11,7 @@ import { load } from "./load.js";
 import { Connection, askProcess } from "./native.js";
 import { runs } from "./run.js";
 import type { Body } from "./tx.js";
+import { withSpellings } from "./spellings.js";
 
 /** When a call is to stop waiting. */
 export interface Options {
@@ -128,7 +129,11 @@ export class Tessel {
     const store = (keys: unknown[], values: unknown[]) => {
       const timeout = options?.timeout && options.timeout - (performance.now() - start);
       const args = new FloatsRead().restore("map.insert_many", [map, keys, values]);
-      return this.#ask<number>({ ...options, timeout }, "load", ...args);
+      return this.#ask<number>(
+        { ...options, timeout },
+        "load",
+        ...withSpellings("map.insert_many", args),
+      );
     };
     return load(entries, store, options?.progress);
   }

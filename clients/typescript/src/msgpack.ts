@@ -6,6 +6,7 @@
 import { TesselError } from "./errors.js";
 
 const HANDLE_EXTENSION = 84;
+const MARK_EXTENSION = 85;
 const HANDLE_BYTES = 33;
 /**
  * These two limits are above the native library's exact ones. They only stop a value that contains
@@ -39,6 +40,11 @@ export class Over {
     readonly value: unknown,
     readonly floats?: Floats,
   ) {}
+}
+
+/** The first item of a marked array in a key. See docs/abi.md. */
+export class Mark {
+  constructor(readonly letter: string) {}
 }
 
 /** Encodes values into a buffer that grows. */
@@ -81,6 +87,8 @@ export class Writer {
       this.#room(0xc7, 2 + HANDLE_BYTES).set(bytes, this.length - HANDLE_BYTES);
       this.bytes[this.length - HANDLE_BYTES - 2] = HANDLE_BYTES;
       this.bytes[this.length - HANDLE_BYTES - 1] = HANDLE_EXTENSION;
+    } else if (value instanceof Mark) {
+      this.#room(0xd4, 2).set([MARK_EXTENSION, value.letter.charCodeAt(0)], this.length - 2);
     } else if (Array.isArray(value)) {
       this.arrayHeader(value.length);
       for (let i = 0; i < value.length; i++) this.value(value[i], depth, floats?.get(i));

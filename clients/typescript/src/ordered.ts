@@ -10,6 +10,8 @@ export interface Schema<V> {
   indexes?: Record<string, (string & keyof V)[]>;
   /** The fields that are counters. No index may have one. */
   counters?: CounterOf<V>[];
+  /** The indexed fields that hold the text of decimals, and are to sort as numbers. */
+  numbers?: (string & keyof V)[];
 }
 
 /** Some of an ordered map's entries, in some order. Each bound narrows it, unless it is undefined. */

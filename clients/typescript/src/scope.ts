@@ -5,6 +5,7 @@ import { FloatsRead } from "./floats.js";
 import type { Result } from "./later.js";
 import type { Connection, Waiter } from "./native.js";
 import { hideUnwinding, noteUnwinding } from "./unwinding.js";
+import { withSpellings } from "./spellings.js";
 
 /** The errors that the call itself is sure to end with, once an operation has had them. */
 const LIMITS = ["Timeout", "Cancelled", "Closed"];
@@ -87,7 +88,7 @@ export class Scope {
       this.#floats.note(verb, args, reply);
       return convert ? convert(reply) : reply;
     });
-    const sent = this.#floats.restore(verb, args);
+    const sent = withSpellings(verb, this.#floats.restore(verb, args));
     const waiter = LATE_WRITES.has(verb) ? this.#asWriting(operation) : operation;
     this.connection.start([verb, this.call, this.number, ...sent], waiter);
     operation.started();

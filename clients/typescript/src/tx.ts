@@ -227,13 +227,22 @@ export class Tx {
   }
 
   /** Makes a map that is sorted by its keys, and by the indexes in `schema`. */
-  orderedMap<K, V>({ indexes = {}, counters = [] }: Schema<V> = {}): TOrderedMap<K, V> {
-    return this.#create("ordered_map", indexes, counters);
+  orderedMap<K, V>({ indexes = {}, counters = [], numbers = [] }: Schema<V> = {}): TOrderedMap<
+    K,
+    V
+  > {
+    return this.#create("ordered_map", indexes, counters, numbers);
   }
 
   /** As `orderedMap`, but its entries are spread evenly over `hosts`. */
   spreadOrderedMap<K, V>(hosts: number[] | null, schema: Schema<V> = {}): TOrderedMap<K, V> {
-    return this.#create("spread_ordered_map", hosts, schema.indexes ?? {}, schema.counters ?? []);
+    return this.#create(
+      "spread_ordered_map",
+      hosts,
+      schema.indexes ?? {},
+      schema.counters ?? [],
+      schema.numbers ?? [],
+    );
   }
 
   /**

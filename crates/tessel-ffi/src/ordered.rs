@@ -18,6 +18,9 @@ pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHand
     for field in args.optional(|it| it.list()?.rest(Arguments::text))?.unwrap_or_default() {
         schema = schema.counter(&field);
     }
+    for field in args.optional(|it| it.list()?.rest(Arguments::text))?.unwrap_or_default() {
+        schema = schema.number(&field);
+    }
     Ok(tx.spread_ordered_map::<Dynamic, Dynamic>(hosts, &schema)?.erase())
 }
 
@@ -54,6 +57,12 @@ fn range(options: Dynamic) -> Result<Range, Error> {
             "through" => range.through(given.value()),
             "equal" => range.equal(given.value()),
             "prefix" => range.prefix(given.value()),
+            "conversions" => given.list()?.rest(Arguments::list)?.into_iter().try_fold(
+                range,
+                |range, mut it| {
+                    it.text().map(|field| range.converting(field, it.value(), it.value()))
+                },
+            )?,
             "limit" => range.limit(given.number()?),
             "resume" => range.resume(from_value(given.value()).map_err(wrong)?),
             "reverse" if from_value(given.value()).map_err(wrong)? => range.reverse(),

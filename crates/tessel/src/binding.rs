@@ -13,6 +13,7 @@ use crate::handle::EXTENSION;
 pub use crate::handle::holding::Opaque;
 use crate::key::index_of;
 pub use crate::key::orders::may_lose_key;
+pub use crate::key::sorting::Collation;
 pub use crate::key::{Mark, Placing};
 pub use crate::kinds::ordered_map::layout::{Order, OrderedLayout};
 pub use crate::kinds::record_map::layout::RecordLayout;

@@ -16,7 +16,8 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
-use crate::Dynamic;
+use crate::key::wide::FAR_NEGATIVE;
+use crate::{Bytes, Dynamic};
 
 thread_local! {
     static NEEDS_COMPARING: Cell<bool> = const { Cell::new(false) };
@@ -67,8 +68,8 @@ struct Float<V>(V, fn(f64) -> f64);
 /// The visitor of the name of a variant or field. `serde`'s own would take a number for a position.
 struct ByName<V>(V);
 
-/// The visitor of a `u128`, to which `rmp_serde` would cast a negative number.
-struct Unsigned<V>(V);
+/// The visitor of an integer of 128 bits, and whether that is signed. `rmp_serde` would cast any number to it.
+struct Wide<V>(V, bool);
 
 type Name = &'static str;
 
@@ -109,7 +110,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
 
     wrap_visitor! { D::Error:
         deserialize_bool()
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
         deserialize_char() deserialize_str() deserialize_string()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit()
@@ -156,7 +157,11 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     }
 
     fn deserialize_u128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        self.0.deserialize_any(Unsigned(visitor))
+        self.0.deserialize_any(Wide(visitor, false))
+    }
+
+    fn deserialize_i128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_any(Wide(visitor, true))
     }
 
     fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
@@ -182,7 +187,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for ByName<V> {
     }
 }
 
-impl<'de, V: Visitor<'de>> Visitor<'de> for Unsigned<V> {
+impl<'de, V: Visitor<'de>> Visitor<'de> for Wide<V> {
     type Value = V::Value;
 
     pass_on! { visit_i64(it: i64) visit_u64(it: u64) }
@@ -193,7 +198,20 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Unsigned<V> {
 
     fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<V::Value, E> {
         let bytes = bytes.try_into().map_err(|_| E::invalid_length(bytes.len(), &self))?;
-        self.0.visit_u128(u128::from_be_bytes(bytes))
+        match self.1 {
+            true => self.0.visit_i128(i128::from_be_bytes(bytes)),
+            false => self.0.visit_u128(u128::from_be_bytes(bytes)),
+        }
+    }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(
+        self,
+        extension: D,
+    ) -> Result<V::Value, D::Error> {
+        match serde::Deserialize::deserialize(extension)? {
+            (FAR_NEGATIVE, bytes) if self.1 => self.visit_bytes(&Bytes::into_vec(bytes)),
+            _ => Err(Error::invalid_type(serde::de::Unexpected::Other("an extension"), &self)),
+        }
     }
 }
 

@@ -43,6 +43,15 @@ def split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
         return unresolved.args
 
 
+def type_with(hint: Any, first: Any) -> Any:
+    """The type of a variable or field. It has None too, if that is its first value or default."""
+    if hint is None or first is not None:
+        return hint
+    import typing
+
+    return typing.Optional[hint]  # noqa: UP045 (Not every hint has the operator.)
+
+
 def is_resolved(hint: Any) -> bool:
     """Whether what `split` gives for this type is final, and so may be cached."""
     try:

@@ -69,6 +69,11 @@ def revive_model(value: Any, kind: Any) -> Any:
     return model
 
 
+def _revive(value: Any, hint: Any) -> Any:
+    """Pydantic decides whether a field may be None."""
+    return None if value is None else reading.revive(value, hint)
+
+
 @per_type
 def _readers_of(kind: Any) -> dict[str, _native.Reader]:
     return {name: reading.reader_of(hint) for name, hint in hints_of(kind).items()}
@@ -80,7 +85,7 @@ def _make_model(value: Any, kind: Any) -> Any:
 
     def prepared(stored: Any, name: str) -> Any:
         try:
-            return readers[name].read(stored) if name in readers else stored
+            return readers[name].read(stored) if name in readers and stored is not None else stored
         except WrongType as error:
             if AMBIGUOUS in str(error) or _NOT_UNDONE in str(error):
                 add_step(error, f".{name}")
@@ -188,7 +193,7 @@ class _Readings:
     def make(self, chosen: dict[str, _Form], strict: bool | None = None) -> Any:
         # A dataclass is not copied, so an earlier reading may have edited what it holds.
         edited = filter(self._is_edited, self.stored)
-        forms = dict.fromkeys(filter(self.is_revived, edited), reading.revive) | chosen
+        forms = dict.fromkeys(filter(self.is_revived, edited), _revive) | chosen
         parts = self._fields | {name: self.part(name, form) for name, form in forms.items()}
         given = parts if is_record(self._kind) else parts["root"]
         validate = functools.partial(validate_model, strict=strict)
@@ -233,11 +238,7 @@ def _opened(value: Any, hint: Any) -> Any:
             members = [it for it in parts if it is not type(None)]
             return _opened(value, (best_fits(value, members) if members[1:] else members)[0])
         if not isinstance(kind, type) or codec_for(kind):
-            return (
-                value
-                if isinstance(kind, type) and mark_of_codec(kind)
-                else reading.revive(value, hint)
-            )
+            return value if isinstance(kind, type) and mark_of_codec(kind) else _revive(value, hint)
         if is_record(kind):
             hints = hints_of(kind, parts)
             return {
@@ -252,7 +253,7 @@ def _opened(value: Any, hint: Any) -> Any:
         if issubclass(kind, COLLECTIONS):
             items = item_hints(len(reading.expect(value, list)), kind, parts)
             return list(map(_opened, value, items)) if len(items) == len(value) else value
-        return reading.revive(value, hint)
+        return _revive(value, hint)
     return value
 
 
@@ -278,7 +279,7 @@ def _is_revived(value: Any) -> bool:
         for name, it in attributes_of(record).items():
             with contextlib.suppress(WrongType):
                 if not _has_class(it):
-                    revived = reading.revive(it, hints_of(class_of(record)).get(name))
+                    revived = _revive(it, hints_of(class_of(record)).get(name))
                     if _has_class(revived) and [revived] != [it]:
                         return False
     return True

@@ -25,7 +25,7 @@ class Loss:
 
     def if_written_over(self, stored: Any) -> str | None:
         """Why the value may not replace a stored one, if there is a reason."""
-        return self.if_it_replaces(_read_aside(stored, self._hint))
+        return self.if_it_replaces(read_aside(stored, self._hint))
 
     def if_it_replaces(self, old: Any) -> str | None:
         """The same, for a value that has been read."""
@@ -39,14 +39,14 @@ def possible_loss(value: Any, hint: Any) -> Loss | None:
     """Gives a `Loss` if what `value` replaces must first be read."""
     if hint is None or not (outdated_kinds or marked_kinds) or is_plain_type(hint):
         return None
-    new = _read_aside(value, hint)  # Plain data may stand for a record.
+    new = read_aside(value, hint)  # Plain data may stand for a record.
     kinds = {
         kind for it in walk(new) if (kind := class_of(it)) in outdated_kinds or kind in marked_kinds
     }
     return Loss(new, hint, kinds) if kinds else None
 
 
-def _read_aside(value: Any, hint: Any) -> Any:
+def read_aside(value: Any, hint: Any) -> Any:
     """What `value` is read as, outside the attempt. That is None if it is of another type."""
     token = running.set(None)
     try:

@@ -35,6 +35,7 @@ from .hints import (
     items_of,
     loaded,
     split,
+    type_with,
 )
 from .losses import lost_keys
 from .models import revive_model
@@ -54,7 +55,27 @@ def revive(value: Any, hint: Any) -> Any:
 
 @per_type
 def reader_of(hint: Any) -> Reader:
-    return Reader(partial(_plan, hint))
+    return Reader(partial(_plan, hint), partial(_check_none, hint))
+
+
+def _check_none(hint: Any) -> None:
+    if not _has_none(hint):
+        name = getattr(hint, "__qualname__", hint)
+        raise WrongType(f"None is not a {name}; add `| None` to the type if it may be absent")
+
+
+def _has_none(hint: Any) -> bool:
+    kind, parts = split(hint)
+    if kind is types.UnionType:
+        return any(map(_has_none, parts))
+    if kind is loaded("typing", "Literal"):
+        return None in parts
+    if not isinstance(kind, type) or is_any(kind) or kind in UNCHECKED:
+        return kind is not dict or not parts
+    try:
+        return isinstance(None, kind)
+    except TypeError:  # A protocol cannot be tested for.
+        return not is_typed_dict(kind)
 
 
 def _plan(hint: Any) -> tuple[Plan, bool]:
@@ -116,7 +137,10 @@ class _Helper:
 class _Dataclass(_Helper):
     def parts(self) -> dict[str, Reader]:
         hints = hints_of(self.kind, self.arguments)
-        return {name: reader_of(hints.get(name)) for name in fields_of(self.kind)}
+        return {
+            name: reader_of(type_with(hints.get(name), field.default))
+            for name, field in fields_of(self.kind).items()
+        }
 
     def admit(self, value: Any) -> Any:
         return as_dict(value) or expect({} if value == () else value, dict)
@@ -189,7 +213,10 @@ class _Collection(_Helper):
 
 
 def _revive_literal(parts: tuple[Any, ...], value: Any) -> Any:
-    return next((it for it in parts if is_stored_as(it, value)), value)
+    for literal in parts:
+        if is_stored_as(literal, value):
+            return literal
+    raise WrongType(f"{value!r:.100} is not one of {parts!r}")
 
 
 def _revive_union(parts: tuple[Any, ...], value: Any) -> Any:

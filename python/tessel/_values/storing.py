@@ -17,6 +17,13 @@ from .unchanged import note_set, precise_form
 from .unknown import check_models, check_unmarked, class_of, has_layout, layout_of
 
 
+class Spellings:
+    """Forms of one key. A map uses the first that has an entry, and otherwise the last."""
+
+    def __init__(self, *forms: Any) -> None:
+        self.forms = forms
+
+
 @per_type
 def simplifier_of(kind: Any) -> Callable[[Any, bool], Any] | tuple[str, ...]:
     """Tells the native encoder how to store a class that cannot be stored as it is.
@@ -26,6 +33,8 @@ def simplifier_of(kind: Any) -> Callable[[Any, bool], Any] | tuple[str, ...]:
     """
     if issubclass(kind, Handle):
         return lambda handle, _: handle._reference
+    if kind is Spellings:
+        return lambda key, _: key.forms
     if codec := codec_for(kind):
         # Times that are equal in Python must be one key.
         return lambda value, is_key: (not is_key and precise_form(value)) or codec.encode(value)
@@ -76,6 +85,8 @@ def _simplify_other(value: Any, _: bool) -> Any:
 
 def mark_of(value: Any) -> str | None:
     """What a map must be told of this part of a key, to find it by any key that is equal."""
+    if type(value) is Spellings:
+        return "spellings"
     is_set = isinstance(value, (set, frozenset)) and not codec_for(type(value))
     return "set" if is_set else mark_of_codec(type(value))
 

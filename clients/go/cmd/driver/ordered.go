@@ -2,12 +2,13 @@ package main
 
 import (
 	"reflect"
+	"slices"
 
 	tessel "tessel/clients/go"
 )
 
-func makeSchema(indexes map[any]any, counters []string) tessel.Schema {
-	schema := tessel.Schema{Indexes: map[string][]string{}, Counters: counters}
+func makeSchema(indexes map[any]any, counters []string, numbers ...[]string) tessel.Schema {
+	schema := tessel.Schema{Indexes: map[string][]string{}, Counters: counters, Numbers: slices.Concat(numbers...)}
 	for name, fields := range indexes {
 		schema.Indexes[name.(string)] = convert(fields, reflect.TypeOf(counters)).Interface().([]string)
 	}

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 
 use anyhow::{Result, bail};
 use tessel::Kind;
+use tessel::binding::{Collation, OrderedLayout};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Format, HostId, Shape, Value, VarId, expiry};
 
@@ -78,6 +79,9 @@ impl Needs {
 
 fn of_value(value: &Value) -> Option<Need> {
     value.refs().first()?;
+    if OrderedLayout::stored_in(value).is_some_and(|it| it.orders[0].collation == Collation::V0_4) {
+        return Some((Format::V0_4, "an ordered map with the order of release 0.4"));
+    }
     handles_in(value).into_iter().filter_map(|id| of_kind(id.kind())).max()
 }
 

@@ -8,6 +8,8 @@
 
 use std::any::type_name;
 use std::fmt::Display;
+use std::panic::Location;
+use std::path::Path;
 
 use serde::ser::{self, Serialize, SerializeMap, SerializeSeq, Serializer};
 
@@ -57,6 +59,17 @@ fn mark_of_text<T: ?Sized>() -> Option<Mark> {
         "Decimal" | "BigDecimal" => Some(Mark::Decimal),
         _ => words.any(|word| ["chrono", "jiff"].contains(&word)).then_some(Mark::Time),
     }
+}
+
+/// A transparent wrapper hides the name of the type that it wraps. What is left is the source file of the code that
+/// gives the text. Cargo names a dependency's files by their whole paths, and the program's own by relative ones.
+fn mark_by_caller(file: &str, text: &str) -> Option<Mark> {
+    super::text::decimal_parts(text)?;
+    if file.contains("rust_decimal") {
+        return Some(Mark::WrappedDecimal);
+    }
+    let is_own = Path::new(file).is_relative() && file != file!() && !file.contains("serde");
+    (is_own && text.contains('.') && text.ends_with('0')).then_some(Mark::Unclear)
 }
 
 fn is_set<T>() -> bool {
@@ -126,6 +139,15 @@ macro_rules! pass_on_with_parts {
 
 type Name = &'static str;
 
+impl<S: Serializer, const KEY: bool> Marking<S, KEY> {
+    fn serialize_wide(self, mark: Mark, bytes: [u8; 16]) -> Result<S::Ok, S::Error> {
+        match KEY {
+            true => (mark.to_dynamic(), crate::Dynamic::Binary(bytes.into())).serialize(self.inner),
+            false => self.inner.serialize_bytes(&bytes),
+        }
+    }
+}
+
 impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     type Ok = S::Ok;
     type Error = S::Error;
@@ -133,9 +155,9 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     pass_on! {
         serialize_bool(it: bool); serialize_char(it: char); serialize_bytes(it: &[u8]);
         serialize_i8(it: i8); serialize_i16(it: i16); serialize_i32(it: i32);
-        serialize_i64(it: i64); serialize_i128(it: i128); serialize_f32(it: f32);
+        serialize_i64(it: i64); serialize_f32(it: f32);
         serialize_u8(it: u8); serialize_u16(it: u16); serialize_u32(it: u32);
-        serialize_u64(it: u64); serialize_u128(it: u128); serialize_f64(it: f64);
+        serialize_u64(it: u64); serialize_f64(it: f64);
         serialize_unit_struct(name: Name);
         serialize_unit_variant(name: Name, index: u32, variant: Name);
     }
@@ -195,8 +217,25 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         Ok(Parts(inner, Started::by(self.type_name, variant)))
     }
 
+    fn serialize_i128(self, number: i128) -> Result<S::Ok, S::Error> {
+        match (u128::try_from(number), i64::try_from(number)) {
+            (Ok(unsigned), _) => self.serialize_u128(unsigned),
+            (_, Ok(narrow)) if !KEY => self.serialize_i64(narrow),
+            _ => self.serialize_wide(Mark::Signed, number.to_be_bytes()),
+        }
+    }
+
+    fn serialize_u128(self, number: u128) -> Result<S::Ok, S::Error> {
+        match u64::try_from(number) {
+            Ok(narrow) if !KEY => self.serialize_u64(narrow),
+            _ => self.serialize_wide(Mark::Unsigned, number.to_be_bytes()),
+        }
+    }
+
+    #[track_caller]
     fn serialize_str(self, text: &str) -> Result<S::Ok, S::Error> {
-        match self.text {
+        let caller = Location::caller().file();
+        match self.text.or_else(|| KEY.then(|| mark_by_caller(caller, text)).flatten()) {
             Some(mark) => (mark.to_dynamic(), text).serialize(self.inner),
             None => self.inner.serialize_str(text),
         }

@@ -7,7 +7,10 @@
 pub(crate) mod marking;
 pub(crate) mod orders;
 pub(crate) mod sorting;
+pub(crate) mod spellings;
 mod text;
+pub(crate) mod times;
+pub(crate) mod wide;
 
 use serde::Serialize;
 use tessel_wire::{ClusterId, HostId, Shape, Value};
@@ -19,7 +22,7 @@ use crate::{Dynamic, Id, Result, Tx, readdress, value};
 const MARK_EXTENSION: i8 = 85;
 
 /// What the rest of a marked array is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 #[repr(u8)]
 pub enum Mark {
     /// The items of a set.
@@ -28,6 +31,16 @@ pub enum Mark {
     Time = b't',
     /// The text of a decimal.
     Decimal = b'd',
+    /// Spellings of a whole key. The first that has an entry is used, and otherwise the last.
+    Spellings = b'o',
+    /// The text of a decimal in a Rust wrapper, which earlier releases took for plain text.
+    WrappedDecimal = b'w',
+    /// Text from a Rust program's own serializer, which may or may not be a decimal with trailing zeros.
+    Unclear = b'?',
+    /// The bytes of an `i128`.
+    Signed = b'i',
+    /// The bytes of a `u128`.
+    Unsigned = b'u',
 }
 
 impl Mark {
@@ -36,9 +49,18 @@ impl Mark {
         Dynamic::Ext(MARK_EXTENSION, vec![self as u8])
     }
 
+    /// The mark of a part of a key, and the rest of its array.
+    pub(crate) fn on(part: &Dynamic) -> Option<(Self, &[Dynamic])> {
+        let (first, rest) = part.as_array()?.split_first()?;
+        Some((Self::of(first)?, rest))
+    }
+
     fn of(item: &Dynamic) -> Option<Self> {
         let (_, data) = item.as_ext().filter(|&(tag, _)| tag == MARK_EXTENSION)?;
-        [Self::Set, Self::Time, Self::Decimal].into_iter().find(|&mark| data == [mark as u8])
+        use Mark::*;
+        [Set, Time, Decimal, Spellings, WrappedDecimal, Unclear, Signed, Unsigned]
+            .into_iter()
+            .find(|&mark| data == [mark as u8])
     }
 }
 
@@ -58,6 +80,8 @@ enum Form {
 pub(crate) struct Place {
     pub index: u64,
     pub key: Dynamic,
+    /// Whether a part of the key is [`Mark::Unclear`].
+    is_unclear: bool,
 }
 
 /// Everywhere that a key's entry may be.
@@ -87,19 +111,27 @@ impl Places {
 
     fn of_marked(cluster: ClusterId, encoded: Value, marked: Dynamic) -> Result<Self> {
         if has_one_form(&marked) {
-            let canonical = Place { index: index_of(encoded), key: marked };
+            let canonical = Place { index: index_of(encoded), key: marked, is_unclear: false };
             return Ok(Self {
                 earlier_spread: vec![canonical.index],
                 canonical,
                 earlier: Vec::new(),
             });
         }
+        let (others, marked) = spellings::split(marked);
+        let is_unclear = spellings::is_unclear(&marked);
         let place = |marked: &Dynamic, form| -> Result<Place> {
             let key = in_form(cluster, marked, form)?;
-            Ok(Place { index: index_of(compared_as(cluster, &key, form)?), key })
+            Ok(Place { index: index_of(compared_as(cluster, &key, form)?), key, is_unclear })
         };
         let canonical = place(&marked, Form::Canonical)?;
         let (mut earlier, mut earlier_spread) = (Vec::new(), Vec::new());
+        for other in others {
+            let Self { canonical, earlier: forms, earlier_spread: parts } =
+                Self::in_cluster(cluster, &other)?;
+            earlier_spread.extend(parts.into_iter().chain([canonical.index]));
+            earlier.extend(forms.into_iter().chain([canonical]));
+        }
         for order in orders::to_try(cluster, marked) {
             let forms = [place(&order, Form::Given)?, place(&order, Form::SortedMaps)?];
             earlier_spread.push(forms[1].index);
@@ -118,6 +150,10 @@ pub(crate) struct Canonical {
     pub stored: Value,
     /// The bytes by which the key is hashed.
     pub hashed: Value,
+    /// The key with its marks, unless it has only one form.
+    pub marked: Option<Dynamic>,
+    /// The [spellings] to look for first.
+    pub others: Vec<Dynamic>,
 }
 
 impl Canonical {
@@ -128,16 +164,24 @@ impl Canonical {
     pub fn in_cluster(cluster: ClusterId, key: &impl Serialize) -> Result<Self> {
         let marked = value::encode(&marking::Marked::<_, true>(key), cluster)?;
         let given: Dynamic = value::parse(&marked).map_err(crate::Error::Unencodable)?;
-        let (key, stored, identity) = if has_one_form(&given) {
-            (given, marked.clone(), marked)
+        let (others, given) = spellings::split(given);
+        let is_unclear = spellings::is_unclear(&given);
+        let (key, stored, identity, marked) = if others.is_empty() && has_one_form(&given) {
+            (given, marked.clone(), marked, None)
         } else {
             let key = in_form(cluster, &given, Form::Canonical)?;
             let stored = value::encode(&key, cluster)?;
             let identity = compared_as(cluster, &key, Form::Canonical)?;
-            (key, stored, identity)
+            (key, stored, identity, Some(given))
         };
         let hashed = without_addresses(identity);
-        Ok(Self { place: Place { index: index_of(hashed.clone()), key }, stored, hashed })
+        Ok(Self {
+            place: Place { index: index_of(hashed.clone()), key, is_unclear },
+            stored,
+            hashed,
+            marked,
+            others,
+        })
     }
 }
 
@@ -173,6 +217,18 @@ impl Placing {
 }
 
 impl Place {
+    /// Fails if a new entry with this key might be a second one for an equal key.
+    pub fn admit_new(&self) -> Result<()> {
+        if !self.is_unclear {
+            return Ok(());
+        }
+        Err(crate::Error::Unencodable(format!(
+            "the key {} may have a decimal with trailing zeros, or text that only looks like one; serialize a \
+             decimal without those zeros, and text by `str::serialize` in place of `serialize_str`",
+            self.key
+        )))
+    }
+
     /// Whether an entry that is stored with the key `stored` is this key's.
     pub fn matches(&self, tx: &Tx, stored: &Dynamic) -> bool {
         if self.key.is_str() {
@@ -211,7 +267,11 @@ fn in_form(cluster: ClusterId, key: &Dynamic, form: Form) -> Result<Dynamic> {
             }
             (Some(Mark::Set), [_, items @ ..]) => all(items)?.into(),
             (Some(mark), [_, given]) => {
-                let respell = if matches!(mark, Mark::Time) { text::time } else { text::decimal };
+                let respell = match mark {
+                    Mark::Time => text::time,
+                    Mark::Decimal => text::decimal,
+                    _ => return Ok(given.clone()),
+                };
                 let text = given.as_str().filter(|_| is_canonical).and_then(respell);
                 text.map_or_else(|| given.clone(), Dynamic::from)
             }

@@ -1,18 +1,18 @@
 //! The order of keys. Each key has a *sort form*, and keys are in the order of those bytes.
 //!
 //! No key's form begins with another's, so forms can be joined without changing their order. Every form begins with
-//! a byte below 128. `docs/values.md` specifies the order.
+//! a byte below 127. `docs/values.md` specifies the order.
 
 use tessel_worker::tree::Entry;
 
-use super::{Mark, text};
+use super::{Mark, text, times, wide};
 use crate::{Dynamic, Error, Result};
 
 /// The most bytes in the sort form of a key, or of the fields of one index.
 pub(crate) const SORTED_BYTES: usize = 1000;
 
 /// What ends a tuple. It sorts before any further item.
-const END: u8 = 0;
+pub(crate) const END: u8 = 0;
 const NIL: u8 = 1;
 const FALSE: u8 = 2;
 /// A number's tag says how many bytes its floor takes, or that the floor is beyond 64 bits.
@@ -21,74 +21,118 @@ const FAR_BELOW: u8 = ZERO - 10;
 const FAR_ABOVE: u8 = ZERO + 9;
 const TEXT: u8 = 32;
 const BYTES: u8 = 33;
-const TUPLE: u8 = 34;
+pub(crate) const TUPLE: u8 = 34;
 
-/// The sort form of a key, which may have [marks](Mark).
-pub(crate) fn sort_form(key: &Dynamic) -> Result<Entry> {
-    let mut out = Entry::new();
-    write(key, &mut out).map(|()| out)
+/// The rules by which an ordered map sorts. A map keeps those of the format that it was created in, since its trees
+/// store sort forms.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Collation {
+    /// Times sort by value only within one UTC day and the years 1 to 9999. Integers of 128 bits sort as bytes.
+    V0_3,
+    /// All times and integers sort by value, and so do decimals in a field that is declared a number.
+    V0_4,
 }
 
-/// What the sort forms begin with, of all the keys that begin with this text, these bytes or these items.
-/// Any other key begins only with itself.
-pub(crate) fn prefix_form(prefix: &Dynamic) -> Result<Entry> {
-    let mut out = Entry::new();
-    match prefix.as_str() {
-        // Without its zone, a time is the start of other times.
-        Some(text) if !in_utc(text).is_some_and(|it| it.ends_with('Z')) => {
-            write_run(TEXT, text.as_bytes(), &mut out)
+impl Collation {
+    /// Appends what the sort forms begin with, of all the keys that begin with this text, these bytes or these items.
+    /// Any other key begins only with itself. Text that spells a time may [sort elsewhere](Self::moves).
+    pub(crate) fn write_prefix(self, prefix: &Dynamic, out: &mut Entry) -> Result<()> {
+        let start = out.len();
+        match prefix.as_str() {
+            Some(text) => write_run(TEXT, times::stem(text).as_bytes(), out),
+            None => self.write(prefix, out)?,
         }
-        _ => write(prefix, &mut out)?,
+        let ending = match out[start] {
+            TEXT | BYTES => 2,
+            TUPLE => 1,
+            _ => 0,
+        };
+        out.truncate(out.len() - ending);
+        Ok(())
     }
-    let ending = match out[0] {
-        TEXT | BYTES => 2,
-        TUPLE => 1,
-        _ => 0,
-    };
-    out.truncate(out.len() - ending);
-    Ok(out)
+
+    /// Appends the sort form of a key, which may have [marks](Mark).
+    pub(crate) fn write(self, key: &Dynamic, out: &mut Entry) -> Result<()> {
+        let unordered =
+            |what: &str| Err(Error::Invalid(format!("an ordered map cannot sort by {what}")));
+        match key {
+            Dynamic::Nil => out.push(NIL),
+            Dynamic::Boolean(it) => out.push(FALSE + u8::from(*it)),
+            Dynamic::Integer(it) => {
+                write_floor(
+                    it.as_i64().map_or_else(|| it.as_u64().unwrap_or(0).into(), i128::from),
+                    out,
+                );
+                out.push(0);
+            }
+            Dynamic::F32(it) => write_float((*it).into(), out),
+            Dynamic::F64(it) => write_float(*it, out),
+            Dynamic::String(text) => match text.as_str().and_then(|it| self.time(it)) {
+                Some(time) => write_run(TEXT, time.as_bytes(), out),
+                None => write_run(TEXT, text.as_bytes(), out),
+            },
+            Dynamic::Binary(bytes) => write_run(BYTES, bytes, out),
+            Dynamic::Array(items) => match Mark::on(key) {
+                Some((Mark::Time, [given])) => {
+                    // A key must sort as it does once it has been stored, in its canonical spelling.
+                    let stored = given.as_str().and_then(text::time).map(Dynamic::from);
+                    self.write(stored.as_ref().unwrap_or(given), out)?
+                }
+                Some((Mark::Unclear, [text])) => self.write(text, out)?,
+                Some((Mark::Decimal | Mark::WrappedDecimal, _)) => {
+                    return unordered(
+                        "a decimal, except in an indexed field that is declared a number",
+                    );
+                }
+                Some(_) => return unordered("a set; use a tuple"),
+                None => {
+                    out.push(TUPLE);
+                    items.iter().try_for_each(|item| self.write(item, out))?;
+                    out.push(END);
+                }
+            },
+            Dynamic::Map(_) => {
+                return unordered("a record, a map or a duration; use a tuple or a number");
+            }
+            Dynamic::Ext(wide::FAR_NEGATIVE, bytes)
+                if bytes.len() == size_of::<i128>() && self == Self::V0_4 =>
+            {
+                write_run(FAR_BELOW - 1, bytes, out)
+            }
+            Dynamic::Ext(..) => return unordered("a handle"),
+        }
+        Ok(())
+    }
 }
 
-fn write(key: &Dynamic, out: &mut Entry) -> Result<()> {
-    let unordered =
-        |what: &str| Err(Error::Invalid(format!("an ordered map cannot sort by {what}")));
-    match key {
-        Dynamic::Nil => out.push(NIL),
-        Dynamic::Boolean(it) => out.push(FALSE + u8::from(*it)),
-        Dynamic::Integer(it) => {
-            write_floor(
-                it.as_i64().map_or_else(|| it.as_u64().unwrap_or(0).into(), i128::from),
-                out,
+/// Appends the sort form of a field that is declared a number. It is a tag for the sign, the place of the point, and
+/// the digits. Those of a negative number are inverted.
+pub(crate) fn write_number(field: &Dynamic, out: &mut Entry) -> Result<()> {
+    let no_number =
+        || Error::Invalid(format!("{field} is in place of a field that is declared a number"));
+    let spelled = match (field, Mark::on(field)) {
+        (Dynamic::Nil, _) => return Collation::V0_4.write(field, out),
+        (_, Some((Mark::Decimal | Mark::WrappedDecimal | Mark::Unclear, [text]))) => {
+            return write_number(text, out);
+        }
+        (Dynamic::String(text), _) => text.as_str().unwrap_or_default().into(),
+        _ if field.is_number() => field.to_string(),
+        _ => wide::digits(field).ok_or_else(no_number)?,
+    };
+    match (&spelled[..], text::decimal_parts(&spelled)) {
+        ("-Infinity" | "-inf", _) => out.push(ZERO - 2),
+        ("Infinity" | "inf", _) => out.push(ZERO + 2),
+        ("NaN", _) => out.push(ZERO + 3),
+        (_, None) => return Err(no_number()),
+        (_, Some((_, digits, _))) if digits.is_empty() => out.push(ZERO),
+        (_, Some((sign, digits, power))) => {
+            let (tag, flip) = if sign.is_empty() { (ZERO + 1, 0) } else { (ZERO - 1, u8::MAX) };
+            let point = ((digits.len() as i64 + power) ^ i64::MIN).to_be_bytes();
+            out.push(tag);
+            out.extend(
+                point.into_iter().chain(digits.bytes()).chain([END]).map(|byte| byte ^ flip),
             );
-            out.push(0);
         }
-        Dynamic::F32(it) => write_float((*it).into(), out),
-        Dynamic::F64(it) => write_float(*it, out),
-        Dynamic::String(text) => match text.as_str().and_then(in_utc) {
-            Some(time) => write_run(TEXT, time.as_bytes(), out),
-            None => write_run(TEXT, text.as_bytes(), out),
-        },
-        Dynamic::Binary(bytes) => write_run(BYTES, bytes, out),
-        Dynamic::Array(items) => match (items.first().and_then(Mark::of), &items[..]) {
-            (Some(Mark::Time), [_, given]) => {
-                // A key must sort as it does once it has been stored, in its canonical spelling.
-                let stored = given.as_str().and_then(text::time).map(Dynamic::from);
-                write(stored.as_ref().unwrap_or(given), out)?
-            }
-            (Some(Mark::Decimal), _) => {
-                return unordered("a decimal; use a whole number of its smallest unit");
-            }
-            (Some(_), _) => return unordered("a set; use a tuple"),
-            (None, _) => {
-                out.push(TUPLE);
-                items.iter().try_for_each(|item| write(item, out))?;
-                out.push(END);
-            }
-        },
-        Dynamic::Map(_) => {
-            return unordered("a record, a map or a duration; use a tuple or a number");
-        }
-        Dynamic::Ext(..) => return unordered("a handle"),
     }
     Ok(())
 }
@@ -127,31 +171,6 @@ fn write_run(tag: u8, bytes: &[u8], out: &mut Entry) {
     out.extend_from_slice(&[0, 1]);
 }
 
-/// If `text` is a time, the same time in UTC with nine decimals. A record's fields have no marks, and nor do
-/// TypeScript's keys, so a time is known by its spelling alone.
-fn in_utc(text: &str) -> Option<String> {
-    let clock = after(text.as_bytes(), "0000-00-00T").unwrap_or(text.as_bytes());
-    let zone = match after(clock, "00:00:00")? {
-        [b'.', rest @ ..] => &rest[rest.iter().take_while(|it| it.is_ascii_digit()).count()..],
-        zone => zone,
-    };
-    let zones = ["", "Z", "+00:00", "-00:00", "+00:00:00", "-00:00:00"];
-    zones.iter().find(|it| after(zone, it) == Some(&[]))?;
-    let time = text::time(text)?;
-    let (seconds, rest) = time.split_at_checked(text.len() - clock.len() + "00:00:00".len())?;
-    let rest = rest.trim_start_matches('.');
-    let (decimals, zone) = rest.split_at(rest.bytes().take_while(u8::is_ascii_digit).count());
-    Some(format!("{seconds}.{decimals:0<9}{zone}"))
-}
-
-/// The rest of `text`, if it begins as `pattern` does. A zero in the pattern stands for any digit.
-fn after<'a>(text: &'a [u8], pattern: &str) -> Option<&'a [u8]> {
-    let (start, rest) = text.split_at_checked(pattern.len())?;
-    let fits =
-        |(&byte, wanted): (&u8, u8)| byte == wanted || (wanted == b'0' && byte.is_ascii_digit());
-    start.iter().zip(pattern.bytes()).all(fits).then_some(rest)
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -159,7 +178,9 @@ mod tests {
     use super::*;
 
     fn form(key: impl Into<Dynamic>) -> Entry {
-        sort_form(&key.into()).unwrap()
+        let mut form = Entry::new();
+        Collation::V0_4.write(&key.into(), &mut form).unwrap();
+        form
     }
 
     fn tuple<const N: usize>(items: [Dynamic; N]) -> Dynamic {
@@ -193,12 +214,28 @@ mod tests {
             form(f64::INFINITY),
             form(-f64::NAN),
             form(""),
+            form("-1000000000-01-01T00:00:00Z"),
+            form("-0002-12-31"),
+            form("-000001-01-01T00:00:00.000Z"),
+            form("0001-01-01T00:30:00+02:00"),
+            form("0001-01-01T00:00:00+01:00"),
+            form("06:30:00+09:00"),
+            form("07:00:00+09:00"),
+            form("00:00:00Z"),
             form("2031-02-03"),
             form("2031-02-03T13:00:00+02:00"),
             form("2031-02-03T12:00:00Z"),
             form("2031-02-03T12:00:00.000060Z"),
             form("2031-02-03T12:00:00.5Z"),
             form("2031-02-04"),
+            form("23:59:59Z"),
+            form("20:30:00-04:00"),
+            form("20:00:00-05:00"),
+            form("9999-12-31T23:59:59Z"),
+            form("9999-12-31T23:00:00-02:00"),
+            form("+10000-01-01T02:00:00Z"),
+            form("+999999999-12-31"),
+            form("+1000000000-12-31T23:59:59.999999999Z"),
             form("a"),
             form("a\0"),
             form("a\u{1}"),
@@ -229,7 +266,8 @@ mod tests {
             let of = |it: &(i64, String, i64)| form(tuple([it.0.into(), it.1.clone().into(), it.2.into()]));
             prop_assert_eq!(of(&a).cmp(&of(&b)), a.cmp(&b));
             prop_assert_eq!(form(a.2).cmp(&form(b.2)), a.2.cmp(&b.2));
-            let start = prefix_form(&b.1.clone().into()).unwrap();
+            let mut start = Entry::new();
+            Collation::V0_4.write_prefix(&b.1.clone().into(), &mut start).unwrap();
             prop_assert_eq!(form(a.1.clone()).starts_with(&start), a.1.starts_with(&b.1));
         }
 

@@ -61,8 +61,8 @@ fn shifted([year, month, day]: [i32; 3], days: i32) -> Option<[i32; 3]> {
     (1..=9999).contains(&date[0]).then_some(date)
 }
 
-/// A decimal has no exponent, no trailing zeros after its point, and no sign if it is zero.
-pub fn decimal(text: &str) -> Option<String> {
+/// A decimal's sign, its digits with no zero at either end, and the power of ten to multiply those by.
+pub fn decimal_parts(text: &str) -> Option<(&'static str, String, i64)> {
     let (sign, text) = text.strip_prefix('-').map_or(("", text), |rest| ("-", rest));
     let (number, exponent) = text.split_once(['E', 'e']).unwrap_or((text, "0"));
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
@@ -72,8 +72,13 @@ pub fn decimal(text: &str) -> Option<String> {
     }
     let digits = all.trim_matches('0');
     let trailing = all.len() - all.trim_end_matches('0').len();
-    // The decimal is `digits` times ten to this power.
     let power = i64::from(exponent.parse::<i32>().ok()?) + trailing as i64 - fraction.len() as i64;
+    Some((sign, digits.into(), power))
+}
+
+/// A decimal has no exponent, no trailing zeros after its point, and no sign if it is zero.
+pub fn decimal(text: &str) -> Option<String> {
+    let (sign, digits, power) = decimal_parts(text)?;
     let point = digits.len() as i64 + power;
     let zeros = |count: i64| "0".repeat(count as usize);
     Some(match power {

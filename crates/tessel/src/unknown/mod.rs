@@ -97,12 +97,22 @@ impl Tx {
         over: Option<VarId>,
     ) -> Result<(Value, Vec<Record>)> {
         let encoded = read_back::encode::<T>(value, self.welcome.cluster)?;
+        let records = self.refuse_losses(value, &encoded, over)?;
+        Ok((encoded, records))
+    }
+
+    /// The check that [`Self::encode_over`] makes, for a value that is `encoded` already.
+    pub(crate) fn refuse_losses(
+        &self,
+        value: &impl Serialize,
+        encoded: &Value,
+        over: Option<VarId>,
+    ) -> Result<Vec<Record>> {
         if LOSSY.get().is_none() {
-            return Ok((encoded, Vec::new()));
+            return Ok(Vec::new());
         }
         let records = records::of(value, encoded.bytes());
-        self.check_records(&records, over)?;
-        Ok((encoded, records))
+        self.check_records(&records, over).map(|()| records)
     }
 
     /// Sets the cell `id`, which the attempt may not have read.

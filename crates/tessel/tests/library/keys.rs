@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use serde::Serialize;
 use tessel::{AnyHandle, Dynamic, Error, TMap, TSpreadMap, TVar, Tessel, Tx};
 
+use crate::rust_decimal;
 use crate::support::*;
 
 /// Whether an entry that is inserted with `first` is the one that `second` replaces.
@@ -134,4 +135,39 @@ async fn an_entry_that_an_earlier_version_stored_is_found_in_any_part_of_a_sprea
             Some(8)
         );
     }
+}
+
+#[tokio::test]
+async fn a_wrapped_decimal_is_one_key_and_still_finds_an_entry_under_its_text() {
+    #[derive(Serialize)]
+    #[serde(transparent)]
+    struct Price(rust_decimal::Decimal);
+    let (tessel, _folder) = alone().await;
+    let price = |text| Price(rust_decimal::Decimal(text));
+    assert!(are_one(&tessel, price("19.90"), std::cmp::Reverse(price("19.9"))).await);
+
+    let by_text = tessel.record_map::<String, Dynamic>(&["count"]).await.unwrap();
+    let record = Dynamic::Map(vec![("count".into(), 1.into())]);
+    tessel.atomically(async |tx| by_text.insert(tx, "7.50", &record).await).await.unwrap();
+    let by_price: tessel::TRecordMap<Price, Dynamic> = by_text.erase().cast().unwrap();
+    let found = tessel.atomically(async |tx| by_price.get(tx, price("7.50")).await).await;
+    assert_eq!(found.unwrap(), Some(record));
+}
+
+#[tokio::test]
+async fn a_new_key_that_may_or_may_not_be_a_decimal_is_refused() {
+    struct Own(&'static str);
+    impl Serialize for Own {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            to.serialize_str(self.0)
+        }
+    }
+    let (tessel, _folder) = alone().await;
+    let map = tessel.tmap::<Own, u8>().await.unwrap();
+    let inserted = tessel.atomically(async |tx| map.insert(tx, Own("19.90"), 1).await).await;
+    assert!(matches!(inserted, Err(Error::Unencodable(_))));
+    assert!(
+        are_one(&tessel, "19.90", Own("19.90")).await
+            && are_one(&tessel, Own("19.9"), "19.9").await
+    );
 }

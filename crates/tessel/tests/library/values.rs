@@ -175,3 +175,13 @@ async fn known_issue_an_item_of_the_wrong_type_stays_after_a_deferred_take() {
     let left = t.atomically(async |tx| queue.len(tx).await).await.unwrap();
     assert_eq!(left, 1, "the item has left its queue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the count has outgrown its type")]
+async fn known_issue_a_counter_field_stays_within_its_type() {
+    let (t, _folder) = alone().await;
+    let bins = t.record_map::<u8, BTreeMap<String, u8>>(&["count"]).await.unwrap();
+    t.load(&bins, [(0, BTreeMap::from([("count".into(), u8::MAX)]))], drop).await.unwrap();
+    let added = t.atomically(async |tx| bins.add(tx, 0, "count", 1).await).await;
+    assert!(added.is_err(), "the count has outgrown its type");
+}

@@ -1,7 +1,9 @@
 //! Maps that are sorted by their keys, and by any indexes on their records' fields.
 
+pub(crate) mod creating;
 pub(crate) mod layout;
 mod range;
+mod search;
 mod writing;
 
 use std::borrow::Borrow;
@@ -14,13 +16,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::{Content, HostId, Shape, Value};
 
-use self::layout::{OrderedLayout, hash_in};
+use self::layout::OrderedLayout;
 pub use self::range::{Bookmark, Range};
+use self::search::{Search, cells_of};
 use super::map::{Cursor, Page};
-use super::record_map::layout::RecordLayout;
 use crate::handle::typed_handle;
+use crate::key::sorting::Collation;
+use crate::key::{spellings, wide};
 use crate::{
-    AnyHandle, AsKey, Attempt, Collection, Error, Integer, Kind, Result, TRecordMap, Tessel, Tx,
+    AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result, TRecordMap,
+    Tessel, Tx,
 };
 
 /// The most indexes on one map.
@@ -75,6 +80,7 @@ typed_handle!([K, V] TOrderedMap<K, V>, Kind::OrderedMap);
 pub struct Schema {
     indexes: Vec<(String, Vec<String>)>,
     counters: Vec<String>,
+    numbers: Vec<String>,
 }
 
 impl Schema {
@@ -93,6 +99,17 @@ impl Schema {
     pub fn counter(mut self, field: &str) -> Self {
         self.counters.push(field.into());
         self
+    }
+
+    /// Has the indexes sort a field as a number. A decimal needs this, since it is stored as text.
+    pub fn number(mut self, field: &str) -> Self {
+        self.numbers.push(field.into());
+        self
+    }
+
+    fn indexed_numbers(&self) -> BTreeSet<String> {
+        let fields = self.indexes.iter().flat_map(|(_, fields)| fields);
+        fields.filter(|field| self.numbers.contains(field)).cloned().collect()
     }
 
     fn check(&self) -> Result<(), String> {
@@ -116,32 +133,59 @@ impl Schema {
     }
 }
 
-/// Defines the methods that only read, or only change a counter field, and so are those of the record map.
+/// Defines the methods that only read, or only change a counter field, and so are those of the record map. `spell`
+/// gives their key or keys as that map has them.
 macro_rules! as_in_a_record_map {
-    ($($name:ident $(<$T:ident: $bound:ident $(+ $more:ident)?>)? ($($arg:ident: $type:ty),*) -> $result:ty;)*) => {$(
+    ($spell:ident: $(
+        $name:ident $(<$T:ident: $bound:ident $(+ $more:ident)?>)?
+        ($key:ident: $given:ty $(, $arg:ident: $type:ty)*) -> $result:ty;
+    )*) => {$(
         #[doc = concat!("See [`TRecordMap::", stringify!($name), "`].")]
         pub fn $name$(<$T: $bound $(+ $more)?>)?(
-            &self, tx: &Tx, $($arg: $type),*
+            &self, tx: &Tx, $key: $given, $($arg: $type),*
         ) -> impl Future<Output = Attempt<$result>> {
             tx.operation(concat!("`TOrderedMap::", stringify!($name), "`"), async move {
-                self.open(tx).await?.1.$name(tx, $($arg),*).await
+                let (layout, records) = self.open::<Dynamic>(tx).await?;
+                let $key = layout.$spell(&$key)?;
+                records.$name(tx, &$key, $($arg),*).await
             })
         }
     )*};
 }
 
+impl OrderedLayout {
+    /// A key with its marks, as the record map has it.
+    fn key(&self, key: &impl Serialize) -> Result<Dynamic> {
+        let marked = range::marked(key)?;
+        let mut key = marked.clone();
+        wide::settle(self.orders[0].collation, &marked, &mut key);
+        Ok(spellings::with_javascript_times(key))
+    }
+
+    fn keys(&self, keys: &[impl Serialize]) -> Result<Vec<Dynamic>> {
+        keys.iter().map(|key| self.key(key)).collect()
+    }
+}
+
 impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
-    as_in_a_record_map! {
+    as_in_a_record_map! { key:
         get(key: impl AsKey<K>) -> Option<V>;
         wait_for(key: impl AsKey<K>) -> V;
-        get_many(keys: &[impl AsKey<K>]) -> Vec<Option<V>>;
-        len() -> u64;
         add(key: impl AsKey<K>, field: &str, amount: i64) -> ();
         take(key: impl AsKey<K>, field: &str, amount: i64) -> ();
         deduct(key: impl AsKey<K>, field: &str, amount: i64) -> ();
         check_field<N: Integer>(key: impl AsKey<K>, field: &str, range: impl RangeBounds<N>) -> ();
         field<T: Serialize + DeserializeOwned>(key: impl AsKey<K>, field: &str) -> T;
+    }
+
+    as_in_a_record_map! { keys:
+        get_many(keys: &[impl AsKey<K>]) -> Vec<Option<V>>;
         field_many<T: Serialize + DeserializeOwned>(keys: &[impl AsKey<K>], field: &str) -> Vec<T>;
+    }
+
+    /// See [`TRecordMap::len`].
+    pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
+        tx.operation("`TOrderedMap::len`", async move { self.open::<K>(tx).await?.1.len(tx).await })
     }
 
     /// Sets the value for `key`, and returns the one that it replaces.
@@ -172,7 +216,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         })
     }
 
-    async fn open(&self, tx: &Tx) -> Attempt<(Arc<OrderedLayout>, TRecordMap<K, V>)> {
+    async fn open<Q>(&self, tx: &Tx) -> Attempt<(Arc<OrderedLayout>, TRecordMap<Q, V>)> {
         let layout = tx.orders_of(&self.any).await?;
         let records = self.any.part(layout.records).cast()?;
         Ok((layout, records))
@@ -180,8 +224,11 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
 }
 
 impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
-    as_in_a_record_map! {
-        page(from: Cursor) -> Page<K, V>;
+    /// See [`TRecordMap::page`].
+    pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>> {
+        tx.operation("`TOrderedMap::page`", async move {
+            self.open::<K>(tx).await?.1.page(tx, from).await
+        })
     }
 
     /// The entries in a range, in its order. It involves every host of the map.
@@ -206,15 +253,16 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
         self.range(tx, Range::all())
     }
 
-    /// The entries in a range up to its limit, or else a thousand. If there may be more, it also says where to
+    /// The entries in a range up to its limit, or else up to a thousand. If there may be more, it also says where to
     /// [resume](Range::resume). Each page may be read in a transaction of its own, or all in one snapshot.
     pub fn range_page(
         &self,
         tx: &Tx,
         range: Range,
     ) -> impl Future<Output = Attempt<RangePage<K, V>>> {
-        let most = range.limit.unwrap_or(PAGE_ENTRIES);
         tx.operation("`TOrderedMap::range_page`", async move {
+            let tables = tx.layout_of(&self.open::<K>(tx).await?.1.erase()).await?;
+            let most = range.limit.unwrap_or(PAGE_ENTRIES.min(tables.page_len()));
             // It would have no bookmark, and so would pass for the end of the range.
             if most == 0 {
                 return Err(Error::Invalid("a page's limit must be at least 1".into()).into());
@@ -224,13 +272,12 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
     }
 
     async fn read(&self, tx: &Tx, range: &Range) -> Attempt<RangePage<K, V>> {
-        let (layout, records) = self.open(tx).await?;
-        let ((order, span), most) = (range.within(&layout)?, range.limit.unwrap_or(usize::MAX));
+        let (layout, records) = self.open::<K>(tx).await?;
+        let (search, most) = (Search::new(range, &layout)?, range.limit.unwrap_or(usize::MAX));
         let tables = tx.layout_of(&records.erase()).await?;
         let read = || async {
-            let found = tx.core.range(&order.trees, span.clone(), range.is_reverse, most).await?;
-            let cell = |hash| tables.table_for(hash).at(RecordLayout::record_index(hash));
-            let cells = Vec::from_iter(found.iter().map(hash_in).map(cell));
+            let found = search.run(tx, &tables, most).await?;
+            let cells = cells_of(&tables, &found);
             let last = found.last().filter(|_| found.len() == most);
             Ok((records.entries_at(tx, &cells).await?, last.map(|it| Bookmark(it.to_vec().into()))))
         };
@@ -244,7 +291,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collectio
     type Item = (K, V);
 
     async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
-        self.open(tx).await?.1.decode(tx, page).await
+        self.open::<K>(tx).await?.1.decode(tx, page).await
     }
 }
 
@@ -269,7 +316,11 @@ impl Tx {
         let records = self.record_map_on::<K, V>(hosts, &counters)?;
         let orders = [Default::default()].into_iter().chain(schema.indexes.clone());
         let orders = orders.map(|(name, fields)| Ok((name, fields, self.record_tables(hosts)?)));
-        let layout = self.encode(&(records, orders.collect::<Attempt<Vec<_>>>()?))?;
+        let orders = orders.collect::<Attempt<Vec<_>>>()?;
+        let layout = match self.collation_for(schema) {
+            Collation::V0_3 => self.encode(&(records, orders))?,
+            Collation::V0_4 => self.encode(&(records, orders, schema.indexed_numbers()))?,
+        };
         self.create(Kind::OrderedMap, 0, Shape::One(Content::Value(layout)))
     }
 

@@ -1,30 +1,29 @@
 //! Saying which of an ordered map's entries to read.
 
 use serde::{Deserialize, Serialize};
-use tessel_wire::ClusterId;
-use tessel_worker::tree::Span;
 
 use super::layout::{Order, OrderedLayout};
 use crate::key::marking::Marked;
-use crate::key::sorting::{prefix_form, sort_form};
 use crate::{Bytes, Dynamic, Error, Result, value};
 
 /// Some of a [`TOrderedMap`](crate::TOrderedMap)'s entries, in some order.
 ///
 /// Each bound narrows the range. It is a key, and a tuple sorts just before the longer keys that begin with it.
 /// In an index it is a value of the first field, or a tuple of the first few, and only those fields are compared.
+/// Where the first field is itself a tuple, a tuple of the first few must begin with one.
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Range {
     index: Option<String>,
-    bounds: Vec<(Edge, Result<Dynamic, String>)>,
+    pub(super) bounds: Vec<(Edge, Result<Dynamic, String>)>,
+    pub(super) conversions: Vec<(String, Dynamic, Dynamic)>,
     pub(super) is_reverse: bool,
     pub(super) limit: Option<usize>,
-    bookmark: Option<Bookmark>,
+    pub(super) bookmark: Option<Bookmark>,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Edge {
+pub(super) enum Edge {
     Start,
     After,
     Before,
@@ -94,36 +93,22 @@ impl Range {
     }
 
     fn bound(mut self, edge: Edge, key: &impl Serialize) -> Self {
-        let key = rmp_serde::to_vec_named(&Marked::<_, true>(key)).map_err(|why| why.to_string());
-        self.bounds.push((edge, key.and_then(|bytes| value::parse(&bytes[..].into()))));
+        self.bounds.push((edge, with_marks(key)));
         self
     }
 
-    /// The order that it is in, and its span of that order's trees.
-    pub(super) fn within<'a>(&self, layout: &'a OrderedLayout) -> Result<(&'a Order, Span)> {
-        let (order, mut span) = (self.order(layout)?, Span::all());
-        for (edge, key) in &self.bounds {
-            let mut key = key.clone().map_err(Error::Unencodable)?;
-            if order.fields.len() > 1 && !is_tuple(&key) {
-                key = vec![key].into();
-            }
-            let is_prefix = order.fields.len() > 1 || matches!(edge, Edge::Prefix);
-            let form = if is_prefix { prefix_form(&key) } else { sort_form(&key) };
-            let Span { start, end } = Span::of_prefix(&form?);
-            let allowed = match edge {
-                Edge::Start => Span { start, ..Span::all() },
-                Edge::After => Span { start: end, ..Span::all() },
-                Edge::Before => Span { end: start, ..Span::all() },
-                Edge::Through => Span { end, ..Span::all() },
-                Edge::Prefix => Span { start, end },
-            };
-            span = Span { start: span.start.max(allowed.start), end: span.end.min(allowed.end) };
-        }
-        self.bookmark.iter().for_each(|Bookmark(last)| span.skip_through(last, self.is_reverse));
-        Ok((order, span))
+    /// Has a bound that is `given` for this field stand for `converted`. A binding that knows the types of fields
+    /// uses it, since only the map knows which fields an index has.
+    #[doc(hidden)]
+    pub fn converting(mut self, field: String, given: Dynamic, converted: Dynamic) -> Self {
+        self.conversions.push((field, given, converted));
+        self
     }
 
-    fn order<'a>(&self, OrderedLayout { orders, .. }: &'a OrderedLayout) -> Result<&'a Order> {
+    pub(super) fn order<'a>(
+        &self,
+        OrderedLayout { orders, .. }: &'a OrderedLayout,
+    ) -> Result<&'a Order> {
         let Some(name) = &self.index else { return Ok(&orders[0]) };
         orders[1..].iter().find(|order| order.name == *name).ok_or_else(|| {
             let names = Vec::from_iter(orders[1..].iter().map(|order| &order.name));
@@ -132,12 +117,11 @@ impl Range {
     }
 }
 
-/// A time is an array too, but it starts with a mark.
-fn is_tuple(key: &Dynamic) -> bool {
-    key.is_array() && !key[0].is_ext()
+/// A key, a bound or a record, with its marks.
+pub(super) fn marked(value: &impl Serialize) -> Result<Dynamic> {
+    with_marks(value).map_err(Error::Unencodable)
 }
 
-/// A key with its marks.
-pub(super) fn marked(key: &impl Serialize, cluster: ClusterId) -> Result<Dynamic> {
-    value::parse(&value::encode(&Marked::<_, true>(key), cluster)?).map_err(Error::Unencodable)
+fn with_marks(value: &impl Serialize) -> Result<Dynamic, String> {
+    value::parse(&value::pack(&Marked::<_, true>(value))?[..].into())
 }

@@ -8,24 +8,56 @@ use std::collections::HashSet;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::VarId;
+use tessel_wire::{Value, VarId};
 use tessel_worker::tree::{Edit, Entry};
 
 use super::TOrderedMap;
 use super::layout::OrderedLayout;
 use super::range::marked;
+use crate::key::wide;
 use crate::kinds::record_map::slot::Slot;
-use crate::{AnyMap, Attempt, Dynamic, Result, Tx};
+use crate::{AnyMap, Attempt, Dynamic, Result, Tx, exact, value};
 
 /// A key, and what is to become of its record.
 struct Change {
     hash: u64,
     key: Dynamic,
+    /// The new record's one encoding, and what is stored of that. Its entries in the trees come from the latter.
+    record: Option<(Value, Dynamic)>,
     /// The new record's entries in the trees. A removal has none.
     entries: Vec<(VarId, Entry)>,
 }
 
 impl Change {
+    fn new<V>(tx: &Tx, layout: &OrderedLayout, slot: &Slot, new: Option<&V>) -> Result<Self>
+    where
+        V: Serialize + DeserializeOwned,
+    {
+        let (hash, key, collation) =
+            (slot.hash(), slot.key().place.key.clone(), layout.orders[0].collation);
+        // Only its marks show that a key has a part with no order.
+        slot.key().marked.iter().try_for_each(|key| collation.write(key, &mut Entry::new()))?;
+        let Some(new) = new else {
+            return Ok(Self { hash, key, record: None, entries: Vec::new() });
+        };
+        let (encoded, _) = tx.encode_over::<V>(new, Some(layout.records.var))?;
+        let mut record = value::decode(&encoded, layout.records)?;
+        if let Dynamic::Map(fields) = &mut record
+            && layout.orders.len() > 1
+            && !exact::is_untyped::<V>()
+        {
+            let marked = marked(new)?;
+            let indexed = || layout.orders.iter().flat_map(|order| &order.fields);
+            for (name, field) in fields {
+                if let Some(name) = indexed().find(|it| name.as_str() == Some(it)) {
+                    wide::settle(collation, &marked[&name[..]], field);
+                }
+            }
+        }
+        let entries = layout.entries_for(&key, hash, &record)?;
+        Ok(Self { hash, key, record: Some((encoded, record)), entries })
+    }
+
     /// The edits that it makes, if the key has this record now.
     fn edits(&self, layout: &OrderedLayout, old: Option<&Dynamic>) -> Result<Vec<Edit>> {
         let old = old.map(|record| layout.entries_for(&self.key, self.hash, record));
@@ -60,21 +92,12 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         tx: &Tx,
         entries: &[(&impl Serialize, Option<&V>)],
     ) -> Attempt<Vec<Option<V>>> {
-        let (layout, records) = self.open(tx).await?;
-        let tables = tx.layout_of(&records.erase()).await?;
-        let (mut slots, mut changes) = (Vec::new(), Vec::new());
-        for &(key, new) in entries {
-            let key = marked(key, tx.welcome.cluster)?;
-            let slot = Slot::new(tx, self.id(), tables.clone(), &key)?;
-            let entries =
-                new.map(|it| layout.entries_for(&key, slot.hash(), &records.untyped(tx, it)?));
-            changes.push(Change {
-                hash: slot.hash(),
-                key,
-                entries: entries.transpose()?.unwrap_or_default(),
-            });
-            slots.push(slot);
-        }
+        let (layout, records) = self.open::<Dynamic>(tx).await?;
+        let keys = layout.keys(&Vec::from_iter(entries.iter().map(|it| it.0)))?;
+        let slots = Slot::all(tx, &records.erase(), &keys).await?;
+        let changes =
+            slots.iter().zip(entries).map(|(slot, it)| Change::new(tx, &layout, slot, it.1));
+        let changes = changes.collect::<Result<Vec<_>>>()?;
         if let ([slot], [change]) = (&slots[..], &changes[..]) {
             tx.core.look_ahead(&slot.cells()?, &change.likely_edits(&layout)?).await?;
         }
@@ -91,10 +114,16 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         });
         let plan = plan.await?;
         tx.all_or_nothing(|| {
-            let exchange = |(slot, &(_, new)): (&Slot, &(_, Option<&V>))| {
-                records.exchange(tx, slot, slot.reload()?, new)
-            };
-            let old = slots.iter().zip(entries).map(exchange).collect::<Attempt<_>>()?;
+            let mut old = Vec::with_capacity(slots.len());
+            for ((slot, change), &(_, new)) in slots.iter().zip(changes).zip(entries) {
+                // The old record is decoded first, so that a write which would drop its fields is refused.
+                let loaded = slot.reload()?;
+                old.push(records.record_of(tx, &loaded)?);
+                if let Some((new, (encoded, _))) = new.zip(change.record.as_ref()) {
+                    tx.refuse_losses(new, encoded, Some(layout.records.var))?;
+                }
+                slot.replace(loaded, change.record.map(|(_, record)| record))?;
+            }
             Ok(tx.core.apply_plan(plan).map(|()| old)?)
         })
     }
@@ -118,6 +147,6 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TOrderedMap<K, V> {
     }
 
     async fn part_count(&self, tx: &Tx) -> Attempt<usize> {
-        self.open(tx).await?.1.part_count(tx).await
+        self.open::<K>(tx).await?.1.part_count(tx).await
     }
 }

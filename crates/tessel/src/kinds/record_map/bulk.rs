@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use super::TRecordMap;
 use super::slot::Slot;
-use crate::{AnyMap, AsKey, Attempt, Result, Tx};
+use crate::{AnyMap, AsKey, Attempt, Tx};
 
 impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     /// See [`TMap::insert_many`](crate::TMap::insert_many).
@@ -37,9 +37,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         tx: &'a Tx,
         keys: Vec<&impl Serialize>,
     ) -> Attempt<Vec<Slot<'a>>> {
-        let layout = tx.layout_of(&self.any).await?;
-        let slots = keys.into_iter().map(|key| Slot::new(tx, self.id(), layout.clone(), key));
-        let slots = slots.collect::<Result<Vec<_>>>()?;
+        let slots = Slot::all(tx, &self.any, &keys).await?;
         Slot::read_all(tx, &slots).await.map(|()| slots)
     }
 }

@@ -13,6 +13,9 @@ use twox_hash::XxHash64;
 use crate::kinds::spread::place_of;
 use crate::{Dynamic, Error, Id, Result, binding};
 
+/// The most records and counts in one page. It is well within a transaction's limit.
+const PAGE_KEYS: usize = tessel_wire::limits::KEYS / 8;
+
 /// What a record map's own variable holds.
 #[derive(Debug, PartialEq)]
 pub struct RecordLayout {
@@ -29,6 +32,11 @@ impl RecordLayout {
         let parts = parts.iter().map(|part| Some(binding::unheld(part)?.id()));
         let parts = parts.collect::<Option<Vec<_>>>().filter(|parts| !parts.is_empty())?;
         Some(Self { parts, counters })
+    }
+
+    /// The most records that one page may have, with all their counts.
+    pub(crate) fn page_len(&self) -> usize {
+        PAGE_KEYS.div_ceil(1 + self.counters.len())
     }
 
     /// The table for a key that has this hash.

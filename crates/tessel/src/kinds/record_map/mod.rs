@@ -137,9 +137,7 @@ impl<K, V> TRecordMap<K, V> {
         field: &str,
     ) -> impl Future<Output = Attempt<Vec<T>>> {
         tx.operation("`TRecordMap::field_many`", async move {
-            let layout = tx.layout_of(&self.any).await?;
-            let slots = keys.iter().map(|key| Slot::new(tx, self.id(), layout.clone(), key));
-            let slots = slots.collect::<Result<Vec<_>>>()?;
+            let slots = Slot::all(tx, &self.any, keys).await?;
             let fields = read_fields(tx, &slots, field).await?;
             fields.iter().map(|field| Ok(self.typed(tx, field)?)).collect()
         })
@@ -232,11 +230,11 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         self.exchange(tx, &slot, loaded, new)
     }
 
-    fn record_of(&self, tx: &Tx, loaded: &Loaded) -> Result<Option<V>> {
+    pub(super) fn record_of(&self, tx: &Tx, loaded: &Loaded) -> Result<Option<V>> {
         loaded.record()?.map(|record| self.typed(tx, &record)).transpose()
     }
 
-    pub(super) fn exchange(
+    fn exchange(
         &self,
         tx: &Tx,
         slot: &Slot,
@@ -250,7 +248,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     }
 
     /// A record that is about to be stored.
-    pub(super) fn untyped(&self, tx: &Tx, record: &V) -> Result<Dynamic> {
+    fn untyped(&self, tx: &Tx, record: &V) -> Result<Dynamic> {
         value::decode(&tx.encode_over::<V>(record, Some(self.id().var))?.0, self.id())
     }
 
@@ -274,13 +272,20 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
     /// See [`TSpreadMap::page`](crate::TSpreadMap::page).
     pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>> {
         tx.listing("`TRecordMap::page`", move || async move {
-            let parts = &tx.layout_of(&self.any).await?.parts;
+            let layout = tx.layout_of(&self.any).await?;
+            let (parts, most) = (&layout.parts, layout.page_len());
             let place = place_of(from.0, parts.len());
             let table = parts[place].var;
             let listing = tx.core.list(table, RecordLayout::record_index(from.0)).await?;
-            let cells = Vec::from_iter(listing.indexes.iter().map(|&index| table.at(index)));
+            let cells =
+                Vec::from_iter(listing.indexes.iter().take(most).map(|&index| table.at(index)));
             let entries = self.entries_at(tx, &cells).await?;
-            let next = listing.next.map(RecordLayout::first_hash_at);
+            let next = listing
+                .indexes
+                .get(most)
+                .copied()
+                .or(listing.next)
+                .map(RecordLayout::first_hash_at);
             let next = next.or_else(|| first_index(place + 1, parts.len()));
             Ok((entries, next.map(Cursor)))
         })

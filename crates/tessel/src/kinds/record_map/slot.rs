@@ -63,19 +63,55 @@ impl Loaded {
 
 impl<'a> Slot<'a> {
     pub async fn of(tx: &'a Tx, map: &AnyHandle, key: &impl Serialize) -> Attempt<Self> {
-        Ok(Self::new(tx, map.id(), tx.layout_of(map).await?, key)?)
+        let mut slot = [Self::new(tx, map.id(), tx.layout_of(map).await?, key)?];
+        if !slot[0].key.others.is_empty() {
+            Box::pin(Self::respell(tx, &mut slot)).await?;
+        }
+        let [slot] = slot;
+        Ok(slot)
     }
 
-    pub fn new(
-        tx: &'a Tx,
-        map: Id,
-        layout: Arc<RecordLayout>,
-        key: &impl Serialize,
-    ) -> Result<Self> {
+    /// As [`Self::of`], for many keys.
+    pub async fn all(tx: &'a Tx, map: &AnyHandle, keys: &[impl Serialize]) -> Attempt<Vec<Self>> {
+        let layout = tx.layout_of(map).await?;
+        let slots = keys.iter().map(|key| Self::new(tx, map.id(), layout.clone(), key));
+        let mut slots = slots.collect::<Result<Vec<_>>>()?;
+        Box::pin(Self::respell(tx, &mut slots)).await.map(|()| slots)
+    }
+
+    /// Moves each slot to the first of its key's other spellings that has a record, if any has.
+    async fn respell(tx: &'a Tx, slots: &mut [Self]) -> Attempt<()> {
+        let mut others = Vec::new();
+        for (nth, slot) in slots.iter().enumerate() {
+            let spelled =
+                slot.key.others.iter().map(|key| Self::new(tx, slot.map, slot.layout.clone(), key));
+            let spelled = spelled.collect::<Result<Vec<_>>>()?;
+            if spelled.iter().any(|other| other.cell != slot.cell) {
+                others.extend(spelled.into_iter().map(|other| (nth, other)));
+            }
+        }
+        if others.is_empty() {
+            return Ok(());
+        }
+        let cells = Vec::from_iter(others.iter().map(|(_, other)| other.cell));
+        let stored = tx.core.read_many(&cells).await?;
+        for ((nth, other), stored) in others.into_iter().zip(stored).rev() {
+            if other.parse(&stored)?.0.is_some() {
+                slots[nth] = other;
+            }
+        }
+        Ok(())
+    }
+
+    fn new(tx: &'a Tx, map: Id, layout: Arc<RecordLayout>, key: &impl Serialize) -> Result<Self> {
         let key = Canonical::of(tx, key)?;
         let table = layout.table_for(key.place.index);
         let cell = table.at(RecordLayout::record_index(key.place.index));
         Ok(Self { tx, map, layout, key, cell })
+    }
+
+    pub fn key(&self) -> &Canonical {
+        &self.key
     }
 
     /// The hash of the key.
@@ -225,7 +261,8 @@ impl<'a> Slot<'a> {
             true => Value::default(),
             false => value::encode(&entries, self.tx.welcome.cluster)?,
         };
-        if is_there {
+        if !was_there {
+            self.key.place.admit_new()?;
             value::repeats::refuse(self.key.stored.bytes())?;
         }
         self.tx.core.write_record(self.cell, stored, &counts)?;

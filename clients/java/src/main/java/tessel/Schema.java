@@ -2,16 +2,26 @@ package tessel;
 
 import static tessel.TesselException.Kind.MISUSE;
 
+import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * The indexes and the counter fields of a {@link TOrderedMap}, which never change. A field is named
  * as it is stored.
  */
-public record Schema(Map<String, List<String>> indexes, List<String> counters) {
+public record Schema(
+    Map<String, List<String>> indexes, List<String> counters, List<String> numbers) {
+  /** With no field that is declared a {@link #number}. */
+  public Schema(Map<String, List<String>> indexes, List<String> counters) {
+    this(indexes, counters, List.of());
+  }
+
   /** No indexes and no counter fields. The map's values may then be of any type. */
   public Schema() {
     this(Map.of(), List.of());
@@ -23,11 +33,36 @@ public record Schema(Map<String, List<String>> indexes, List<String> counters) {
     if (more.put(name, List.of(fields)) != null) {
       throw new TesselException(MISUSE, "the index `" + name + "` needs a name of its own");
     }
-    return new Schema(more, counters);
+    return new Schema(more, counters, numbers);
   }
 
   /** The same with one more counter field. No index may have it. */
   public Schema counter(String field) {
-    return new Schema(indexes, Stream.concat(counters.stream(), Stream.of(field)).toList());
+    return new Schema(
+        indexes, Stream.concat(counters.stream(), Stream.of(field)).toList(), numbers);
+  }
+
+  /**
+   * The same, but its indexes sort this field as a number. A decimal needs that, unless it is a
+   * {@code BigDecimal} component of the map's class of record.
+   */
+  public Schema number(String field) {
+    return new Schema(
+        indexes, counters, Stream.concat(numbers.stream(), Stream.of(field)).toList());
+  }
+
+  List<String> numbersIn(Class<?> values) {
+    List<String> all = new ArrayList<>(numbers);
+    if (values.isRecord()) {
+      RecordShape shape = RecordShape.of(values);
+      for (int i = 0; i < shape.names().size(); i++) {
+        Type type = shape.accessors().get(i).getGenericReturnType();
+        if ((Decoder.raw(type) == Optional.class ? Decoder.argument(type, 0) : type)
+            == BigDecimal.class) {
+          all.add(shape.names().get(i));
+        }
+      }
+    }
+    return all;
   }
 }

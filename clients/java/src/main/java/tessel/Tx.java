@@ -225,14 +225,21 @@ public final class Tx {
   /** Makes a map that is sorted by its keys, and by the indexes in {@code schema}. */
   public <K, V> TOrderedMap<K, V> orderedMap(Class<K> keys, Class<V> values, Schema schema) {
     Type type = TypeOf.generic(TOrderedMap.class, keys, values);
-    return create(type, "ordered_map", schema.indexes(), schema.counters());
+    return create(
+        type, "ordered_map", schema.indexes(), schema.counters(), schema.numbersIn(values));
   }
 
   /** As {@link #orderedMap}, but its entries are spread evenly over {@code hosts}. */
   public <K, V> TOrderedMap<K, V> spreadOrderedMap(
       List<Integer> hosts, Class<K> keys, Class<V> values, Schema schema) {
     Type type = TypeOf.generic(TOrderedMap.class, keys, values);
-    return create(type, "spread_ordered_map", hosts, schema.indexes(), schema.counters());
+    return create(
+        type,
+        "spread_ordered_map",
+        hosts,
+        schema.indexes(),
+        schema.counters(),
+        schema.numbersIn(values));
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessel.TesselException.Kind.MISUSE;
 import static tessel.TesselException.Kind.WRONG_TYPE;
 
+import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.util.Arrays;
 import java.util.List;
@@ -81,6 +82,18 @@ class ValuesTest {
     tessel.run(tx -> days.insert(tx, "first", DayOfWeek.MONDAY));
     var map = days.as(new TypeOf<TMap<String, DayOfWeek>>() {});
     assertEquals(DayOfWeek.MONDAY, tessel.atomically(tx -> map.waitFor(tx, "first")));
+  }
+
+  @Test
+  void anIndexSortsADecimalByValue() {
+    record Offer(BigDecimal price) {}
+    Schema schema = new Schema().index("price", "price");
+    var offers = tessel.atomically(tx -> tx.orderedMap(String.class, Offer.class, schema));
+    for (String price : List.of("10", "9.5")) {
+      tessel.run(tx -> offers.insert(tx, price, new Offer(new BigDecimal(price))));
+    }
+    var found = tessel.atomically(tx -> offers.range(tx, Range.by("price").before(BigDecimal.TEN)));
+    assertEquals(List.of("9.5"), found.stream().map(Map.Entry::getKey).toList());
   }
 
   @Test

@@ -273,7 +273,8 @@ public final class Driver {
                   tx,
                   ((List<List<?>>) args[1])
                       .stream().map(it -> new SimpleEntry<>(it.get(0), it.get(1))).toList());
-      case "schema" -> new Schema((Map) first, (List) args[1]);
+      case "schema" ->
+          new Schema((Map) first, (List) args[1], args.length > 2 ? (List) args[2] : List.of());
       case "range" -> range((Map) first);
       case "new.ordered_map" -> tx.orderedMap(Object.class, Object.class, (Schema) first);
       case "new.spread_ordered_map" ->

@@ -1,0 +1,187 @@
+"""One language fills an ordered map with seeded random entries, and each language uses them.
+
+A plain sorted list gives the right answers. Set $TESSEL_SEED to try other entries.
+"""
+
+import operator
+import os
+import random
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+import pytest
+from harness import exact
+from programs import LANGUAGES
+from test_generated import everyone, integer, to_wire  # noqa: F401
+
+SEED = os.environ.get("TESSEL_SEED", "1")
+ENTRIES, RANGES = 30, 24
+COMPARISONS = {
+    "start": operator.ge,
+    "after": operator.gt,
+    "before": operator.lt,
+    "through": operator.le,
+    "equal": operator.eq,
+}
+EDGES = [*COMPARISONS, "prefix", "prefix"]
+MAP = ["get", "map"]
+
+
+class Sample(NamedTuple):
+    stored: Any
+    #: What Python compares in its place.
+    rank: Any
+
+
+def number(draw):
+    value = draw.choice([integer(draw), draw.randint(-3, 3), draw.randint(-3, 3) + 0.5])
+    return Sample(value, value)
+
+
+def word(draw):
+    text = "".join(draw.choices("a1\0é𝄞", k=draw.randrange(4)))
+    text = draw.choice(["", "2031-05-01T10:00:00Z/"]) + text
+    return Sample(text, text)
+
+
+def octets(draw):
+    value = bytes(draw.choices([0, 1, 255], k=draw.randrange(4)))
+    return Sample(value, value)
+
+
+def pair(draw):
+    items = [draw.randrange(3), draw.choice(["a", "ab", "b"])][: draw.randint(1, 2)]
+    return Sample(items, items)
+
+
+def zoned(draw):
+    zone = timezone(timedelta(minutes=draw.choice([0, 0, -570, 60, 840])))
+    since = timedelta(hours=draw.randrange(48), microseconds=draw.choice([0, 1, 500_000]))
+    return datetime(2031, 12, 31, tzinfo=zone) + since
+
+
+def instant(draw):
+    time, cycles = zoned(draw), draw.choice([0, 0, 0, 0, -6, -40, 20, 2_000_000])
+    year = f"{time.year + 400 * cycles:{'+05' if cycles else ''}}"
+    rest = time.isoformat()[4:].replace("+00:00", draw.choice(["Z", "+00:00"]))
+    return Sample(year + rest, (cycles, time))
+
+
+def time_of_day(draw):
+    time = zoned(draw).timetz()
+    return Sample(time.isoformat(), time)
+
+
+def decimal(draw):
+    value = Decimal(draw.choice([0, 1, 10, 95, -1, -10, -95])).scaleb(draw.randint(-9, 3))
+    return Sample(str(value), value)
+
+
+KEYS = [number, word, octets, pair, instant, time_of_day]
+NIL = Sample(None, None)
+
+
+def rank(sample):
+    return () if sample is NIL else (sample.rank,)
+
+
+class Model:
+    """The entries of one map. Its records have the indexed fields `a` and `b`, and a counter."""
+
+    def __init__(self, draw, first):
+        self.draw, self.rows = draw, []
+        self.kinds = {"key": draw.choice(KEYS), "a": first, "b": draw.choice([*KEYS, decimal])}
+        for _ in range(ENTRIES):
+            row = {name: self.fresh(name) for name in self.kinds} | {"count": Sample(0, 0)}
+            if all(row["key"].rank != other["key"].rank for other in self.rows):
+                self.rows.append(row)
+
+    def fresh(self, name):
+        return NIL if name != "key" and self.draw.random() < 0.1 else self.kinds[name](self.draw)
+
+    def creation(self):
+        numbers = [name for name in "ab" if self.kinds[name] is decimal]
+        schema = ["schema", *map(to_wire, [{"a": ["a"], "ab": ["a", "b"]}, ["count"], numbers])]
+        return ["new.ordered_map", schema]
+
+    def bound(self, edge, fields):
+        """A bound on an order, and the test of whether a row is within it."""
+        draw, like, first = self.draw, self.draw.choice(self.rows), fields[0]
+        samples = [draw.choice([like[it], like[it], self.fresh(it)]) for it in fields]
+        given, count = samples[0].stored, draw.randint(1, len(fields))
+        # Alone, nil is no bound. In a tuple, it would be a value of a field that holds tuples.
+        if given is None and self.kinds[first] is pair:
+            return self.bound(edge, fields)
+        if given is None or (first != "key" and draw.random() < 0.5):
+            given = [it.stored for it in samples[:count]]
+        elif edge != "prefix" or self.kinds[first] is number:
+            count = 1
+        elif self.kinds[first] is decimal:
+            return self.bound(edge, fields)
+        else:
+            given = given[: draw.randint(1, len(given) + 1)]
+            return (
+                given,
+                lambda row: row[first] is not NIL and row[first].stored[: len(given)] == given,
+            )
+        compare, ranks = COMPARISONS.get(edge, operator.eq), list(map(rank, samples[:count]))
+        return given, lambda row: compare([rank(row[it]) for it in fields[:count]], ranks)
+
+    def range(self):
+        """The options of a range, and its entries."""
+        draw, index = self.draw, self.draw.choice([None, "a", "ab"])
+        fields, options = list(index or ["key"]), {"index": index} if index else {}
+        rows = sorted(self.rows, key=lambda row: [rank(row[it]) for it in (*fields, "key")])
+        for edge in dict.fromkeys(draw.choices(EDGES, k=draw.choice([0, 1, 1, 2]))):
+            options[edge], is_within = self.bound(edge, fields)
+            rows = list(filter(is_within, rows))
+        if draw.random() < 0.5:
+            options["reverse"], rows = True, rows[::-1]
+        if draw.random() < 0.3:
+            options["limit"] = draw.randint(1, 4)
+        return options, list(map(entry, rows[: options.get("limit")]))
+
+    def rewrites(self):
+        """Changes one field of a record by each route, and yields the expressions that do so."""
+        for route in ("insert", "insert_many", "remove", "add"):
+            row, field = self.draw.choice(self.rows), self.draw.choice("ab")
+            key = to_wire(row["key"].stored)
+            if route == "add":
+                row["count"] = Sample(row["count"].stored + 1, 0)
+                yield ["ordered-map.add", MAP, key, "count", 1]
+                yield ["ordered-map.insert", MAP, key, ["ordered-map.wait_for", MAP, key]]
+                continue
+            row[field] = self.fresh(field)
+            if route == "remove":
+                yield ["ordered-map.remove", MAP, key]
+            if route == "insert_many":
+                yield ["insert_many", MAP, to_wire([entry(row)])]
+            else:
+                yield ["ordered-map.insert", MAP, *map(to_wire, entry(row))]
+
+
+def entry(row):
+    return [row["key"].stored, {name: row[name].stored for name in ("a", "b", "count")}]
+
+
+@pytest.mark.parametrize("first", [*KEYS, decimal])
+@pytest.mark.parametrize("writer", LANGUAGES)
+def test_each_language_finds_what_a_sorted_list_has(writer, first, everyone):  # noqa: F811
+    (_, drivers), name = everyone, f"{SEED} {writer} {first.__name__}"
+    model = Model(random.Random(name), first)
+
+    def run(language, *expressions):
+        body = ["do", ["let", "map", ["name.lookup", name]], ["list", *expressions]]
+        return drivers[language].ask("atomically", body)
+
+    drivers[writer].ask("atomically", ["name.register", name, model.creation()])
+    run(writer, ["insert_many", MAP, to_wire(list(map(entry, model.rows)))])
+    for language in LANGUAGES:
+        run(language, *model.rewrites())
+        keys, records = zip(*map(entry, model.rows), strict=True)
+        found = run(language, *(["ordered-map.wait_for", MAP, to_wire(key)] for key in keys))
+        assert exact(found) == exact(records), language
+        for options, entries in (model.range() for _ in range(RANGES)):
+            [found] = run(language, ["ordered-map.range", MAP, ["range", to_wire(options)]])
+            assert exact(found) == exact(entries), f"{options} in {language}"

@@ -1,0 +1,54 @@
+package tessel
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+)
+
+type cents int64
+
+func (c cents) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d.%02d", c/100, c%100), nil }
+
+func (c *cents) UnmarshalText(text []byte) error {
+	var whole, part int64
+	_, err := fmt.Sscanf(string(text), "%d.%d", &whole, &part)
+	*c = cents(100*whole + part)
+	return err
+}
+
+func TestARewriteKeepsTheFormsOfUnchangedFields(t *testing.T) {
+	type bin struct {
+		Count          int
+		Allowed, Empty []string
+		Limits         map[string]int
+		Seal, Levels   []byte
+		Price          cents
+	}
+	c := connect(t)
+	stored := map[string]any{
+		"Count": int64(0), "Allowed": nil, "Empty": []any{}, "Limits": nil, "Seal": nil,
+		"Levels": []any{int64(1)}, "Price": "19.90",
+	}
+	v := must(Atomically(t.Context(), c, func(tx *Tx) (Var[any], error) { return NewVar[any](tx, stored) }))
+	typed := must(As[Var[bin]](v))
+	read := must(Atomically(t.Context(), c, typed.Read))
+	read.Count, read.Empty, stored["Count"] = 1, nil, int64(1)
+	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error { return typed.Write(tx, read) }), nil)
+	if after := must(Atomically(t.Context(), c, v.Read)); !reflect.DeepEqual(after, stored) {
+		t.Errorf("%#v became %#v", stored, after)
+	}
+}
+
+func TestAnIndexSortsADecimalByValue(t *testing.T) {
+	type Decimal struct{ cents }
+	type offer struct{ Price Decimal }
+	found := must(Atomically(t.Context(), connect(t), func(tx *Tx) ([]Entry[int, offer], error) {
+		m := must(NewOrderedMap[int, offer](tx, Schema{Indexes: map[string][]string{"price": {"Price"}}}))
+		must(m.InsertMany(tx, []Entry[int, offer]{{0, offer{Decimal{1000}}}, {1, offer{Decimal{950}}}}))
+		return m.Range(tx, Range{Index: "price", Before: Decimal{975}})
+	}))
+	if len(found) != 1 || found[0].Key != 1 {
+		t.Errorf("found %v", found)
+	}
+}

@@ -1,0 +1,31 @@
+// `toISOString()` spells a whole second with `.000`, and other languages store that key without it.
+
+import { Mark } from "./msgpack.js";
+
+const WHOLE_SECOND = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.000Z$/;
+const ON_MANY_KEYS = ["map.get_many", "map.insert_many", "map.field_many"];
+
+/**
+ * The arguments of a request. A key of an ordered map is made to find another language's entry for
+ * the same time, if it has none under its own text. A new entry gets the text as it was given.
+ */
+export function withSpellings(verb: string, args: readonly unknown[]): readonly unknown[] {
+  const [map, key] = args;
+  if (!verb.startsWith("map.") || (map as { kind?: string })?.kind !== "ordered-map") return args;
+  const spelled = ON_MANY_KEYS.includes(verb) && Array.isArray(key) ? key.map(spell) : spell(key);
+  return spelled === key ? args : [map, spelled, ...args.slice(2)];
+}
+
+function spell(key: unknown): unknown {
+  const short = shortened(key, new Set());
+  return short === key ? key : [new Mark("o"), key, short, key];
+}
+
+/** It leaves an array that holds itself for the encoder to refuse. */
+function shortened(key: unknown, within: Set<unknown>): unknown {
+  if (typeof key === "string") return WHOLE_SECOND.test(key) ? key.replace(".000", "") : key;
+  if (!Array.isArray(key) || within.has(key)) return key;
+  const items = key.map((item) => shortened(item, within.add(key)));
+  within.delete(key);
+  return items.every((item, at) => Object.is(item, key[at])) ? key : items;
+}

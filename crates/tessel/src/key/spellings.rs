@@ -1,0 +1,65 @@
+//! Keys whose entries may be stored under more than one spelling.
+//!
+//! A new entry gets its key's own spelling. An entry that an earlier release or another language has stored under
+//! one of the others is still found, and stays where it is.
+
+use super::{Mark, text};
+use crate::Dynamic;
+
+/// The spellings of a marked key that are to be looked for first, and then its own.
+pub(super) fn split(key: Dynamic) -> (Vec<Dynamic>, Dynamic) {
+    if let Some((Mark::Spellings, [others @ .., own])) = Mark::on(&key) {
+        return (others.to_vec(), own.clone());
+    }
+    if !has(&key, Mark::WrappedDecimal) {
+        return (Vec::new(), key);
+    }
+    let as_decimal = |text: &Dynamic| Some(vec![Mark::Decimal.to_dynamic(), text.clone()].into());
+    let as_text = respelled(&key, Mark::WrappedDecimal, |text| Some(text.clone()));
+    (vec![as_text], respelled(&key, Mark::WrappedDecimal, as_decimal))
+}
+
+pub(super) fn is_unclear(key: &Dynamic) -> bool {
+    has(key, Mark::Unclear)
+}
+
+/// The same key, which also finds an entry whose instants JavaScript has spelled. A whole second has `.000` there.
+pub(crate) fn with_javascript_times(key: Dynamic) -> Dynamic {
+    let (others, own) = split(key.clone());
+    let padded = respelled(&own, Mark::Time, |given| {
+        let time =
+            text::time(given.as_str()?).filter(|it| it.contains('T') && !it.contains('.'))?;
+        Some(format!("{}.000Z", time.strip_suffix('Z')?).into())
+    });
+    if padded == own {
+        return key;
+    }
+    [Mark::Spellings.to_dynamic()]
+        .into_iter()
+        .chain(others)
+        .chain([own.clone(), padded, own])
+        .collect()
+}
+
+fn has(key: &Dynamic, mark: Mark) -> bool {
+    match key {
+        Dynamic::Array(items) => items.iter().any(|item| has(item, mark)),
+        Dynamic::Map(entries) => entries.iter().any(|(name, it)| has(name, mark) || has(it, mark)),
+        other => Mark::of(other) == Some(mark),
+    }
+}
+
+/// `key`, with each part that has this mark replaced by what `respell` makes of it, if anything.
+fn respelled(key: &Dynamic, mark: Mark, respell: fn(&Dynamic) -> Option<Dynamic>) -> Dynamic {
+    let part = |it| respelled(it, mark, respell);
+    match (key, Mark::on(key)) {
+        (_, Some((found, [given]))) if found == mark => {
+            respell(given).unwrap_or_else(|| key.clone())
+        }
+        (Dynamic::Array(items), _) => items.iter().map(part).collect(),
+        (Dynamic::Map(entries), _) => {
+            Dynamic::Map(entries.iter().map(|(name, it)| (part(name), part(it))).collect())
+        }
+        _ => key.clone(),
+    }
+}

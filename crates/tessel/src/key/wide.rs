@@ -1,0 +1,60 @@
+//! Rust's integers of 128 bits, where an ordered map sorts by them.
+//!
+//! One that fits in 64 bits is an ordinary integer. A greater one is its 16 bytes, which sort after all numbers. A
+//! lesser one would sort there too, so it is an extension.
+
+use super::Mark;
+use super::sorting::Collation;
+use crate::Dynamic;
+
+/// The extension type of an integer below `i64::MIN`. Its data is the bytes of an `i128`.
+pub(crate) const FAR_NEGATIVE: i8 = 87;
+
+/// Gives each wide integer in `stored` the form that `collation` needs. `marked` is the same value with its marks.
+pub(crate) fn settle(collation: Collation, marked: &Dynamic, stored: &mut Dynamic) {
+    if let Some((mark @ (Mark::Signed | Mark::Unsigned), _)) = Mark::on(marked) {
+        if let Some(bits) = bits_of(stored) {
+            *stored = match (collation, bits.cast_signed()) {
+                (Collation::V0_3, _) => bytes(bits),
+                (_, below @ ..0) if mark == Mark::Signed => i64::try_from(below).map_or_else(
+                    |_| Dynamic::Ext(FAR_NEGATIVE, bits.to_be_bytes().into()),
+                    Into::into,
+                ),
+                _ => u64::try_from(bits).map_or_else(|_| bytes(bits), Into::into),
+            };
+        }
+    } else if let (Dynamic::Array(marked), Dynamic::Array(stored)) = (marked, stored) {
+        let unmarked = usize::from(marked.len() > stored.len());
+        marked
+            .iter()
+            .skip(unmarked)
+            .zip(stored)
+            .for_each(|(marked, stored)| settle(collation, marked, stored));
+    }
+}
+
+fn bytes(bits: u128) -> Dynamic {
+    Dynamic::Binary(bits.to_be_bytes().into())
+}
+
+fn bits_of(stored: &Dynamic) -> Option<u128> {
+    match stored {
+        Dynamic::Binary(bytes) => Some(u128::from_be_bytes(bytes[..].try_into().ok()?)),
+        Dynamic::Array(marked) => bits_of(marked.last()?),
+        _ => stored
+            .as_u64()
+            .map(u128::from)
+            .or(stored.as_i64().map(|it| i128::from(it).cast_unsigned())),
+    }
+}
+
+/// The digits of an integer that is too wide to be stored as one.
+pub(super) fn digits(stored: &Dynamic) -> Option<String> {
+    match stored {
+        Dynamic::Ext(FAR_NEGATIVE, bytes) => {
+            Some(i128::from_be_bytes(bytes[..].try_into().ok()?).to_string())
+        }
+        Dynamic::Binary(_) => Some(bits_of(stored)?.to_string()),
+        _ => None,
+    }
+}

@@ -1,0 +1,17 @@
+# One key made two entries
+
+**Who found it.** Outside tests of the clients.
+
+**How it showed.** A Python map of UUIDs took a UUID's text, listed a `UUID`, and could not find it. So it went with a wrapped
+decimal in Rust, and with `toISOString()` at a whole second.
+
+**The cause.** Keys were checked against their types, but not converted. A transparent wrapper hides a type's name.
+
+**The fix.** A key may have several spellings. A new entry gets the converted one, and the others find what is stored already.
+Rust knows `rust_decimal` by the file that calls `serialize_str`. Nothing shows whether a program's own serializer gives a
+decimal, so a new key from one is refused if it has a point and trailing zeros.
+
+**What it cost.** A key with a second spelling reads a second cell, perhaps on another host. In an ordered map that goes for every
+instant at a whole second.
+
+**The tests.** `keys.rs`, `test_declared_types.py` and `cases/ordered.yaml`.

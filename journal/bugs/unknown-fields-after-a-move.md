@@ -1,0 +1,21 @@
+# Unknown fields were dropped after a move
+
+**Who found it.** They were known issues.
+
+**How it showed.** A struct that entered or left a flattened field, or an embedding in Go, lost its unknown fields. So did a
+record that was stored after the process had read 200,000 others.
+
+**The cause.** `serde` does not name a flattened struct. The process forgot old records to bound its memory.
+
+**The fix.** Rust knows a flattened struct by its run of field names. Go reports embedded structs, but still lets an order's part
+go into an invoice. Old fingerprints go into a Bloom filter, which misses none.
+
+**What has no fix.** A record that a later transaction changes and stores elsewhere makes [the same calls as a new
+one](../unknown-fields.md#what-to-refuse), and a fresh record that equals a lossy one makes the same calls as a move. A decoder
+that renames a field can be told from one that ignores it only by withholding the field. A pickled time could keep its nanoseconds
+only by naming Tessel in the pickle, which a program without Tessel could not load.
+
+**What it cost.** Rust may refuse an unrelated struct with the same run of names, in the attempt that lost a field. The filter
+takes 32 MiB once it is needed. With ten million records in it, it refuses one fresh record in 50,000, and more beyond that.
+
+**The tests.** `unknown_fields_moved.rs`, `unknown_test.go` and `every_record_is_remembered_in_bounded_room`.
