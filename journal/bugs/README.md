@@ -168,6 +168,21 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Values and commands
 
+- [Loads and the feed dropped unknown fields](unknown-fields-by-other-routes.md).
+- [A load stored a generator's last row under every key](load-of-a-refilled-row.md).
+- [A write stored one key twice, and could not be read again](key-stored-twice.md).
+- [`write_result` stored a `Some` that read as `None`](result-stored-as-some.md).
+- [Unknown fields were dropped after a move](unknown-fields-after-a-move.md).
+- [Catching `WrongType` used up an item](wrong-type-uses-an-item.md).
+- [Prefixes and tuples missed in an index](bounds-on-an-index.md).
+- [Some times, decimals and wide integers sorted wrongly](order-is-not-by-value.md).
+- [One key made two entries](one-key-two-entries.md).
+- [Nil, or another tag, was read as the declared type](nil-read-as-any-type.md).
+- [Go rewrote nil as empty](go-rewrites-nil.md).
+- [Rust read values as others](rust-does-not-read-back.md).
+- [An index came from another encoding than its record](index-from-another-encoding.md).
+- [Writing back the same `HashMap` woke parked calls](hash-map-wakes-calls.md).
+- [A page of records with many counters was too large](page-of-wide-records.md).
 - [A restore merged two variables](restore-merges-ids.md): their ids, written by hand, differed only in their hosts.
 - [Java read a value as another type](java-infers-a-type.md): a variable took its type from its first value.
 - [A union in a pydantic model gave another member](union-inside-a-model.md): a `Cancel` was read as a `Ship`.
