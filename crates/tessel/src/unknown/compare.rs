@@ -206,10 +206,11 @@ impl Search<'_> {
         let mut fields = Vec::new();
         for (key, old) in missing {
             let field = key.decode().and_then(|it| String::try_from(it).ok());
-            let is_omitted = |field: &str| {
-                self.records.get(number).is_some_and(|it| it.omitted.contains(&field))
-            };
-            let is_left_out = new.is_empty() || field.as_deref().is_some_and(is_omitted);
+            // A struct with a flattened field does not say which fields it omits.
+            let is_left_out = self.records.get(number).is_some_and(|record| {
+                field.as_deref().is_some_and(|it| record.omitted.contains(&it))
+                    || record.is_flattened && new.is_empty()
+            });
             match field {
                 Some(field) if self.ignores(number, &field, stored, (key, old)) => {
                     fields.push(field)
