@@ -29,7 +29,8 @@ def blackout(f: Trouble, promise: str, old: object, overrides: bool = False) -> 
     if overrides:
         gone = ("--gone", f.nodes[0].number)
         f.comes_true(
-            lambda: f.cluster.override(*gone) or f.cluster.ask("status").get("served"), SERVED_WITHIN
+            lambda: f.cluster.override(*gone) or f.cluster.ask("status").get("served"),
+            SERVED_WITHIN,
         )
     expect_service(f, promise)
 
