@@ -8,7 +8,6 @@ a name in DNS does: each machine's new connections go to one process or the othe
 connections stay where they are. No fault here lets two folders be short of data at once.
 """
 
-import re
 import shutil
 import signal
 import time
@@ -111,8 +110,7 @@ class Twins:
         if self.f.comes_true(lambda: is_ready() or is_paired(), REFUSAL_LIMIT) and is_paired():
             self.f.kill([self.original])
             self.was_original_killed = True
-            advice = self.cluster.command("override").stderr
-            self.f.order("override", "--stopped", *re.findall(r"--stopped ([\w,]+)", advice)[:1])
+            self.f.comes_true(lambda: self.cluster.override() or is_ready(), REFUSAL_LIMIT)
 
     def restart(self, peer, how):
         self.f.terminate(peer) if how == "stop" else self.f.kill([peer])
@@ -163,6 +161,7 @@ class Twins:
         self.cluster.redirect(self.original, self.replacement, [])
         self.cluster.visitors.clear()
         if kept is self.replacement:
+            self.cluster.has_swapped_folder = True
             shutil.rmtree(self.original.folder)
             sh(f"mv {kept.folder} {self.original.folder}; sync -f {self.original.folder}")
         shutil.rmtree(self.replacement.folder, ignore_errors=True)

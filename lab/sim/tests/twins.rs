@@ -9,7 +9,7 @@ use tessel_sim::{Comeback, Fault, Hardware, Order, Packet, World, catching, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
 use tessel_wire::status::Role;
-use tessel_wire::{Format, HostId, Key, NodeId, Standing, VarId};
+use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const ONE: NodeId = NodeId(1);
@@ -515,8 +515,8 @@ fn move_away_and_back(world: &mut World, twin: NodeId) -> Verdict {
 #[test]
 fn a_host_that_has_moved_away_from_a_replaced_voter_still_refuses_the_original() {
     newcomer_needs(rules::RunsOutliveReplicas, || {
-        // In a later format the directory has five replicas, which tell each other of the replacement.
-        let hardware = Hardware { format: Format::V0_2, ..Hardware::plain(7, 7) };
+        // On five machines the directory would have five replicas, which tell each other of the replacement.
+        let hardware = Hardware { layout: "abcdabc", ..Hardware::plain(7, 7) };
         let world = &mut World::ready_on(hardware, 1)?;
         world.complete(1, [Set(B)])?;
         hear_of_runs_from_one_host(world);

@@ -202,7 +202,8 @@ impl Cluster {
 
     /// Rebuilds a voter elsewhere. If the operator's word is asked for, it is true.
     pub fn replace(&mut self, id: NodeId) -> Option<()> {
-        let old = self.nodes[&id].folder.clone();
+        // An empty folder is refused in the place of a host's only replica.
+        let old = (self.voters().len() > 1).then(|| self.nodes[&id].folder.clone())?;
         self.empty(id);
         match self.judge(id).verdict {
             Verdict::TakePart => self.node(id).retired.push(old),
