@@ -9,10 +9,11 @@ import sqlite3
 import subprocess
 import sys
 import threading
+import uuid
 from contextlib import closing, suppress
 
 import pytest
-from conftest import PATIENCE, ROOT, cluster_of, eventually
+from conftest import BUILD, PATIENCE, ROOT, cluster_of, eventually
 from test_aio import asynchronous
 
 import tessel
@@ -164,3 +165,44 @@ def is_equal(t, stock, rows):
     with suppress(tessel.Unreachable):
         return dict(t.atomically(stock.items)) == rows
     return False
+
+
+@dataclasses.dataclass(frozen=True)
+class Bin:
+    row: int
+
+
+@pytest.mark.parametrize(
+    ("kind", "key"), [("map", uuid.UUID(int=1)), ("map", Bin(1)), ("ordered_map", uuid.UUID(int=1))]
+)
+@pytest.mark.xfail(strict=True, raises=KeyError)
+def test_known_issue_a_typed_maps_keys_are_those_of_a_snapshot(t, kind, key):
+    stock = getattr(t, kind)(of=(type(key), int))
+    with t.feed(of=stock) as feed:
+        t.atomically(stock.insert, key, 1)
+        [change] = feed.next(timeout=90)[0].changes
+    assert dict(t.atomically(stock.items))[key] == 1
+    if change.key != key:
+        raise KeyError(change.key)
+
+
+class SkippedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SkippedError)
+def test_known_issue_watch_prints_each_change_of_a_whole_collection(t, cluster):
+    queue = t.queue()
+    command = [BUILD / "tessel", "watch", queue.id, "--address", cluster.address]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+        try:
+            assert '"length":0' in watch.stdout.readline()
+            watch.send_signal(signal.SIGSTOP)
+            os.waitpid(watch.pid, os.WUNTRACED)
+            for item in range(3):
+                t.atomically(queue.push, item)
+            watch.send_signal(signal.SIGCONT)
+            if '"length":3' in watch.stdout.readline():
+                raise SkippedError
+        finally:
+            watch.kill()
