@@ -389,7 +389,8 @@ class Tessel(Client):
         nothing. Each host keeps up to `keep_bytes` (256 MiB unless given) of changes for it. It
         gets `FeedLost` if it falls further behind, or is opened again elsewhere.
         """
-        return Feed(self, ask(self, "feed.open", timeout, name, listed(of), keep_bytes))
+        of = listed(of)
+        return Feed(self, ask(self, "feed.open", timeout, name, of, keep_bytes), of)
 
     def drop_feed(self, name: str, *, timeout: float | None = None) -> None:
         """Ends the consumer with this name, if there is one, so that nothing is kept for it."""

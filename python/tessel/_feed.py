@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from ._attempt import Attempt
 from ._client import Client
 from ._handle import Handle
+from ._kinds import TMap
 from ._native import decode_job
 from ._typing import Any
 from ._values import frozen, revive
@@ -16,7 +17,7 @@ from ._values import frozen, revive
 class Change:
     """One change to one variable. A handle inside it may already have been reclaimed."""
 
-    __slots__ = ("_key", "_old", "_value", "field", "op", "variable")
+    __slots__ = ("_key", "_key_type", "_old", "_value", "field", "op", "variable")
 
     def __init__(
         self, variable: str, op: str, key: bytes, field: str | None, value: bytes, old: bytes
@@ -28,12 +29,16 @@ class Change:
         #: The counter field of a record, if nothing else in that record has changed.
         self.field = field
         self._key, self._value, self._old = key, value, old
+        self._key_type: Any = None
 
     @property
     def key(self) -> Any:
         """A map's key, an array's index, or a number for an item of a bag or queue."""
-        key = decode_job(self._key)
-        return frozen(key) if isinstance(key, (list, dict)) else key
+        return self.key_as(self._key_type)
+
+    def key_as(self, hint: Any) -> Any:
+        """The key as this type. `key` has the type of the map's handle that the feed was given."""
+        return None if (key := decode_job(self._key)) is None else frozen(revive(key, hint))
 
     @property
     def value(self) -> Any:
@@ -87,8 +92,9 @@ class _Open:
     makes no call, and nor does anything between taking transactions and returning them.
     """
 
-    def __init__(self, client: Client, number: int) -> None:
+    def __init__(self, client: Client, number: int, of: list[Handle]) -> None:
         self._client, self._number = client, number
+        self._key_types = {it.id: it._type() for it in of if isinstance(it, TMap)}
         #: The latest batch's number, and what is unread of it, last first.
         self._batch: tuple[int, list[Transaction]] = (0, [])
         #: The position before the unread transactions.
@@ -108,11 +114,16 @@ class _Open:
     def _latest(self) -> Any:
         return ask(self._client, "feed.batch", None, self._number, self._batch[0], 0)
 
+    def _change(self, fields: list[Any]) -> Change:
+        change = Change(*fields)
+        change._key_type = self._key_types.get(change.variable)
+        return change
+
     def _keep(self, reply: list[Any]) -> str:
         """Keeps a batch if it is new, and returns the feed's position."""
         number, before, after, transactions = reply
         unread = [
-            Transaction(position, seconds, [Change(*change) for change in changes])
+            Transaction(position, seconds, [self._change(change) for change in changes])
             for position, seconds, changes in reversed(transactions)
         ]
         if number > self._batch[0]:

@@ -453,7 +453,8 @@ class Tessel(Client):
         timeout: float | None = None,
     ) -> Feed:
         """See `tessel.Tessel.feed`."""
-        return Feed(self, await ask(self, "feed.open", timeout, name, listed(of), keep_bytes))
+        of = listed(of)
+        return Feed(self, await ask(self, "feed.open", timeout, name, of, keep_bytes), of)
 
     async def drop_feed(self, name: str, *, timeout: float | None = None) -> None:
         """See `tessel.Tessel.drop_feed`."""

@@ -175,15 +175,13 @@ class Bin:
 @pytest.mark.parametrize(
     ("kind", "key"), [("map", uuid.UUID(int=1)), ("map", Bin(1)), ("ordered_map", uuid.UUID(int=1))]
 )
-@pytest.mark.xfail(strict=True, raises=KeyError)
-def test_known_issue_a_typed_maps_keys_are_those_of_a_snapshot(t, kind, key):
+def test_a_typed_maps_keys_are_those_of_a_snapshot(t, kind, key):
     stock = getattr(t, kind)(of=(type(key), int))
     with t.feed(of=stock) as feed:
         t.atomically(stock.insert, key, 1)
         [change] = feed.next(timeout=90)[0].changes
     assert dict(t.atomically(stock.items))[key] == 1
-    if change.key != key:
-        raise KeyError(change.key)
+    assert change.key == key
 
 
 class SkippedError(Exception):
