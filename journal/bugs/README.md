@@ -225,6 +225,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A dormant map was reclaimed under another id](dormant-variable-reclaimed-as-a-var.md).
 - [A continuous backup stopped protecting its cluster in three ways](follower-vouches-for-a-broken-folder.md).
 - [A stopped backup left a file, and a large one ran out of descriptors](backup-leaves-a-partial-file.md).
+- [Python's feed gave a typed map's keys in their stored form](feed-gives-stored-keys.md).
 - [A restore recommended a damaged base](restore-names-a-damaged-base.md).
 - [A dump renamed the jobs of a queue that had only had puts](dump-renames-jobs.md).
 
