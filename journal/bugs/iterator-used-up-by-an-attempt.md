@@ -10,6 +10,10 @@
 the arguments of `atomically` would have missed an iterator in a closure. An iterator that the body itself loops over is
 still a side effect of the body.
 
+**What failed.** The first fix gave the same items whenever it met the same iterator. An outside test of the fix showed that a
+SQLite cursor which ran a second query then stored the first one's rows. Items now come again only if the operation that drew them was
+undone, and the iterator is empty. One that the body may have refilled is then refused.
+
 **Cost.** The items stay in memory until the call ends.
 
 **Test.** python/tests/test_iterators.py.

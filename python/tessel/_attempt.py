@@ -278,7 +278,9 @@ class Attempt(Variables):
         logging.getLogger("tessel").exception("an action failed after its transaction committed")
 
     def _listed(self, items: Iterable[Any], draw: Draw = iter) -> list[Any]:
-        return list(draw(items)) if self._drawn is None else self._drawn.listed(items, draw)
+        if self._drawn is None:
+            return list(draw(items))
+        return self._drawn.listed(items, draw, self._actions)
 
     def _lend(self: A) -> A:
         twin = type(self)(self._native, self)

@@ -298,7 +298,7 @@ class Tessel(Client):
         way. A body that is running by then gets `Timeout` from its next operation. Without a
         timeout this waits for as long as the outcome is unknown.
         """
-        call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn()
+        call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn(body)
         try:
             with Trace(body) as trace:
                 try:

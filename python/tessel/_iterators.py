@@ -1,8 +1,11 @@
 """Iterators that are given to operations.
 
-An iterator gives its items only once, but a body may run many times. So a call keeps what an
-operation has drawn from an iterator, and gives the same items to each later operation that is given
-that iterator. It behaves as a list would.
+An iterator gives its items only once, but an attempt or a branch may be undone and tried again. So
+a call keeps what each operation has drawn. If that operation is undone, and the next finds the
+iterator used up, it gets the same items.
+
+Some iterators can be refilled, as a database's cursor can. If the body may have done that, then an
+empty one might be used up or might be truly empty, and so it is refused.
 """
 
 from __future__ import annotations
@@ -11,19 +14,36 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 
 from ._errors import Misuse
+from ._handle import Handle
 from ._typing import Any
 
 #: How an operation goes through what it is given.
 Draw = Callable[[Any], Iterator[Any]]
 
+#: The modules whose iterators, generators among them, stay empty once they have ended.
+_NEVER_REFILLED = ("builtins", "itertools")
 
-class _Entry:
-    __slots__ = ("items", "iterator")
 
-    def __init__(self, iterator: Iterator[Any]) -> None:
-        self.iterator = iterator
+class _Drawing:
+    """What one operation drew. It is among its attempt's actions until that operation is undone."""
+
+    def __init__(self, actions: list[Any]) -> None:
         #: None if the iterator raised an error before its end.
         self.items: list[Any] | None = None
+        self._place = len(actions)
+        actions.append(self)
+
+    def __call__(self) -> None:
+        """There is nothing to do after the commit."""
+
+    def is_undone(self, actions: list[Any]) -> bool:
+        return self._place >= len(actions) or actions[self._place] is not self
+
+
+class _Entry:
+    def __init__(self, iterator: Iterator[Any]) -> None:
+        self.iterator = iterator
+        self.drawings: list[_Drawing] = []
 
     def holders(self) -> int:
         return sys.getrefcount(self.iterator)
@@ -35,15 +55,29 @@ _ONLY_THE_ENTRY = _Entry(iter([])).holders()
 class Drawn(dict[int, _Entry]):
     """What one call has drawn from each iterator, by the iterator's `id`."""
 
-    def listed(self, items: Iterable[Any], draw: Draw) -> list[Any]:
+    def __init__(self, body: object) -> None:
+        self._body = body
+
+    def listed(self, items: Iterable[Any], draw: Draw, actions: list[Any]) -> list[Any]:
         if not isinstance(items, Iterator):
             return list(draw(items))
-        if (entry := self.get(id(items))) is None:
-            entry = self[id(items)] = _Entry(items)
-            entry.items = list(draw(items))
-        if entry.items is None:
-            raise Misuse("this iterator failed part of the way, earlier in the same call")
-        return list(entry.items)
+        drawings = self.setdefault(id(items), _Entry(items)).drawings
+        undone = next((it for it in drawings if it.is_undone(actions)), None)
+        if undone:
+            drawings.remove(undone)
+        drawings.append(drawing := _Drawing(actions))
+        fresh = list(draw(items))
+        drawing.items = self._after(undone, items, fresh) if undone else fresh
+        return list(drawing.items)
+
+    def _after(self, undone: _Drawing, iterator: Iterator[Any], fresh: list[Any]) -> list[Any]:
+        is_operation = isinstance(getattr(self._body, "__self__", None), Handle)
+        is_spent = is_operation or type(iterator).__module__ in _NEVER_REFILLED
+        if is_spent and undone.items is not None:
+            return fresh or undone.items
+        if not is_spent and (fresh or undone.items == []):
+            return fresh
+        raise Misuse("an attempt or a branch that was undone has used this iterator; pass a list")
 
     def forget_unreachable(self) -> None:
         """Lets go of the iterators that the body made, which may hold its `tx`."""

@@ -374,7 +374,7 @@ class Tessel(Client):
         `asyncio.wait_for` and `asyncio.timeout` then raise an `InDoubt`, not a `TimeoutError`.
         """
         refuse_anyio_3()
-        call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn()
+        call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn(body)
         unsettled.add(id(call))
         try:
             with Trace(body) as trace:

@@ -1,7 +1,8 @@
 """An iterator that an operation is given has the same items in every attempt and branch."""
 
+import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing
 
 import pytest
 from test_aio import asynchronous
@@ -62,9 +63,23 @@ def test_the_rest_of_an_iterator_that_failed_is_not_taken_for_the_whole(t):
     lots, keys = t.map(), map(int, "1x2")
 
     def body(tx):
-        with suppress(ValueError):
-            lots.get_many(tx, keys)
+        tx.catch(lambda tx: lots.get_many(tx, keys), lambda *_: None)
         return lots.get_many(tx, keys)
 
-    with pytest.raises(tessel.Misuse, match="failed part of the way"):
+    with pytest.raises(tessel.Misuse, match="pass a list"):
         t.atomically(body)
+
+
+def test_an_iterator_that_can_be_refilled_never_gives_old_items(t, twice):
+    lots, row = t.map(), "select ?, 0 where ?"
+    with closing(sqlite3.connect(":memory:")) as database:
+        cursor = database.cursor()
+
+        def body(tx):
+            queries = ("a", True), ("b", True), ("c", False)
+            return [lots.insert_many(tx, cursor.execute(row, it)) for it in queries]
+
+        assert twice(body) == [1, 1, 0]
+        cursor.execute(row, ("d", True))
+        with pytest.raises(tessel.Misuse, match="pass a list"):
+            twice(lambda tx: lots.insert_many(tx, cursor))

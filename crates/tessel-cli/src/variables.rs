@@ -45,7 +45,7 @@ impl Target {
         let Ok(Path { root: Root::Name(text), .. }) = self.path() else { return };
         let Ok(var) = format!("var:{text}").parse().map(Id::variable) else { return };
         self.completed = match identify(var, client) {
-            // Text such as 1.2.3 may be meant as a name. A real id has a long random number. A real id has a long random number.
+            // Text such as 1.2.3 may be meant as a name. A real id has a long random number.
             Ok(None) => {
                 (var.maker > u32::MAX.into()).then(|| Err(format!("there is no variable {var}")))
             }
