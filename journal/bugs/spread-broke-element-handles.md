@@ -11,6 +11,8 @@ program would have one, and no array in use could be spread.
 **The fix.** Handles keep working, and the search is gone. An element's handle always names the array's first parts, so it also stays equal to what `at` gives, as a map's key must. Each first part
 leaves a forward to the array, and the array lists them (`tessel-wire/src/forward.rs`). An attempt translates each handle by one table, so it sees its own writes (`worker/src/forwards.rs`).
 
+**What failed.** A worker first took a refused read of a forward to mean that there was none. Seeds of `--spreads --random-scheduler` found that, and it now asks again. `tessel get` also read the old cell at first.
+
 **The cost.** A connection's first use of such an array runs its body once more. A call that finds any variable missing asks one more question. The forwards last as long as the array. A client of 0.3
 cannot use an array once 0.4 has spread it, and gets an error.
 

@@ -100,6 +100,14 @@ fn collections_that_are_spread_anew_lose_nothing() {
 }
 
 #[test]
+fn forwards_are_found_whatever_the_schedulers_do() {
+    check_seeds(
+        Options { spreads: true, random_scheduler: true, ..Options::default() },
+        &["spread: an array"],
+    );
+}
+
+#[test]
 fn trees_agree_with_a_sorted_set() {
     check_seeds(
         Options { trees: true, ..Options::default() },

@@ -93,13 +93,14 @@ impl Worker {
         Ok(target_of(self.look_at(var.at(FORWARD)).await?))
     }
 
-    /// Reads one cell, outside any transaction.
+    /// Reads one cell, outside any transaction. A scheduler may turn any read away, and it then asks again.
     pub(super) async fn look_at(&self, key: Key) -> Result<Option<Seen>, Error> {
-        let ask = Ask { key, want: Want::Exact, lock: Lock::None };
-        Ok(match self.ask(key.host(), Query::ConfirmedRead(vec![ask])).await? {
-            Answer::Read { mut seen, .. } => seen.pop(),
-            _ => None,
-        })
+        let query = Query::ConfirmedRead(vec![Ask { key, want: Want::Exact, lock: Lock::None }]);
+        loop {
+            if let Answer::Read { mut seen, .. } = self.ask(key.host(), query.clone()).await? {
+                return Ok(seen.pop());
+            }
+        }
     }
 
     /// Whether an attempt that `used` these forwards, and found `var` missing, would now find its elements.
