@@ -1,5 +1,6 @@
 // An iterator can be used only once, but a body that is given one may run many times.
 
+import { TesselError } from "./errors.js";
 import { snapshot } from "./msgpack.js";
 import type { Scope } from "./scope.js";
 
@@ -9,8 +10,14 @@ const used = new WeakMap<object, Pick<Scope, "connection" | "call"> & { items: u
 /** @internal The items of `iterable`, even if an earlier attempt of this call has used it up. */
 export function itemsOf<T>({ connection, call }: Scope, iterable: Iterable<T>): T[] {
   const earlier = used.get(iterable);
-  if (earlier?.connection === connection && earlier.call === call) return earlier.items as T[];
   const items = Array.from(iterable, (it) => snapshot(it)); // It may refill one row.
+  const wasUsed = earlier?.connection === connection && earlier.call === call;
+  if (wasUsed && items.length === 0 && earlier.items.length > 0) {
+    // Only the language's own iterators are sure not to have been refilled, with nothing.
+    const kind = Object.prototype.toString.call(iterable);
+    if (/Generator|Iterator/.test(kind)) return earlier.items as T[];
+    throw new TesselError("Misuse", "this call has already used up this iterator; pass an array");
+  }
   if ("next" in Object(iterable)) used.set(iterable, { connection, call, items });
   return items;
 }

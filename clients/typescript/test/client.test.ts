@@ -380,3 +380,15 @@ test("readers that share a feed get every transaction, and its position passes n
   );
   await feed.close();
 });
+
+test("an iterator that is refilled does not give its old items", async () => {
+  const rows: [string, number][] = [];
+  const next = () => ({ done: rows.length === 0, value: rows.pop()! });
+  const cursor = { next, [Symbol.iterator]: () => ({ next }) };
+  const added = await tessel.atomically(async (tx) => {
+    const map = tx.map<string, number>();
+    const insert = (key: string) => (rows.push([key, 0]), map.insertMany(tx, cursor));
+    return [await insert("a"), await insert("b")];
+  });
+  assert.deepEqual(added, [1, 1]);
+});
