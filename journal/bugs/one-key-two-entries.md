@@ -9,7 +9,8 @@ decimal in Rust, and with `toISOString()` at a whole second.
 
 **The fix.** A key may have several spellings. A new entry gets the converted one, and the others find what is stored already.
 Rust knows `rust_decimal` by the file that calls `serialize_str`. Nothing shows whether a program's own serializer gives a
-decimal, so a new key from one is refused if it has a point and trailing zeros.
+decimal, so that case is still open.
+Refusing its new keys with trailing zeros was tried, and withdrawn, since it also refused a version such as `1.10`.
 
 **What it cost.** A key with a second spelling reads a second cell, perhaps on another host. In an ordered map that goes for every
 instant at a whole second.

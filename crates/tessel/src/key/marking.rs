@@ -9,7 +9,6 @@
 use std::any::type_name;
 use std::fmt::Display;
 use std::panic::Location;
-use std::path::Path;
 
 use serde::ser::{self, Serialize, SerializeMap, SerializeSeq, Serializer};
 
@@ -62,14 +61,9 @@ fn mark_of_text<T: ?Sized>() -> Option<Mark> {
 }
 
 /// A transparent wrapper hides the name of the type that it wraps. What is left is the source file of the code that
-/// gives the text. Cargo names a dependency's files by their whole paths, and the program's own by relative ones.
-fn mark_by_caller(file: &str, text: &str) -> Option<Mark> {
-    super::text::decimal_parts(text)?;
-    if file.contains("rust_decimal") {
-        return Some(Mark::WrappedDecimal);
-    }
-    let is_own = Path::new(file).is_relative() && file != file!() && !file.contains("serde");
-    (is_own && text.contains('.') && text.ends_with('0')).then_some(Mark::Unclear)
+/// gives the text.
+fn mark_by_caller(file: &str) -> Option<Mark> {
+    file.contains("rust_decimal").then_some(Mark::WrappedDecimal)
 }
 
 fn is_set<T>() -> bool {
@@ -235,7 +229,7 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     #[track_caller]
     fn serialize_str(self, text: &str) -> Result<S::Ok, S::Error> {
         let caller = Location::caller().file();
-        match self.text.or_else(|| KEY.then(|| mark_by_caller(caller, text)).flatten()) {
+        match self.text.or_else(|| KEY.then(|| mark_by_caller(caller)).flatten()) {
             Some(mark) => (mark.to_dynamic(), text).serialize(self.inner),
             None => self.inner.serialize_str(text),
         }

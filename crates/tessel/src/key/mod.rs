@@ -35,8 +35,6 @@ pub enum Mark {
     Spellings = b'o',
     /// The text of a decimal in a Rust wrapper, which earlier releases took for plain text.
     WrappedDecimal = b'w',
-    /// Text from a Rust program's own serializer, which may or may not be a decimal with trailing zeros.
-    Unclear = b'?',
     /// The bytes of an `i128`.
     Signed = b'i',
     /// The bytes of a `u128`.
@@ -58,7 +56,7 @@ impl Mark {
     fn of(item: &Dynamic) -> Option<Self> {
         let (_, data) = item.as_ext().filter(|&(tag, _)| tag == MARK_EXTENSION)?;
         use Mark::*;
-        [Set, Time, Decimal, Spellings, WrappedDecimal, Unclear, Signed, Unsigned]
+        [Set, Time, Decimal, Spellings, WrappedDecimal, Signed, Unsigned]
             .into_iter()
             .find(|&mark| data == [mark as u8])
     }
@@ -80,8 +78,6 @@ enum Form {
 pub(crate) struct Place {
     pub index: u64,
     pub key: Dynamic,
-    /// Whether a part of the key is [`Mark::Unclear`].
-    is_unclear: bool,
 }
 
 /// Everywhere that a key's entry may be.
@@ -111,7 +107,7 @@ impl Places {
 
     fn of_marked(cluster: ClusterId, encoded: Value, marked: Dynamic) -> Result<Self> {
         if has_one_form(&marked) {
-            let canonical = Place { index: index_of(encoded), key: marked, is_unclear: false };
+            let canonical = Place { index: index_of(encoded), key: marked };
             return Ok(Self {
                 earlier_spread: vec![canonical.index],
                 canonical,
@@ -119,10 +115,9 @@ impl Places {
             });
         }
         let (others, marked) = spellings::split(marked);
-        let is_unclear = spellings::is_unclear(&marked);
         let place = |marked: &Dynamic, form| -> Result<Place> {
             let key = in_form(cluster, marked, form)?;
-            Ok(Place { index: index_of(compared_as(cluster, &key, form)?), key, is_unclear })
+            Ok(Place { index: index_of(compared_as(cluster, &key, form)?), key })
         };
         let canonical = place(&marked, Form::Canonical)?;
         let (mut earlier, mut earlier_spread) = (Vec::new(), Vec::new());
@@ -165,7 +160,6 @@ impl Canonical {
         let marked = value::encode(&marking::Marked::<_, true>(key), cluster)?;
         let given: Dynamic = value::parse(&marked).map_err(crate::Error::Unencodable)?;
         let (others, given) = spellings::split(given);
-        let is_unclear = spellings::is_unclear(&given);
         let (key, stored, identity, marked) = if others.is_empty() && has_one_form(&given) {
             (given, marked.clone(), marked, None)
         } else {
@@ -176,7 +170,7 @@ impl Canonical {
         };
         let hashed = without_addresses(identity);
         Ok(Self {
-            place: Place { index: index_of(hashed.clone()), key, is_unclear },
+            place: Place { index: index_of(hashed.clone()), key },
             stored,
             hashed,
             marked,
@@ -217,18 +211,6 @@ impl Placing {
 }
 
 impl Place {
-    /// Fails if a new entry with this key might be a second one for an equal key.
-    pub fn admit_new(&self) -> Result<()> {
-        if !self.is_unclear {
-            return Ok(());
-        }
-        Err(crate::Error::Unencodable(format!(
-            "the key {} may have a decimal with trailing zeros, or text that only looks like one; serialize a \
-             decimal without those zeros, and text by `str::serialize` in place of `serialize_str`",
-            self.key
-        )))
-    }
-
     /// Whether an entry that is stored with the key `stored` is this key's.
     pub fn matches(&self, tx: &Tx, stored: &Dynamic) -> bool {
         if self.key.is_str() {

@@ -78,7 +78,6 @@ impl Collation {
                     let stored = given.as_str().and_then(text::time).map(Dynamic::from);
                     self.write(stored.as_ref().unwrap_or(given), out)?
                 }
-                Some((Mark::Unclear, [text])) => self.write(text, out)?,
                 Some((Mark::Decimal | Mark::WrappedDecimal, _)) => {
                     return unordered(
                         "a decimal, except in an indexed field that is declared a number",
@@ -112,7 +111,7 @@ pub(crate) fn write_number(field: &Dynamic, out: &mut Entry) -> Result<()> {
         || Error::Invalid(format!("{field} is in place of a field that is declared a number"));
     let spelled = match (field, Mark::on(field)) {
         (Dynamic::Nil, _) => return Collation::V0_4.write(field, out),
-        (_, Some((Mark::Decimal | Mark::WrappedDecimal | Mark::Unclear, [text]))) => {
+        (_, Some((Mark::Decimal | Mark::WrappedDecimal, [text]))) => {
             return write_number(text, out);
         }
         (Dynamic::String(text), _) => text.as_str().unwrap_or_default().into(),

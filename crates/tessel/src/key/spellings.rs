@@ -19,10 +19,6 @@ pub(super) fn split(key: Dynamic) -> (Vec<Dynamic>, Dynamic) {
     (vec![as_text], respelled(&key, Mark::WrappedDecimal, as_decimal))
 }
 
-pub(super) fn is_unclear(key: &Dynamic) -> bool {
-    has(key, Mark::Unclear)
-}
-
 /// The same key, which also finds an entry whose instants JavaScript has spelled. A whole second has `.000` there.
 pub(crate) fn with_javascript_times(key: Dynamic) -> Dynamic {
     let (others, own) = split(key.clone());

@@ -69,7 +69,7 @@ pub(super) type Page<K, V> = (Vec<(K, V)>, Option<Cursor>);
 /// The cell that a key hashes to, as read, with the key's own entry taken out.
 struct Slot<V> {
     cell: Key,
-    place: Place,
+    key: Dynamic,
     value: Option<V>,
     others: Vec<(Dynamic, V)>,
 }
@@ -286,13 +286,12 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         slot_at(canonical)
     }
 
-    fn slot_in(&self, tx: &Tx, cell: Key, stored: &Value, mut place: Place) -> Attempt<Slot<V>> {
+    fn slot_in(&self, tx: &Tx, cell: Key, stored: &Value, place: Place) -> Attempt<Slot<V>> {
         let mut others: Vec<(Dynamic, V)> = self.entries_in(tx, stored)?;
         let at = others.iter().position(|(other, _)| place.matches(tx, other));
         // An entry keeps the key that it was made with, so 2.0 does not replace 2.
         let (key, value) = at.map(|at| others.remove(at)).unzip();
-        place.key = key.unwrap_or(place.key);
-        Ok(Slot { cell, place, value, others })
+        Ok(Slot { cell, key: key.unwrap_or(place.key), value, others })
     }
 }
 
@@ -381,9 +380,6 @@ where
 
 impl<V: Serialize + DeserializeOwned> Slot<V> {
     fn replace(self, tx: &Tx, value: &V) -> Attempt<Option<V>> {
-        if self.value.is_none() {
-            self.place.admit_new()?;
-        }
         self.store(tx, Some(value))?;
         if self.value.is_none() {
             note_turnover(tx, self.cell.var, false)?;
@@ -393,11 +389,11 @@ impl<V: Serialize + DeserializeOwned> Slot<V> {
 
     fn store(&self, tx: &Tx, value: Option<&V>) -> Attempt<()> {
         if !self.others.is_empty() && expiry_at(tx, self.cell)?.is_some() {
-            let why = format!("the key {} has the same hash as a key that expires", self.place.key);
+            let why = format!("the key {} has the same hash as a key that expires", self.key);
             return Err(Error::Invalid(why).into());
         }
         let others = self.others.iter().map(|(key, value)| (key, value));
-        let entries: Vec<_> = others.chain(value.map(|value| (&self.place.key, value))).collect();
+        let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();
         let stored = match entries.is_empty() {
             true => Value::default(),
             false => tx.encode_over::<Vec<(Dynamic, V)>>(&entries, Some(self.cell.var))?.0,

@@ -155,19 +155,18 @@ async fn a_wrapped_decimal_is_one_key_and_still_finds_an_entry_under_its_text() 
 }
 
 #[tokio::test]
-async fn a_new_key_that_may_or_may_not_be_a_decimal_is_refused() {
-    struct Own(&'static str);
-    impl Serialize for Own {
+#[should_panic(expected = "equal decimals made two entries")]
+async fn known_issue_a_wrapped_decimal_of_the_programs_own_is_one_key() {
+    struct Decimal(&'static str);
+    impl Serialize for Decimal {
         fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
             to.serialize_str(self.0)
         }
     }
+    #[derive(Serialize)]
+    #[serde(transparent)]
+    struct Price(Decimal);
     let (tessel, _folder) = alone().await;
-    let map = tessel.tmap::<Own, u8>().await.unwrap();
-    let inserted = tessel.atomically(async |tx| map.insert(tx, Own("19.90"), 1).await).await;
-    assert!(matches!(inserted, Err(Error::Unencodable(_))));
-    assert!(
-        are_one(&tessel, "19.90", Own("19.90")).await
-            && are_one(&tessel, Own("19.9"), "19.9").await
-    );
+    let is_one = are_one(&tessel, Price(Decimal("19.90")), Price(Decimal("19.9"))).await;
+    assert!(is_one, "equal decimals made two entries");
 }

@@ -262,7 +262,6 @@ impl<'a> Slot<'a> {
             false => value::encode(&entries, self.tx.welcome.cluster)?,
         };
         if !was_there {
-            self.key.place.admit_new()?;
             value::repeats::refuse(self.key.stored.bytes())?;
         }
         self.tx.core.write_record(self.cell, stored, &counts)?;
