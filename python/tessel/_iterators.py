@@ -5,13 +5,14 @@ a call keeps what each operation has drawn. If that operation is undone, and the
 iterator used up, it gets the same items.
 
 Some iterators can be refilled, as a database's cursor can. If the body may have done that, then an
-empty one might be used up or might be truly empty, and so it is refused.
+empty one might be used up or might be truly empty, and so it is refused. The same goes for any
+iterable that may wrap an iterator, as a progress bar does.
 """
 
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 
 from ._errors import Misuse
 from ._handle import Handle
@@ -41,7 +42,7 @@ class _Drawing:
 
 
 class _Entry:
-    def __init__(self, iterator: Iterator[Any]) -> None:
+    def __init__(self, iterator: Iterable[Any]) -> None:
         self.iterator = iterator
         self.drawings: list[_Drawing] = []
 
@@ -59,7 +60,7 @@ class Drawn(dict[int, _Entry]):
         self._body = body
 
     def listed(self, items: Iterable[Any], draw: Draw, actions: list[Any]) -> list[Any]:
-        if not isinstance(items, Iterator):
+        if isinstance(items, (Sequence, Set, Mapping)):
             return list(draw(items))
         drawings = self.setdefault(id(items), _Entry(items)).drawings
         undone = next((it for it in drawings if it.is_undone(actions)), None)
@@ -70,7 +71,7 @@ class Drawn(dict[int, _Entry]):
         drawing.items = self._after(undone, items, fresh) if undone else fresh
         return list(drawing.items)
 
-    def _after(self, undone: _Drawing, iterator: Iterator[Any], fresh: list[Any]) -> list[Any]:
+    def _after(self, undone: _Drawing, iterator: Iterable[Any], fresh: list[Any]) -> list[Any]:
         is_operation = isinstance(getattr(self._body, "__self__", None), Handle)
         is_spent = is_operation or type(iterator).__module__ in _NEVER_REFILLED
         if is_spent and undone.items is not None:

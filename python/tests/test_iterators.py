@@ -83,3 +83,15 @@ def test_an_iterator_that_can_be_refilled_never_gives_old_items(t, twice):
         cursor.execute(row, ("d", True))
         with pytest.raises(tessel.Misuse, match="pass a list"):
             twice(lambda tx: lots.insert_many(tx, cursor))
+
+
+def test_a_wrapper_of_a_generator_is_not_taken_for_empty_in_a_rerun(t, twice):
+    lots, pairs = t.map(), enumerate("ab")
+
+    class Progress:
+        def __iter__(self):
+            yield from pairs
+
+    bar = Progress()
+    with pytest.raises(tessel.Misuse, match="pass a list"):
+        twice(lambda tx: lots.insert_many(tx, bar))

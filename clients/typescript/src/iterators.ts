@@ -18,6 +18,7 @@ export function itemsOf<T>({ connection, call }: Scope, iterable: Iterable<T>): 
     if (/Generator|Iterator/.test(kind)) return earlier.items as T[];
     throw new TesselError("Misuse", "this call has already used up this iterator; pass an array");
   }
-  if ("next" in Object(iterable)) used.set(iterable, { connection, call, items });
+  if (![Array, Map, Set].some((kind) => iterable instanceof kind))
+    used.set(iterable, { connection, call, items });
   return items;
 }
