@@ -1,0 +1,111 @@
+"""Open bugs that stop a cluster or a node. docs/known-issues.md describes them."""
+
+import signal
+import socket
+import time
+from contextlib import suppress
+
+from machines import StillBroken, expect_within, known_issue, machines, needs_small_disks
+from test_interpreter import output_of
+
+import tessel
+
+#: By this many seconds, a node that is away should have been replaced or logged out.
+GRACE = 45
+
+
+@known_issue
+def test_known_issue_a_node_restarts_soon_after_another_was_stopped(tmp_path):
+    with machines(3, tmp_path) as cluster:
+        _, second, third = cluster.nodes
+        third.stop(signal.SIGTERM)
+        time.sleep(2)
+        second.stop(signal.SIGTERM)
+        second.start()
+        time.sleep(GRACE)
+        expect_within(5, "it is served", lambda: cluster.says("served"))
+
+
+@known_issue
+def test_known_issue_one_of_five_restarts_long_after_two_have_died(tmp_path):
+    with machines(5, tmp_path) as cluster:
+        cluster.ask("replicas", "5")
+        for node in cluster.nodes[3:]:
+            node.stop()
+        time.sleep(GRACE)
+        cluster.nodes[2].stop()
+        cluster.nodes[2].start()
+        time.sleep(5)
+        expect_within(10, "it is served", lambda: cluster.says("served"))
+
+
+@known_issue
+@needs_small_disks
+def test_known_issue_a_node_whose_disk_is_full_can_be_drained(tmp_path):
+    def is_drained():
+        hosts = cluster.ask("status")["hosts"]
+        return all(replica["node"] != 3 for host in hosts for replica in host["copies"])
+
+    with (
+        machines(4, tmp_path, disks_mib={2: 200}) as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        page = t.var(bytes(20_000), host=3)
+        cluster.nodes[2].fill_disk()
+        for turn in range(2000):
+            t.atomically(page.write, bytes([turn % 2]) * 20_000)
+        cluster.ask("drain", "3", "--no-wait")
+        expect_within(30, "it has no replicas", is_drained)
+
+
+@known_issue
+@needs_small_disks
+def test_known_issue_a_failures_reason_counts_as_growth(tmp_path):
+    with (
+        machines(3, tmp_path, disks_mib={2: 200}) as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        jobs, ballast = t.work_queue(5), t.bag()
+        t.atomically(lambda tx: [jobs.put(tx, it) for it in range(100)])
+        leases = [t.atomically(jobs.claim, 600).lease for _ in range(100)]
+        with suppress(tessel.Full):
+            while True:
+                t.atomically(ballast.put, bytes(500_000))
+        with suppress(tessel.Full):
+            t.atomically(lambda tx: [it.fail(tx, "x" * 3000, 600) for it in leases])
+            raise StillBroken("a full host has stored the reasons")
+
+
+@known_issue
+def test_known_issue_a_program_that_was_given_no_port_reopens_on_another(lone, tmp_path):
+    with tessel.open(tmp_path / "program", join=lone.address) as t:
+        port = int(t.address.rpartition(":")[2])
+    with socket.create_server(("127.0.0.1", port)):
+        try:
+            tessel.open(tmp_path / "program", join=lone.address).close()
+        except tessel.Error as error:
+            assert "in use" in str(error)
+            raise StillBroken(error) from None
+
+
+OUT_OF_FILES = """
+import contextlib, os, resource, sys, tessel, time
+t = tessel.open(sys.argv[1])
+page = t.var(b"")
+limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+with contextlib.suppress(tessel.Error, tessel.InDoubt):
+    for _ in range(300):
+        t.atomically(page.write, os.urandom(500_000), timeout=5)
+resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+with contextlib.suppress(tessel.Error, tessel.InDoubt):
+    t.atomically(page.write, b"", timeout=10)
+    print("served", flush=True)
+os._exit(0)
+"""
+
+
+@known_issue
+def test_known_issue_a_programs_node_outlasts_a_lack_of_file_descriptors(tmp_path):
+    if output_of(OUT_OF_FILES, tmp_path) != "served\n":
+        raise StillBroken("the node has stopped")
