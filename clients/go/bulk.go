@@ -30,15 +30,11 @@ func (m Map[K, V]) GetMany(tx *Tx, keys []K) (values []V, found []bool, err erro
 // For more than fit in a transaction, use [Map.Load].
 func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
 	keys, values := keysAndValues(entries)
-	return m.insertAll(tx, keys, values)
-}
-
-func (m Map[K, V]) insertAll(tx *Tx, keys mapKey, values []any) (int, error) {
 	replaced, err := get[[]Entry[int, V]](tx, "map.insert_many", m.Handle, keys, values)
 	if err != nil {
 		return 0, err
 	}
-	return len(values) - len(replaced), nil
+	return len(entries) - len(replaced), nil
 }
 
 // Load inserts any number of entries, in many transactions.
@@ -60,7 +56,7 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 		}
 	}
 	for key, value := range entries {
-		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}), encodeNow(value)}
+		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(value).held()}
 		if err := cmp.Or(entry.Key.err, entry.Value.err); err != nil {
 			return loaded, err
 		}
@@ -94,7 +90,9 @@ func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[encoded, 
 	} else if err == nil {
 		// Only this package can see that a struct would replace one that has more fields.
 		next = checkedChunk
-		_, err = Atomically(ctx, c, func(tx *Tx) (int, error) { return m.insertAll(tx, keys, values) })
+		err = c.Atomically(ctx, func(tx *Tx) error {
+			return tx.do(new([]overwritten[V]), "map.insert_many", m.Handle, keys, values)
+		})
 	}
 	if half := len(chunk) / 2; half > 0 && errors.Is(err, ErrTooLarge) {
 		if _, err = m.store(ctx, c, chunk[:half]); err == nil {
@@ -103,6 +101,12 @@ func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[encoded, 
 	}
 	return next, err
 }
+
+// An overwritten is an entry that a load has replaced. It is read only to find its unknown fields, and
+// so may be of another type.
+type overwritten[V any] struct{}
+
+func (*overwritten[V]) fields() tuple { return tuple{new(int), ifItFits{new(V)}} }
 
 func keysAndValues[K, V any](entries []Entry[K, V]) (mapKey, []any) {
 	keys, values := make([]any, len(entries)), make([]any, len(entries))

@@ -16,10 +16,21 @@ import (
 // A tuple has a pointer for each item of an array. Decoding nil into a tuple changes nothing.
 type tuple []any
 
+// An ifItFits has a pointer to decode into. A value of another type is skipped.
+type ifItFits struct{ pointer any }
+
 // decode reads the reply's next value into what result points to.
 func (e *exchange) decode(result any) error {
 	if found, ok := result.(*results); ok {
 		return found.decode(e)
+	}
+	if maybe, ok := result.(ifItFits); ok {
+		reply, losses := e.reply, e.losses
+		if e.decode(maybe.pointer) == nil {
+			return nil
+		}
+		e.reply, e.losses = reply, losses
+		return e.decoder.Skip()
 	}
 	if parts, ok := result.(tuple); ok {
 		count, err := e.decoder.DecodeArrayLen()

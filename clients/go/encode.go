@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -54,7 +55,7 @@ type reflected struct{ value reflect.Value }
 type encoded struct {
 	bytes   []byte
 	records []reflect.Value
-	handles []Handle // They keep their variables until it is stored.
+	handles []Handle
 	err     error
 }
 
@@ -64,6 +65,16 @@ func encodeNow(value any) encoded {
 	e.request.Reset()
 	err := e.encode(value)
 	return encoded{bytes.Clone(e.request.Bytes()), slices.Clone(e.written), slices.Clone(e.handles), err}
+}
+
+// held gives it handles of its own, which keep their variables even if the program closes the originals.
+func (it encoded) held() encoded {
+	for i := 0; i < len(it.handles) && it.err == nil; i++ {
+		original := it.handles[i]
+		it.handles[i], it.err = hold(original.ref.packed)
+		runtime.KeepAlive(original)
+	}
+	return it
 }
 
 // A span is a [time.Duration] as every language stores it. Nanos is never negative.

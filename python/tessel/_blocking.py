@@ -428,7 +428,7 @@ class Tessel(Client):
 
     def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:
-            self.atomically(map.insert_many, entries, timeout=timeout)
+            self.atomically(map._load_many, entries, timeout=timeout)
         except TooLarge:
             if not (half := len(entries) // 2):
                 raise

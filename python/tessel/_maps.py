@@ -14,7 +14,7 @@ from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values import check_write, revive, type_of
 from ._values.checking import check_writes, stored_form
 from ._values.keys import spelled
-from ._values.overwriting import possible_loss
+from ._values.overwriting import possible_loss, read_aside
 from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
@@ -180,6 +180,17 @@ class TMap(Handle, Generic[K, T]):
         return tx._ask(
             self, "page", cursor, then=lambda it: (tx._revive_entries(self, it[0]), it[1])
         )
+
+    def _load_many(self, tx: Attempt, entries: list[tuple[K, T]]) -> Any:
+        """As `insert_many`, for a load, which may replace values of another type."""
+        (keys, values), hint = keys_and_values(entries), self._type(1)
+
+        def check(found: list[Any]) -> None:
+            for at, stored in found:
+                if read_aside(stored, hint) is not None:
+                    self._replaced(tx, stored, values[at])
+
+        return tx._ask(self, "insert_many", Key(self._keys(keys)), values, then=check)
 
     def _key(self, key: K) -> Key:
         return Key(spelled(key, self._type(0)))

@@ -484,7 +484,7 @@ class Tessel(Client):
 
     async def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:
-            await self.atomically(map.insert_many, entries, timeout=timeout)
+            await self.atomically(map._load_many, entries, timeout=timeout)
         except TooLarge:
             if not (half := len(entries) // 2):
                 raise

@@ -132,3 +132,10 @@ def test_an_index_compares_fields_and_bounds_as_their_declared_types(t):
 
     assert keys(equal=ID) == keys(equal=str(ID)) == [1, 0]
     assert keys(through=(str(ID), Decimal("9.5"))) == [1]
+
+
+def test_a_load_replaces_an_entry_of_another_type(t):
+    refunds = t.map(of=(int, Refund))
+    t.load(refunds.of(), {0: {}, 1: "text"})
+    assert t.load(refunds, dict.fromkeys([0, 1], Refund(TEN))) == 2
+    assert t.atomically(refunds.get_many, [0, 1]) == [Refund(TEN)] * 2

@@ -41,6 +41,9 @@ final class Decoder {
   /** Stands for a type that the program has not given. Only null can be read as it. */
   interface Unknown {}
 
+  /** Stands for a {@code T}, or else for null if the value is of another type. */
+  interface IfItFits<T> {}
+
   private final Unpacker unpacker;
   private final List<UnknownFields.Loss> losses = new ArrayList<>();
 
@@ -81,7 +84,19 @@ final class Decoder {
   }
 
   private Object value(Type type) {
-    return convert(unpacker.next(), type);
+    if (raw(type) != IfItFits.class) {
+      return convert(unpacker.next(), type);
+    }
+    Runnable rewind = unpacker.mark();
+    int earlier = losses.size();
+    try {
+      return value(argument(type, 0));
+    } catch (TesselException e) {
+      losses.subList(earlier, losses.size()).clear();
+      rewind.run();
+      unpacker.skip();
+      return null;
+    }
   }
 
   private Object convert(Object found, Type type) {

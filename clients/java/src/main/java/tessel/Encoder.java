@@ -35,6 +35,8 @@ final class Encoder {
     static Encoded of(Object value) {
       Encoder encoder = new Encoder(new ArrayList<>());
       encoder.value(value, 0);
+      // The program may close its own handles meanwhile.
+      encoder.handles.replaceAll(it -> it.as(new TypeOf<Handle>() {}));
       return new Encoded(encoder.packer.toBytes(), encoder.records, encoder.handles);
     }
   }

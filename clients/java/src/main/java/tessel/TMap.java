@@ -34,7 +34,7 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   /** As {@link #get}, for each of {@code keys}, in one round trip. */
   public List<Optional<V>> getMany(Tx tx, List<? extends K> keys) {
     List<Map.Entry<Integer, V>> found =
-        tx.ask(foundList(), "map.get_many", this, new Encoder.Key(keys));
+        tx.ask(foundList(content(1)), "map.get_many", this, new Encoder.Key(keys));
     List<Optional<V>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
     found.forEach(it -> values.set(it.getKey(), Optional.ofNullable(it.getValue())));
     return values;
@@ -45,13 +45,15 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
    * than fit in a transaction, use {@link Tessel#load}.
    */
   public int insertMany(Tx tx, Collection<? extends Map.Entry<K, V>> entries) {
-    return insertAll(tx, entries);
+    List<?> replaced =
+        tx.ask(foundList(content(1)), "map.insert_many", this, keysOf(entries), valuesOf(entries));
+    return entries.size() - replaced.size();
   }
 
-  int insertAll(Tx tx, Collection<? extends Map.Entry<?, ?>> entries) {
-    List<?> replaced =
-        tx.ask(foundList(), "map.insert_many", this, keysOf(entries), valuesOf(entries));
-    return entries.size() - replaced.size();
+  /** As {@link #insertMany}, for a load, which may replace values of another type. */
+  Object insertAll(Tx tx, Collection<? extends Map.Entry<?, ?>> entries) {
+    Type old = TypeOf.generic(Decoder.IfItFits.class, content(1));
+    return tx.ask(foundList(old), "map.insert_many", this, keysOf(entries), valuesOf(entries));
   }
 
   /** Removes {@code key}, and returns the value that it had. */
@@ -114,8 +116,8 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   }
 
   /** The type of a reply that has some values, each with the position of its key. */
-  private Type foundList() {
-    return TypeOf.generic(List.class, TypeOf.generic(Map.Entry.class, Integer.class, content(1)));
+  private static Type foundList(Type value) {
+    return TypeOf.generic(List.class, TypeOf.generic(Map.Entry.class, Integer.class, value));
   }
 
   Type entryList() {

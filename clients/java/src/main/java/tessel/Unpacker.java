@@ -21,6 +21,12 @@ final class Unpacker {
     buffer = ByteBuffer.wrap(bytes);
   }
 
+  /** Returns an action that goes back to the present place. */
+  Runnable mark() {
+    int position = buffer.position();
+    return () -> buffer.position(position);
+  }
+
   /** Null, a Boolean, Long, BigInteger, Double, String or byte[], or one of the records above. */
   Object next() {
     int marker = Byte.toUnsignedInt(buffer.get());

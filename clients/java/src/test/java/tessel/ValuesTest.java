@@ -37,6 +37,7 @@ class ValuesTest {
     record Older(int count) {}
     TMap<String, Object> stored = tessel.atomically(tx -> tx.map(String.class, Object.class));
     tessel.run(tx -> stored.insert(tx, "tea", NEWER));
+    tessel.run(tx -> stored.insert(tx, "jam", "of another type"));
     var map = stored.as(new TypeOf<TMap<String, Older>>() {});
     for (int count = 0; count < 2; count++) {
       assertEquals(1, tessel.load(map, Map.of("jam", new Older(count)).entrySet(), _ -> {}));
@@ -62,6 +63,14 @@ class ValuesTest {
     assertEquals(64, stored.size());
     assertEquals(64, ((PartlyLoaded) failure.getSuppressed()[0]).loaded());
     stored.forEach(it -> assertEquals(List.of(it.getKey()), it.getValue()));
+  }
+
+  @Test
+  void anEntryOfALoadKeepsAVariableWhoseHandleIsThenClosed() {
+    TCounter counter = tessel.atomically(tx -> tx.counter(7));
+    Encoder.Encoded entry = Encoder.Encoded.of(List.of(counter));
+    counter.close();
+    assertEquals(7, tessel.atomically(((TCounter) entry.handles().getFirst())::get));
   }
 
   @Test
