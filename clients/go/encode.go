@@ -53,10 +53,11 @@ type reflected struct{ value reflect.Value }
 
 // An encoded is a value as it was at one moment. Later changes to the value do not reach it.
 type encoded struct {
-	bytes   []byte
-	records []reflect.Value
-	handles []Handle
-	err     error
+	bytes    []byte
+	records  []reflect.Value
+	suspects []suspect // Those of its records that may have lost a field.
+	handles  []Handle
+	err      error
 }
 
 func encodeNow(value any) encoded {
@@ -68,11 +69,17 @@ func encodeNow(value any) encoded {
 }
 
 // held gives it handles of its own, which keep their variables even if the program closes the originals.
+// It also encodes its suspects, since the program may refill those records.
 func (it encoded) held() encoded {
 	for i := 0; i < len(it.handles) && it.err == nil; i++ {
 		original := it.handles[i]
 		it.handles[i], it.err = hold(original.ref.packed)
 		runtime.KeepAlive(original)
+	}
+	for i := 0; i < len(it.records) && lossy.count.Load() > 0; i++ {
+		for name, part := range suspects(it.records[i]) {
+			it.suspects = append(it.suspects, suspect{name, encodeNow(reflected{part})})
+		}
 	}
 	return it
 }
@@ -352,6 +359,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		it := v.Interface().(encoded)
 		e.request.Write(it.bytes)
 		e.written = append(e.written, it.records...)
+		e.suspects = append(e.suspects, it.suspects...)
 		return nil
 	}
 	if isHandle(v.Type()) {

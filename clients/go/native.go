@@ -82,10 +82,11 @@ type exchange struct {
 	reply         bytes.Reader
 	decoder       *msgpack.Decoder
 	// The structs that the request stores, and those of the reply, with or without all their fields.
-	written []reflect.Value
-	whole   []reflect.Value
-	losses  []loss
-	handles []Handle // Those of the request.
+	written  []reflect.Value
+	whole    []reflect.Value
+	losses   []loss
+	suspects []suspect // Those of the request that were encoded earlier.
+	handles  []Handle  // Those of the request.
 	// The pump sends the reply here if the request has to wait.
 	completed chan []byte
 }
@@ -100,6 +101,7 @@ func (e *exchange) release() {
 	clear(e.written)
 	e.bareSightings = nil
 	clear(e.handles)
+	e.suspects = nil
 	e.handles = e.handles[:0]
 	e.written, e.whole, e.losses = e.written[:0], nil, nil
 	exchanges.Put(e)

@@ -68,6 +68,12 @@ func embeddedStructs(record reflect.Value) (found []reflect.Value) {
 	return found
 }
 
+// A suspect is a struct of a lossy kind, as it was when it was encoded.
+type suspect struct {
+	name   any
+	record encoded
+}
+
 // suspects yields each lossy kind that record may be of, by name, with the part that is of that kind.
 func suspects(record reflect.Value) iter.Seq2[any, reflect.Value] {
 	return func(yield func(any, reflect.Value) bool) {
@@ -115,6 +121,11 @@ func report(e *exchange, tell teller) error {
 			if err := tell.ofRead(nameOf(embeddedKind{inner.Type()}), inner, why); err != nil {
 				return err
 			}
+		}
+	}
+	for _, it := range e.suspects {
+		if err := tell("stores", it.name, it.record); err != nil {
+			return err
 		}
 	}
 	for _, record := range e.written {

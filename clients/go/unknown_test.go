@@ -50,3 +50,15 @@ func TestAStructThatEntersOrLeavesAnEmbeddingKeepsUnknownFields(t *testing.T) {
 	expectError(t, move(t, c, func(it order) pick { return it.pick }), ErrMisuse)
 	expectError(t, move(t, c, func(it pick) invoice { return invoice{it} }), ErrMisuse)
 }
+
+func TestARefilledRowOfALoadKeepsUnknownFields(t *testing.T) {
+	type older struct{ Count int }
+	c := connect(t)
+	row, m := must(readAs[older](t, c, newer())), must(Atomically(t.Context(), c, NewMap[int, *older]))
+	refilled := func(yield func(int, *older) bool) {
+		for row.Count < 3 && yield(row.Count, &row) {
+			row.Count++
+		}
+	}
+	expectError(t, errorOf(m.Load(t.Context(), c, refilled, nil)), ErrMisuse)
+}

@@ -15,3 +15,7 @@ none if it cannot start one. The error that ends a load carries the count.
 or dict.
 
 **The tests.** `test_bulk.py`, `bulk_test.go`, `ValuesTest.java` and `client.test.ts`.
+
+**What the fixes first broke.** A second outside test found three faults. An encoded entry did not keep a variable whose handle the
+program then closed, so it now has holds of its own. Go checked a refilled row for lost fields as it was at the end of its chunk. And
+[the check for unknown fields](unknown-fields-by-other-routes.md) refused to replace a value of another type.
