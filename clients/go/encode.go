@@ -65,7 +65,7 @@ func encodeNow(value any) encoded {
 	defer e.release()
 	e.request.Reset()
 	err := e.encode(value)
-	return encoded{bytes.Clone(e.request.Bytes()), slices.Clone(e.written), slices.Clone(e.handles), err}
+	return encoded{bytes.Clone(e.request.Bytes()), slices.Clone(e.written), nil, slices.Clone(e.handles), err}
 }
 
 // held gives it handles of its own, which keep their variables even if the program closes the originals.
