@@ -11,6 +11,7 @@ it also lost commits if the survivor was on a retired folder, or had missed a jo
 accepts the loss (`replica/src/admission.rs`). They then leap their terms, in a new or growing host too. The rule holds until a replica has caught up, and not only until it has joined.
 
 **An earlier attempt.** `7a7181b1` went by whether a blank replica had predecessors. That missed damaged folders, which have none, and old copies, which are not blank.
+An outside test of the fix then found that a copy of only `store` passed for the node's own folder. A folder that has run, and has no record of where, now counts as a copy.
 
 **The cost.** One command after such a loss, and after most of a host's nodes are moved at once by copying their folders. Until an upgrade from 0.3 is finalised, an answer cannot say that it is
 from a copy, so only empty and damaged folders are caught.

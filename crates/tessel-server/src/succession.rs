@@ -76,7 +76,7 @@ impl Tenure {
         }
 
         // Each step is saved before the next, so a crash only makes the next start repeat some.
-        // Release 0.2 leaves no record of where a folder was once it has stopped, so it may be a copy.
+        // A folder that has run, and has no record of where, may hold a copy of another's `store`.
         let is_untraced = last.is_none() && folder.runs()?.contains_key(&node);
         let original =
             last.filter(|it| found != Origin::InPlace || !machine.has_had_boot(it.site.boot));
@@ -94,6 +94,9 @@ impl Tenure {
             &map,
             node,
         );
+        if is_untraced || saved.is_none() {
+            predecessors.set_rebuilding(true);
+        }
         if saved.as_ref() != Some(&predecessors) {
             folder.save_predecessors(&predecessors)?;
         }

@@ -111,7 +111,12 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
                 listed("host", hosts)
             );
         }
+        let machine = |node| survey.map.members.get(&node).map(|member| &member.machine);
         let advice = match survey.report(other) {
+            Some(_) if machine(node) == machine(other) => format!(
+                "They share a machine, whose disk may be old, so node {other} may first need an \
+                 answer from each of its --peers."
+            ),
             Some(_) => "Both are running: if this lasts, check the network between them.".into(),
             None => format!(
                 "Start node {other}. If it is gone for good, see `tessel override --gone {other}`."

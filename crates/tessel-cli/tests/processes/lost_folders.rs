@@ -60,6 +60,15 @@ fn so_do_two_old_copies() {
 }
 
 #[test]
+fn so_do_two_old_copies_of_only_the_store() {
+    two_folders_need_an_operator(|folder| {
+        fs::remove_dir_all(folder).unwrap();
+        fs::create_dir(folder).unwrap();
+        fs::rename(old_folder(folder).join("store"), folder.join("store")).unwrap();
+    });
+}
+
+#[test]
 fn so_do_two_folders_whose_logs_are_damaged() {
     two_folders_need_an_operator(|folder| {
         for file in fs::read_dir(folder.join("store")).unwrap().map(Result::unwrap) {
@@ -97,6 +106,8 @@ fn grow_and_go_back(mut rig: Rig, count: usize) {
             replicas.all(|it| matches!(it.role, Role::Waiting(_)) && it.unheard_seeds.len() == 2);
         (reports.len() == count && all_wait).then_some(())
     });
+    let said = rig.tessel(&["status"]).ok();
+    assert!(!said.contains("check the network between them"), "{said}");
     joiners.into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
     eventually("it serves", || rig.survey().ok().filter(|survey| survey.is_served()));
     assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8");

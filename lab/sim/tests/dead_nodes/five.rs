@@ -71,6 +71,17 @@ fn after_a_power_cut_an_override_loses_nothing_though_one_of_the_four_has_any_di
     }
 }
 
+#[test]
+#[should_panic(expected = "the restarted replicas wait for a node that died a minute ago")]
+fn known_issue_two_nodes_restart_beside_one_that_has_long_been_dead() {
+    let world = &mut World::ready_on(five(), 0).unwrap();
+    happen(world, [Fault::PowerOff(A)], 60_000);
+    happen(world, [B, C].into_iter().flat_map(|it| restart(it, Comeback::Intact)), SKIP_MS);
+    let waits = replica(world, B).role == Role::Waiting(vec![A]);
+    assert!(!waits, "the restarted replicas wait for a node that died a minute ago");
+    write(world, B).unwrap();
+}
+
 /// Only A has the last entry. It shows that to the others, and is gone before any of them can get it.
 #[test]
 fn nor_does_it_if_the_fifth_machine_first_comes_back_for_a_moment() {
