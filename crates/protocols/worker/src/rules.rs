@@ -51,6 +51,8 @@ tessel_base::rules! {
     // Copied variables and counter fields.
     /// An attempt that was shown a cached value checks its stamp at some copy.
     AssumptionsAreChecked,
+    /// A write to a copied variable counts as a change if an override has left the copies' stamps unequal.
+    WritesLevelCopies,
     /// A body is shown two cached values only if their validity intervals overlap.
     AssumptionsOverlap,
     /// A change to a counter field relies on the record with its very key existing.

@@ -2,7 +2,10 @@
 
 use tessel_sim::KindStep::*;
 use tessel_sim::deferred::Deferred;
+use tessel_wire::Value;
+use tessel_worker::{Copied, Copies, HostCopy, Stop, Tx};
 
+use super::jobs::transact_as;
 use super::*;
 
 fn create(world: &mut World, hosts: &[u32]) -> Verdict<Key> {
@@ -123,4 +126,46 @@ fn a_change_wakes_a_crowd_of_claims_in_turn_but_no_item_waits_for_that() {
             Ok(())
         });
     }
+}
+
+/// A variable has its root on host 2, and a copy on host 1. It is set to "new", and `lose` then does to the copy on
+/// host 1 what an override can. Returns what a running worker there reads, once `again` has been written.
+fn read_after_an_override(
+    lose: impl AsyncFn(&Tx, Copied, &[HostCopy]) -> Result<(), Stop> + 'static,
+    again: &'static [u8],
+) -> Value {
+    let world = &mut World::ready(3, 2, 0).unwrap();
+    let var = transact_as(world, 1, async |tx| {
+        let var = Copied::create(tx, B.host(), &[A.host()], &b"old"[..].into())?;
+        tx.write(B, Value::new(b"", vec![var.0])).map(|()| var)
+    });
+    transact_as(world, 1, async move |tx| var.write(tx, b"new"[..].into()).await);
+    transact_as(world, 0, async move |tx| var.read(tx).await);
+    transact_as(world, 1, async move |tx| {
+        lose(tx, var, Copies::listed_in(&tx.read(var.0.head()).await?).unwrap().all()).await
+    });
+    transact_as(world, 0, async move |tx| var.read(tx).await);
+    transact_as(world, 1, async move |tx| var.write(tx, again.into()).await);
+    transact_as(world, 0, async move |tx| var.read(tx).await)
+}
+
+#[test]
+fn a_value_that_one_copy_has_lost_reaches_its_readers_when_it_is_written_again() {
+    let lose_write = async |tx: &Tx, _, copies: &[HostCopy]| {
+        tx.take(copies[0].stamp, tx.count(copies[0].stamp).await?).await?;
+        tx.write(copies[0].value, b"old"[..].into())
+    };
+    let story = || read_after_an_override(lose_write, b"new");
+    assert_eq!(story().bytes(), b"new");
+    assert_eq!(tessel_sim::rules::WritesLevelCopies.broken_in(story).bytes(), b"old");
+}
+
+#[test]
+#[should_panic(expected = "the worker read a copy that no write reaches")]
+fn known_issue_a_copy_that_its_root_has_forgotten_is_not_read() {
+    let unlist = async |tx: &Tx, var: Copied, copies: &[HostCopy]| {
+        tx.write(var.0.head(), Value::new(b"", vec![copies[1].stamp.var, copies[1].value.var]))
+    };
+    let read = read_after_an_override(unlist, b"newer");
+    assert_eq!(read.bytes(), b"newer", "the worker read a copy that no write reaches");
 }

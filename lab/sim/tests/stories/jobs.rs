@@ -17,9 +17,17 @@ pub fn transact<T: 'static>(
     world: &mut World,
     body: impl AsyncFn(&Tx) -> Result<T, Stop> + 'static,
 ) -> T {
+    transact_as(world, 0, body)
+}
+
+pub fn transact_as<T: 'static>(
+    world: &mut World,
+    worker: usize,
+    body: impl AsyncFn(&Tx) -> Result<T, Stop> + 'static,
+) -> T {
     let ended = Rc::new(RefCell::new(None));
     let result = ended.clone();
-    world.spawn(0, async move |context| {
+    world.spawn(worker, async move |context| {
         let call =
             context.call_with_timer_events(async |tx: &Tx, _: &_| body(tx).await, ms(20_000));
         result.replace(Some(call.await));

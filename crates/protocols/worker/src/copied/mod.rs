@@ -16,6 +16,7 @@
 //!
 //! An operator's override may undo commits that a session remembers. So a stamp rises by a random step, lest
 //! a new value get the stamp of a lost one. And a session that finds a copy missing fetches the list again.
+//! An override may also leave the copies unequal. The next write of any value gives them all one new stamp.
 
 mod assumptions;
 mod cache;
@@ -27,10 +28,11 @@ use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
 pub(crate) use self::assumptions::{Reading, Stamps};
 pub(crate) use self::cache::Cache;
 
+use super::attempt::each;
 use super::changes::Change;
 use super::error::check_size;
 use super::session::scramble;
-use super::{Error, Stop, Tx};
+use super::{Error, Stop, Tx, rules};
 
 /// A variable with a copy on each host, named by its root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,10 +177,15 @@ impl Copied {
         tx.hold(value.refs());
         tx.run(|attempt| {
             attempt.require_known(near, &stamps)?;
-            let is_change = attempt.read_stored(near)? != value;
-            for copy in copies.all() {
+            stamps.iter().for_each(|&stamp| attempt.changes.change(stamp, Change::Add(0)));
+            let stored = each(&stamps, |stamp| attempt.count(stamp))?;
+            let highest = stored.iter().copied().fold(0, i64::max);
+            let differ = stored.iter().any(|&it| it != highest) && rules::WritesLevelCopies.kept();
+            let is_change = differ || attempt.read_stored(near)? != value;
+            for (copy, stamp) in copies.all().iter().zip(stored) {
                 attempt.write(copy.value, value.clone())?;
-                attempt.changes.change(copy.stamp, Change::Add(if is_change { step } else { 0 }));
+                let rise = if is_change { highest - stamp + step } else { 0 };
+                attempt.changes.change(copy.stamp, Change::Add(rise));
             }
             Ok(())
         })
