@@ -86,6 +86,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 - [A worker kept a copied variable's lost value after an override](copied-value-outlived-an-override.md) **(safety)**
 - [A worker kept reading a copy that an override had lost](copy-lost-by-an-override.md).
+- [Writing a lost value again did not reach a running worker](lost-value-written-again.md).
+- [A copy that its root has forgotten is still read](copy-forgotten-by-its-root.md). **Open.**
 - [A timeout around `gather` hid an applied take](timeout-hides-a-deferred-take.md).
 - [A timeout around `gather` hid a commit whose actions were running](timeout-hides-a-commit-with-actions.md).
 - [A timeout of asyncio or gevent was lost with a retry](cancellation-lost-with-a-retry.md).
