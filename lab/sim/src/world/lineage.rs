@@ -82,7 +82,7 @@ impl World {
     /// The operator does what `tessel status` asks for. A pair gets that once the faults have ended, and
     /// the recovery of a lost machine amid them. One lost disk gets nothing, since it must mend itself.
     pub(super) fn give_needed_words(&mut self) {
-        if !self.mended && !self.has_lost_machine {
+        if !self.mended && !self.has_lost_two {
             return;
         }
         for id in self.nodes() {
@@ -91,7 +91,7 @@ impl World {
                 self.probes.hit("word given to a pair");
                 self.stop_predecessors(id);
             } else if needs_consent
-                && (self.has_lost_machine || self.has_paired)
+                && (self.has_lost_two || self.has_paired)
                 && self.is_ready_to_recover(id)
             {
                 self.probes.hit("loss accepted");

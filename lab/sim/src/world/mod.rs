@@ -105,7 +105,8 @@ pub struct World {
     mended: bool,
     /// Whether a leader has ever logged a member out.
     has_paired: bool,
-    has_lost_machine: bool,
+    /// Whether two folders have ever been in doubt at once: with a machine, or as one was taken back.
+    has_lost_two: bool,
     /// Whether an operator has ever given an override.
     pub(crate) has_overridden: bool,
     /// The hosts whose commits an operator may have left to one machine.
@@ -161,7 +162,7 @@ impl World {
             ordered: false,
             mended: false,
             has_paired: false,
-            has_lost_machine: false,
+            has_lost_two: false,
             has_overridden: false,
             on_one_machine: BTreeSet::new(),
             loses_clocks: false,

@@ -55,7 +55,7 @@ impl World {
             return;
         }
         self.probes.hit("machine destroyed");
-        self.has_lost_machine = true;
+        self.has_lost_two = true;
         self.forget_checks_among(&lost);
         for node in lost {
             // A replaced process is on the machine that its node had before, and so lives on.

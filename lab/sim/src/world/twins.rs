@@ -138,6 +138,9 @@ impl World {
             self.probes.hit("process superseded by a dead one");
             self.trace.note(self.now(), format_args!("SUPERSEDED by a dead run: node {node}"));
             self.crash(node, true);
+            // A retired folder may lack commits, so it cannot rebuild another without the operator's consent.
+            let mut others = self.all_nodes().into_iter().filter(|&other| other != node);
+            self.has_lost_two |= others.any(|other| self.machine(other).suspect);
             let machine = self.machine(node);
             (machine.origin, machine.rival_generation) = (Origin::TakenBack, rival_generation);
             self.restart(node, Comeback::Intact);
