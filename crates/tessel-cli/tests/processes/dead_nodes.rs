@@ -7,7 +7,7 @@ use tessel_launch::Claim;
 
 use crate::ledger::Ledger;
 use crate::machines::expect_refusal;
-use crate::replacements::{override_until_served, refusal, start_on};
+use crate::replacements::{override_until_served, refusal, start_on, vouch_until_served};
 use crate::rig::{PATIENCE, Rig, eventually, freeze, tessel, text};
 use crate::twins::copy;
 
@@ -121,7 +121,7 @@ fn a_retired_folder_does_not_rebuild_its_partner_in_a_pair() {
     rig.node_mut(0).stop();
     fs::rename(rig.node(0).dir(), &retired).unwrap();
     rig.node_mut(0).restart().unwrap();
-    override_until_served(&rig, &[]);
+    vouch_until_served(&rig);
     rig.tessel(&["set", "stock", "8"]).ok();
 
     rig.kill_all();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tessel::{NodeId, NodeOptions};
+use tessel::{HostId, NodeId, NodeOptions};
 use tessel_launch::Claim;
 use tessel_wire::Member;
 use tessel_wire::status::Role;
@@ -135,6 +135,32 @@ fn nor_from_after_the_second_machine_was_declared_gone() {
         rig.node_mut(index).set_flag("--peers", &peers);
     }
     grow_and_go_back(rig, 2);
+}
+
+#[test]
+#[should_panic(expected = "host 2 was served from the old disk")]
+fn known_issue_nor_if_the_only_node_with_the_new_peers_had_no_replica_then() {
+    let (mut rig, host) = (Rig::on_machines(&["a"; 4]), HostId(2));
+    keep_copies(&mut rig, 4);
+    rig.settle();
+    rig.tessel(&["move", "2", "--to", "1"]).ok();
+    let joiners = ["x", "y"].map(|machine| rig.add_node(&["--machine", machine]).unwrap());
+    let peers = joiners.map(|index| rig.node(index).address()).join(",");
+    rig.node_mut(0).set_flag("--peers", &peers);
+    restart_after(&mut rig, 1, |_| {});
+    eventually("host 2 is on three machines", || {
+        let nodes = rig.survey().ok()?.map.hosts[&host].clone();
+        joiners.iter().all(|&index| nodes.contains(&rig.node(index).id())).then_some(())
+    });
+
+    rig.kill_all();
+    restart_after(&mut rig, 4, put_back);
+    eventually("host 2 waits for node 1", || {
+        let survey = rig.survey().ok()?;
+        assert!(survey.leader(host).is_none(), "host 2 was served from the old disk");
+        let waits = Role::Waiting(vec![NodeId(1)]);
+        (survey.replicas(host).filter(|it| it.1.replica.role == waits).count() == 3).then_some(())
+    });
 }
 
 fn await_fourth(rig: &Rig, what: &str, holds: impl Fn(&Member) -> bool) {

@@ -240,7 +240,7 @@ async fn with_one_node_dead_a_copy_from_an_earlier_clean_stop_waits_for_it_until
         copy_over(&copy, &disk);
         rig.node_mut(1).restart().unwrap();
         if is_clean {
-            crate::replacements::override_until_served(&rig, &[]);
+            crate::replacements::vouch_until_served(&rig);
             ledger.expect_progress();
         } else {
             await_wait_for_node_3(&rig, NodeId(2));

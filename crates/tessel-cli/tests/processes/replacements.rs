@@ -28,14 +28,27 @@ pub fn override_after_replacing(rig: &Rig, gone: &str) {
 
 /// Accepts every risk that `tessel override` names with these `flags`, until all hosts are served.
 pub fn override_until_served(rig: &Rig, flags: &[&str]) {
-    let order = [&["override", "--accept-data-loss"], flags].concat();
+    order_until_served(rig, &[&["override", "--accept-data-loss"], flags].concat());
+}
+
+/// Says that the earlier processes have stopped, and accepts no loss, until all hosts are served.
+pub fn vouch_until_served(rig: &Rig) {
+    order_until_served(rig, &["override"]);
+}
+
+fn order_until_served(rig: &Rig, order: &[&str]) {
+    let mut has_waited = false;
     eventually("every host is served again", || {
-        let refusal = String::from_utf8(rig.tessel(&order).output().stderr).unwrap();
+        let output = rig.tessel(order).output();
+        let refusal = String::from_utf8(output.stderr).unwrap();
+        has_waited |= !output.stdout.is_empty();
         if let Some((_, processes)) = refusal.trim_end().rsplit_once("--stopped ") {
-            rig.tessel(&[&order[..], &["--stopped", processes]].concat()).output();
+            has_waited = true;
+            rig.tessel(&[order, &["--stopped", processes]].concat()).output();
         }
         rig.survey().ok().filter(|survey| survey.is_served())
     });
+    assert!(has_waited, "the hosts resumed with no operator");
 }
 
 pub fn start_on(folder: &Path, address: &str, peers: &[String]) -> Process {
