@@ -12,3 +12,6 @@ running shows that the disk is not old. Copies of a quorum's running nodes wait 
 **The cost.** Such a cluster spreads only once `--peers` name another machine. When its whole machine restarts, it waits for every address in `--peers`, even one that is out of date.
 
 **The tests.** `separate_nodes_of_a_first_machine_serve_nothing_from_before_the_cluster_grew`, and the search with `MachineIsOneDisk` or `NeighboursAwaitWitnesses` off.
+
+**What is left.** An outside test of the fix found that only the leader's `--peers` are checked before a host spreads. That node holds no one back on a disk
+from before it had a replica. Every node of the machine would have to show that it has such peers. This is a known issue, with an expected failure in `lost_folders.rs`.
