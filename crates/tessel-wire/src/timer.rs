@@ -60,8 +60,7 @@ impl From<SystemTime> for Due {
     }
 }
 
-/// A span in microseconds, or the most that 64 bits hold. A cast would wrap a long span to a short one.
-pub fn micros(span: Duration) -> u64 {
+fn micros(span: Duration) -> u64 {
     span.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
@@ -165,16 +164,6 @@ impl Schedule {
             Self::Unstarted(span, length) => (AFTER, [micros(length), span as u64]),
             Self::ByWallClock { length, started } => (AFTER, [micros(length), started.0.max(2)]),
         }
-    }
-
-    /// Whether it is known to be a lease. Format 0.2 did not tell leases from delays.
-    pub fn is_lease(self) -> bool {
-        matches!(self, Self::Unstarted(Span::Lease, _) | Self::Running { span: Span::Lease, .. })
-    }
-
-    /// The time by which a host lists it. A span that has not started comes after any likely date.
-    pub fn listed_us(self) -> u64 {
-        self.expected(WallTime(Self::LATEST_END_US)).0
     }
 
     /// When the timer is due if nothing fails, and if a span that has not started starts `now`.
