@@ -54,8 +54,9 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 	code, err := e.decoder.PeekCode()
 	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8 && code != msgpcode.Nil {
 		e.noteForm(v, asList, isArray(code))
-	} else if isNumberWithText(v) {
-		e.noteForm(v, asText, msgpcode.IsString(code))
+	}
+	if kind := v.Kind(); kind == reflect.Slice || kind == reflect.Map {
+		e.noteForm(v, asNil, code == msgpcode.Nil)
 	}
 	switch kind := v.Kind(); {
 	case err != nil:
@@ -63,9 +64,6 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 	case code == msgpcode.Nil:
 		if !isNilable(v.Type()) {
 			return fmt.Errorf("found nil in place of a %v", v.Type())
-		}
-		if kind == reflect.Slice || kind == reflect.Map {
-			e.noteForm(v, asNil, true)
 		}
 		v.SetZero()
 		return e.decoder.DecodeNil()
@@ -136,7 +134,7 @@ func assign(v reflect.Value, scalar any) error {
 	case from.Kind() == reflect.Slice && v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
 		v.SetBytes(from.Bytes())
 		return nil
-	case isText && (v.Kind() == reflect.Struct || isNumberWithText(v)):
+	case isText && v.Kind() == reflect.Struct:
 		if unmarshaler, ok := v.Addr().Interface().(encoding.TextUnmarshaler); ok {
 			return unmarshaler.UnmarshalText([]byte(text))
 		}

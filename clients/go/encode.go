@@ -39,9 +39,6 @@ type field struct {
 // A mapKey is encoded with marks on its times and decimals. See docs/abi.md.
 type mapKey struct{ key any }
 
-// indexOptions are those of a [Range] of an index.
-type indexOptions mapKey
-
 // A fieldOf is encoded as that field of the record.
 type fieldOf struct {
 	record reflect.Value
@@ -254,10 +251,6 @@ func (e *exchange) encode(value any) error {
 		return e.encodePacked(&value)
 	case reflected:
 		return e.encodeValue(value.value, 0)
-	case indexOptions:
-		e.isInBound = true
-		defer func() { e.isInBound = false }()
-		return e.encode(mapKey(value))
 	case mapKey:
 		e.isInKey = true
 		defer func() { e.isInKey = false }()
@@ -289,8 +282,6 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		return e.encoder.EncodeNil()
 	case v.Type() == reflect.TypeFor[fieldOf]():
 		return e.encodeField(v.Interface().(fieldOf), depth)
-	case isNumberWithText(v) && (e.wasRead(v, asText) || isDecimal(v.Type()) && e.isInKey == e.isInBound):
-		return e.encodeMarshaled(v)
 	case kind == reflect.Bool:
 		return e.encoder.EncodeBool(v.Bool())
 	case v.Type() == reflect.TypeFor[time.Duration]():
@@ -408,7 +399,7 @@ func (e *exchange) encodeMarshaled(v reflect.Value) error {
 	pointer := reflect.New(v.Type())
 	pointer.Elem().Set(v)
 	text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText()
-	if err == nil && v.Kind() == reflect.Struct {
+	if err == nil {
 		text, err = exactText(v, text), checkText(pointer.Elem(), text)
 	}
 	if err != nil {
@@ -420,7 +411,9 @@ func (e *exchange) encodeMarshaled(v reflect.Value) error {
 	return e.encodeText(string(text))
 }
 
-func isDecimal(t reflect.Type) bool { return t.Name() == "Decimal" && isMarshaler(t) }
+func isDecimal(t reflect.Type) bool {
+	return t.Name() == "Decimal" && t.Kind() == reflect.Struct && isMarshaler(t)
+}
 
 // encodeMark starts a marked array, if the value whose text will follow is a time or a decimal.
 func (e *exchange) encodeMark(v reflect.Value) {

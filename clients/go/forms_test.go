@@ -23,21 +23,28 @@ func TestARewriteKeepsTheFormsOfUnchangedFields(t *testing.T) {
 		Allowed, Empty []string
 		Limits         map[string]int
 		Seal, Levels   []byte
-		Price          cents
 	}
 	c := connect(t)
 	stored := map[string]any{
 		"Count": int64(0), "Allowed": nil, "Empty": []any{}, "Limits": nil, "Seal": nil,
-		"Levels": []any{int64(1)}, "Price": "19.90",
+		"Levels": []any{int64(1)},
 	}
 	v := must(Atomically(t.Context(), c, func(tx *Tx) (Var[any], error) { return NewVar[any](tx, stored) }))
 	typed := must(As[Var[bin]](v))
-	read := must(Atomically(t.Context(), c, typed.Read))
-	read.Count, read.Empty, stored["Count"] = 1, nil, int64(1)
-	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error { return typed.Write(tx, read) }), nil)
-	if after := must(Atomically(t.Context(), c, v.Read)); !reflect.DeepEqual(after, stored) {
-		t.Errorf("%#v became %#v", stored, after)
+	rewrite := func(change func(bin) bin) {
+		expectError(t, c.Atomically(t.Context(), func(tx *Tx) error { return typed.Modify(tx, change) }), nil)
+		if after := must(Atomically(t.Context(), c, v.Read)); !reflect.DeepEqual(after, stored) {
+			t.Errorf("%#v became %#v", stored, after)
+		}
 	}
+	stored["Count"] = int64(1)
+	rewrite(func(it bin) bin { it.Count++; return it })
+
+	// A list that the body empties stays a list, whatever the process has read before.
+	stored["Allowed"] = []any{"tea"}
+	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error { return v.Write(tx, stored) }), nil)
+	stored["Allowed"] = []any{}
+	rewrite(func(it bin) bin { it.Allowed = nil; return it })
 }
 
 func TestAnIndexSortsADecimalByValue(t *testing.T) {

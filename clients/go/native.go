@@ -71,16 +71,15 @@ func openLibrary() (uintptr, error) {
 
 // An exchange has the buffers for one request and its reply.
 type exchange struct {
-	request bytes.Buffer
-	encoder *msgpack.Encoder
-	isInKey bool
-	// The bounds on an index have marks as a key does, but are otherwise encoded as fields.
-	isInBound     bool
-	place         place
-	bareSightings *sync.Map // It is nil outside an attempt.
-	room          [replyRoom]byte
-	reply         bytes.Reader
-	decoder       *msgpack.Decoder
+	request   bytes.Buffer
+	encoder   *msgpack.Encoder
+	isInKey   bool
+	place     place
+	token     uint64
+	sightings *sync.Map // It is nil outside an attempt.
+	room      [replyRoom]byte
+	reply     bytes.Reader
+	decoder   *msgpack.Decoder
 	// The structs that the request stores, and those of the reply, with or without all their fields.
 	written  []reflect.Value
 	whole    []reflect.Value
@@ -99,7 +98,7 @@ var exchanges = sync.Pool{New: func() any {
 
 func (e *exchange) release() {
 	clear(e.written)
-	e.bareSightings = nil
+	e.sightings = nil
 	clear(e.handles)
 	e.suspects = nil
 	e.handles = e.handles[:0]

@@ -79,7 +79,7 @@ type Range struct {
 // A Bookmark is where a page of a [Range] has ended.
 type Bookmark []byte
 
-func (r Range) options() any {
+func (r Range) options() mapKey {
 	options := map[string]any{"reverse": r.Reverse}
 	for name, bound := range map[string]any{
 		"start": r.Start, "through": r.Through, "after": r.After, "before": r.Before,
@@ -97,7 +97,6 @@ func (r Range) options() any {
 	}
 	if r.Index != "" {
 		options["index"] = r.Index
-		return indexOptions{options}
 	}
 	return mapKey{options}
 }

@@ -232,8 +232,8 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	c := tx.client
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	e.bareSightings = &tx.sightings
 	token := c.tokens.Add(1)
+	e.sightings, e.token = &tx.sightings, token
 	err := c.exchange(e, token, nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
 	if err == nil {
 		return report(e, tx.tell)

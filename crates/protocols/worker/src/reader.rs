@@ -215,6 +215,14 @@ impl Worker {
         }
         Ok(())
     }
+
+    /// The format that the cluster uses, as its node last heard.
+    pub async fn format_in_use(&self) -> Result<Format, Error> {
+        let Response::Map(map) = self.request(worker::Request::Map).await? else {
+            return Err(inapt());
+        };
+        Ok(map.formats.in_use)
+    }
 }
 
 async fn reply_to(pending: Pending) -> Result<Reply, Error> {

@@ -36,8 +36,8 @@ pub(crate) fn stem(prefix: &str) -> &str {
 /// A day or a time with a date. `!` and `~` sort on either side of the digits, and so do the years that need them.
 fn in_any_year(text: &str) -> Option<String> {
     // A zone's name may follow its offset, as in RFC 9557.
-    let text =
-        text.strip_suffix(']').and_then(|it| it.split_once('[')).map_or(text, |(time, _)| time);
+    let named = text.strip_suffix(']').and_then(|it| it.split_once('[')).map(|(time, _)| time);
+    let text = named.filter(|it| in_utc(it).is_some_and(|utc| utc.ends_with('Z'))).unwrap_or(text);
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
     let digits = unsigned.bytes().take_while(u8::is_ascii_digit).count();
     let (year, rest) = text.split_at(text.len() - unsigned.len() + digits);

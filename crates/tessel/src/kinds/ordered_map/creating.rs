@@ -26,6 +26,17 @@ impl Heard {
     }
 }
 
+/// Whether the cluster has format 0.4. The connection asks each time, until it hears that it has.
+pub async fn is_finalised(tx: &Tx) -> Attempt<bool> {
+    let heard = &tx.directories.format;
+    if !heard.is_finalised.load(Relaxed) {
+        let is_older =
+            tx.core.worker().format_in_use().await.map_err(Error::from_core)? < Format::V0_4;
+        (if is_older { &heard.was_older } else { &heard.is_finalised }).store(true, Relaxed);
+    }
+    Ok(heard.is_finalised.load(Relaxed))
+}
+
 /// What an attempt has presumed for the maps that it creates.
 pub(crate) struct Presumed {
     collation: Collation,
@@ -47,11 +58,7 @@ impl Tessel {
         let presumed = tx.notes.lock().new_orders.take()?;
         Some(Box::pin(async move {
             let heard = &tx.directories.format;
-            if !heard.is_finalised.load(Relaxed) {
-                let is_older = self.map().await?.formats.in_use < Format::V0_4;
-                (if is_older { &heard.was_older } else { &heard.is_finalised })
-                    .store(true, Relaxed);
-            }
+            is_finalised(tx).await?;
             if presumed.collation != heard.collation() {
                 return Err(tx.core.rerun().into());
             }
