@@ -59,3 +59,16 @@ func TestAnIndexSortsADecimalByValue(t *testing.T) {
 		t.Errorf("found %v", found)
 	}
 }
+
+// Go has no expected failures. This test fails once the known issue is fixed, or shows in another way.
+func TestKnownIssueALaterTransactionKeepsNil(t *testing.T) {
+	type bin struct{ Allowed []string }
+	c := connect(t)
+	read := must(readAs[bin](t, c, map[string]any{"Allowed": nil}))
+	switch stored := must(readAs[map[string]any](t, c, read))["Allowed"]; {
+	case stored == nil:
+		t.Error("nil was kept, so remove the known issue")
+	case !reflect.DeepEqual(stored, []any{}):
+		t.Errorf("nil became %#v", stored)
+	}
+}
