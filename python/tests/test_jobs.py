@@ -137,3 +137,11 @@ def test_an_array_that_is_spread_anew_keeps_only_what_its_elements_refer_to(tmp_
             held = t.atomically(lambda tx: array.at(tx, 0).read(tx).id)
             t.atomically(lambda tx: array.at(tx, 0).write(tx, None))
         eventually(lambda: cluster.is_collected(held))
+
+
+def test_the_longest_lease_outlasts_a_short_one(t):
+    jobs = t.work_queue(1)
+    for job, seconds in ("long", 2**63 - 1), ("short", 0.001):
+        t.atomically(jobs.put, job)
+        t.atomically(jobs.claim, seconds)
+    assert t.atomically(jobs.dead_letters.pop) == "short"

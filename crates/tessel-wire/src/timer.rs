@@ -60,7 +60,8 @@ impl From<SystemTime> for Due {
     }
 }
 
-fn micros(span: Duration) -> u64 {
+/// A span in microseconds, or the most that 64 bits hold. A cast would wrap a long span to a short one.
+pub fn micros(span: Duration) -> u64 {
     span.as_micros().try_into().unwrap_or(u64::MAX)
 }
 

@@ -3,7 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use tessel_wire::{Timestamp, WallTime};
+use tessel_wire::{Timestamp, WallTime, micros};
 
 /// Microseconds on one process's monotonic clock. No safety rule rests on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,7 +16,7 @@ impl Time {
     /// Rounded down to a multiple of `step`.
     #[must_use]
     pub fn floor(self, step: Duration) -> Self {
-        Self(self.0 - self.0 % step.as_micros() as u64)
+        Self(self.0 - self.0 % micros(step))
     }
 }
 
@@ -24,7 +24,7 @@ impl Add<Duration> for Time {
     type Output = Self;
 
     fn add(self, span: Duration) -> Self {
-        Self(self.0.saturating_add(span.as_micros() as u64))
+        Self(self.0.saturating_add(micros(span)))
     }
 }
 
@@ -32,7 +32,7 @@ impl Sub<Duration> for Time {
     type Output = Self;
 
     fn sub(self, span: Duration) -> Self {
-        Self(self.0.saturating_sub(span.as_micros() as u64))
+        Self(self.0.saturating_sub(micros(span)))
     }
 }
 
