@@ -231,6 +231,11 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A restore recommended a damaged base](restore-names-a-damaged-base.md).
 - [A dump renamed the jobs of a queue that had only had puts](dump-renames-jobs.md).
 
+### Work queues
+
+- [The longest lease ended at once](longest-lease-ends-at-once.md).
+- [The other fixes were withdrawn](../withdrawn-jobs.md), and those bugs are open.
+
 ### Security and hostile callers
 
 - [An empty `TESSEL_TLS` turned the file's TLS off](empty-tls-variable.md)
