@@ -139,3 +139,24 @@ def test_a_load_replaces_an_entry_of_another_type(t):
     t.load(refunds.of(), {0: {}, 1: "text"})
     assert t.load(refunds, dict.fromkeys([0, 1], Refund(TEN))) == 2
     assert t.atomically(refunds.get_many, [0, 1]) == [Refund(TEN)] * 2
+
+
+class Mismatched(Exception):
+    """A key or bound has missed its own entry, or found another."""
+
+
+@pytest.mark.xfail(strict=True, raises=Mismatched)
+def test_known_issue_a_bound_finds_a_uuid_that_is_stored_as_text(t):
+    refunds = t.ordered_map(indexes={"by": ["by"]}, of=(int, Refund))
+    t.atomically(refunds.of().insert, 0, {"at": TEN, "by": str(ID)})
+    if not t.atomically(refunds.range, index="by", equal=str(ID)):
+        raise Mismatched
+
+
+@pytest.mark.xfail(strict=True, raises=Mismatched)
+def test_known_issue_a_key_with_nanoseconds_never_finds_its_neighbour(t):
+    scans = t.map(of=(datetime, str))
+    t.atomically(scans.insert, TEN, "neighbour")
+    key = t.atomically(t.var("2031-05-01T10:00:00.000000001Z").of(datetime).read)
+    if t.atomically(scans.get, key) == "neighbour":
+        raise Mismatched
