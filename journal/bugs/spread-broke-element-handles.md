@@ -13,7 +13,10 @@ leaves a forward to the array, and the array lists them (`tessel-wire/src/forwar
 
 **What failed.** A worker first took a refused read of a forward to mean that there was none. Seeds of `--spreads --random-scheduler` found that, and it now asks again. `tessel get` also read the old cell at first.
 
-**The cost.** A connection's first use of such an array runs its body once more. A call that finds any variable missing asks one more question. The forwards last as long as the array. A client of 0.3
+An outside test of the fix then found two more faults. Each array cost a new connection one rerun, which counted as a conflict, so a call on 40 arrays backed off until it timed out. And a slow call's rerun on a cut
+followed no forward, so it went back to locks. The last two tests in `lab/sim/tests/stories/spreading.rs` show those.
+
+**The cost.** A connection's first use of such an array runs its body once more, if that is by a kept handle. A call that finds any variable missing asks one more question. The forwards last as long as the array. A client of 0.3
 cannot use an array once 0.4 has spread it, and gets an error.
 
 **The tests** are `a_handle_on_an_element_works_after_every_spread` in `crates/tessel/tests/library/respreading.rs`, which replaces a test that expected `NotFound`, and the seeds of `--spreads`, which fail

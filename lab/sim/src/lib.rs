@@ -41,6 +41,7 @@ use tessel_gateway::with_stuck_limit;
 pub use self::dice::{ms, us};
 pub use self::feed::FeedAudit;
 pub use self::report::{Probes, Report};
+pub use self::spread_load::list;
 pub use self::work::{KindStep, Patience, Step};
 pub use self::world::Hardware;
 pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};

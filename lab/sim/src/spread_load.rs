@@ -253,7 +253,7 @@ fn create_parts(tx: &Tx, hosts: &[HostId], fill: Option<&Content>) -> Result<Vec
 }
 
 /// What the library stores in the variable of a collection that has these parts, and these `first` ones if any.
-fn list(parts: &[VarId], first: &[VarId]) -> Value {
+pub fn list(parts: &[VarId], first: &[VarId]) -> Value {
     let handle = |var: &VarId| {
         let (host, maker, serial) =
             (var.host.0.to_be_bytes(), var.maker.to_be_bytes(), var.serial.to_be_bytes());

@@ -1,7 +1,7 @@
 //! Finding the elements of arrays that have been spread anew, by their [forwards](tessel_wire::forward).
 //!
-//! - An attempt on the live state goes by what its session knew when it began. So it uses one key for each
-//!   element, and sees its own writes. If it needs to know more, it runs again.
+//! - An attempt uses one key for each element, and so sees its own writes. It starts with what its session
+//!   knows. If it learns more of an array that it has used already, it runs again, which counts as no conflict.
 //! - What a session knows may be out of date. That leads only to a part which has been deleted, and the session
 //!   then reads the array's own variable again.
 //! - An attempt on a cut starts with no knowledge, and learns from its cut.
@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::forward::{FORWARD, Moved};
 use tessel_wire::{Answer, Ask, Found, Key, Lock, Query, Seen, Value, VarId, Want};
 
+use super::attempt::Attempt;
 use super::reader::Reader;
 use super::snapshot::Source;
 use super::{Error, Stop, Tx, Worker, lock};
@@ -103,13 +104,29 @@ impl Worker {
         }
     }
 
+    /// Whether the session has learnt of a spread since an attempt that `used` these forwards began.
+    pub(super) fn has_learnt_since(&self, used: &Forwards) -> bool {
+        self.forwards().0.as_ref().map(Arc::as_ptr) != used.0.as_ref().map(Arc::as_ptr)
+    }
+
     /// Whether an attempt that `used` these forwards, and found `var` missing, would now find its elements.
     pub(super) async fn is_forwarded(&self, used: &Forwards, var: VarId) -> Result<bool, Error> {
         let read = |key| self.look_at(key);
-        let Some((whole, moved)) = used.news(var, read).await? else { return Ok(false) };
+        let Some((whole, moved)) = used.news(var, read).await? else {
+            return Ok(self.has_learnt_since(used));
+        };
         lock(&self.0.forwards.forwards).add(whole, &moved);
         self.0.forwards.is_needed.store(true, Ordering::Release);
         Ok(true)
+    }
+}
+
+impl Attempt {
+    fn may_have_used(&self, parts: &[VarId]) -> bool {
+        let changed =
+            self.changes.accesses().map(|(key, _)| key).chain(self.presumed.keys().copied());
+        !self.changes.deferred.steps.is_empty()
+            || self.view.vars().chain(changed.map(|key| key.var)).any(|var| parts.contains(&var))
     }
 }
 
@@ -133,14 +150,16 @@ impl Tx {
             known.is_needed.store(true, Ordering::Release);
             if let Source::Leaders = state.source {
                 lock(&known.forwards).add(whole, moved);
-                return Err(Stop::Conflict);
+                if state.attempt.may_have_used(&moved.first) {
+                    return Err(Stop::Conflict);
+                }
             }
             state.attempt.forwards.add(whole, moved);
             Ok(())
         })
     }
 
-    /// Replaces a snapshot's answers that forwarded elements are missing. A snapshot cannot run again.
+    /// Replaces a cut's answers that forwarded elements are missing.
     pub(super) async fn follow_forwards(
         &self,
         reader: &Reader,

@@ -139,13 +139,24 @@ impl Tx {
             }
             Source::Rerun(reader) => {
                 // What the cut lacks may have been made since, so only a leader can call it missing.
-                let found = match reader.look_up(wants).await {
+                let look_up = async {
+                    let mut found = reader.look_up(wants).await?;
+                    self.follow_forwards(&reader, &mut found).await.map(|()| found)
+                };
+                let found = match look_up.await {
                     Ok(found) if found.iter().all(|it| it.2.found != Found::Missing) => found,
                     _ => return self.with(|_| Err(Stop::Conflict)),
                 };
                 for (key, _, seen) in found.iter().filter(|it| !refs(&it.2.found).is_empty()) {
                     self.hold(&[key.var]);
                     self.hold(&refs(&seen.found));
+                    // The view will not tell which image a forwarded element's references came from.
+                    let cell = self.locate(*key);
+                    if cell != *key {
+                        reader
+                            .keep(refs(&seen.found).iter().map(|&var| (cell.host(), var)).collect())
+                            .await?;
+                    }
                 }
                 found
             }

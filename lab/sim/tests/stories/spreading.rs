@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use rayon::prelude::*;
 use tessel_sim::check::Promise;
-use tessel_sim::{Options, World, ms, rules, run};
+use tessel_sim::{Options, Step, World, list, ms, rules, run};
+use tessel_wire::forward::Moved;
 use tessel_wire::host::Request;
 use tessel_wire::snapshot::Message;
-use tessel_wire::{Content, Due, Freeze, HostId, NodeId, Shape, Timestamp, Value, VarId};
+use tessel_wire::{Content, Due, Freeze, HostId, Key, NodeId, Shape, Timestamp, Value, VarId};
 use tessel_worker::Tx;
 use tessel_worker::respread::{Cells, Parts, Plan};
 
@@ -83,4 +84,63 @@ fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
         is_there.get()
     };
     assert_eq!([survives(), rules::FreezesStopDelays.broken_in(survives)], [true, false]);
+}
+
+/// Leaves arrays of one counter as a spread from host 1 to host 2 does. Returns the key that a handle on each
+/// element has, with its array's own variable.
+fn moved_arrays(world: &mut World, count: usize) -> Vec<(Key, VarId)> {
+    transact(world, async move |tx| {
+        let mut all = Vec::new();
+        for _ in 0..count {
+            let whole = tx.create(HostId(1), Shape::One(Content::Value(Value::default())))?;
+            let fill = Content::Value(Value::new(b"", vec![whole]));
+            let first = tx.create(HostId(1), Shape::Array { len: 0, fill })?;
+            let part = tx.create(HostId(2), Shape::Array { len: 1, fill: Content::Count(7) })?;
+            tx.write(whole.head(), list(&[part], &[first]))?;
+            all.push((first.head(), whole));
+        }
+        let wholes = Value::new(b"", all.iter().map(|it| it.1).collect());
+        tx.write(VarId::root(HostId(1)).at(9), wholes).map(|()| all)
+    })
+}
+
+#[test]
+fn a_call_that_meets_many_spread_arrays_does_not_back_off() {
+    for reads_lists in [false, true] {
+        let world = &mut World::ready(3, 1, 1).unwrap();
+        let (arrays, began) = (moved_arrays(world, 40), world.now());
+        transact(world, async move |tx| {
+            for &(element, whole) in &arrays {
+                if reads_lists {
+                    tx.note_moved(
+                        whole,
+                        &Moved::stored_in(&tx.read(whole.head()).await?).unwrap().into(),
+                    )?;
+                }
+                assert_eq!(tx.count(tx.locate(element)).await?, 7);
+            }
+            Ok(())
+        });
+        let attempts = world.history().calls.last().unwrap().attempts.len();
+        assert!(world.now() - began < ms(4000) && (attempts == 1 || !reads_lists), "{attempts}");
+    }
+}
+
+#[test]
+fn a_slow_reader_of_a_kept_element_ends_on_a_cut() {
+    let (world, busy) = (&mut World::ready(3, 2, 1).unwrap(), VarId::root(HostId(2)).head());
+    let (element, _) = moved_arrays(world, 1)[0];
+    world.repeat(1, [Step::Sleep(ms(10)), Step::Set(busy)], ms(5000));
+    let is_on_cut = Rc::new(Cell::new(None));
+    let told = is_on_cut.clone();
+    world.spawn(0, async move |context| {
+        let body = async |tx: &Tx, _: &_| {
+            tx.read(busy).await?;
+            context.sleep(ms(300)).await;
+            tx.count(tx.locate(element)).await.map(|count| (count, tx.is_on_cut()))
+        };
+        told.set(context.call_with_timer_events(body, ms(5000)).await);
+    });
+    world.run_for(ms(5000));
+    assert_eq!(is_on_cut.get(), Some((7, true)));
 }

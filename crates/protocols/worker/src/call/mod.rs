@@ -311,7 +311,10 @@ impl Call {
             None if rules::ErrorIsConfirmed.kept() => Box::pin(self.confirm(&attempt)).await?,
             None => Finish::Done,
         };
-        if finish == Finish::Rerun {
+        if finish == Finish::Rerun && self.worker.has_learnt_since(&attempt.forwards) {
+            self.start_afresh();
+            (self.reason, self.prefetch) = (Reason::Conflict, Prefetch::default());
+        } else if finish == Finish::Rerun {
             self.consider_cut(&attempt, was_slow_reader);
             self.plan_rerun(&attempt, noted.is_none(), may_pop_again);
             self.runs_in_place = !attempt.may_defer;

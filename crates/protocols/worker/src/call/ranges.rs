@@ -70,7 +70,7 @@ impl Call {
     }
 
     /// Gives up the call's locks and draws a new priority, as a park and its wake would.
-    fn start_afresh(&mut self) {
+    pub(super) fn start_afresh(&mut self) {
         if let Some(old) = self.locks.replace(self.draw_priority()).filter(|it| it.may_hold) {
             self.worker.notify(Request::Leave(old.priority));
         }
