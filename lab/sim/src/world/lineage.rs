@@ -75,6 +75,7 @@ impl World {
     pub fn consent(&mut self, id: NodeId) {
         self.stop_predecessors(id);
         for host in self.hosts_awaiting(id, Role::OPERATOR) {
+            self.has_overridden = true;
             self.tell_node(id, &Request::Override { host, gone: Role::OPERATOR });
         }
     }
