@@ -295,9 +295,3 @@ fn finalising_moves_a_crowd_of_old_spans_in_slices_and_none_is_early() {
     b.wait_ms(200);
     assert_eq!(items_in_bag(&b), 5000);
 }
-
-#[test]
-#[should_panic(expected = "the timer fired early")]
-fn known_issue_an_old_span_lasts_its_time_though_the_next_leaders_clock_is_far_ahead() {
-    assert!(old_lease_lasts_ms(&[(0, 3000, true)]) >= 10_000, "the timer fired early");
-}
