@@ -203,7 +203,9 @@ impl Set {
             }
             let is_plain = matches!(id.kind(), Kind::Var | Kind::MVar | Kind::Counter | Kind::Sem);
             ensure!(
-                is_plain || is_array(id.kind()) || id.variable().is_inborn(),
+                is_plain
+                    || matches!(id.kind(), Kind::VarArray | Kind::CounterArray)
+                    || id.variable().is_inborn(),
                 "{typed} is of another kind; its id is {id}"
             );
         }

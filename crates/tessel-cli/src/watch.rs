@@ -161,8 +161,16 @@ impl Watch {
         tessel: &Tessel,
         variable: AnyHandle,
     ) -> Result<tessel::feed::Position> {
-        let has_moved =
-            async |tx: &Tx| tx.check(self.target.last_variable(tessel, tx).await?.0 != variable);
+        let has_moved = async |tx: &Tx| {
+            if self.target.last_variable(tessel, tx).await?.0 != variable {
+                return Ok(());
+            }
+            // This read lets `tessel why` and `status` list the watch among the variable's waiters.
+            if variable.kind() == Kind::Var {
+                place::stored(tx, variable.id()).await?;
+            }
+            tx.retry()
+        };
         loop {
             let moved = async {
                 tessel.atomically(has_moved).await?;

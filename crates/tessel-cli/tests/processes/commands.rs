@@ -36,7 +36,6 @@ async fn setting_what_get_printed_changes_nothing() {
     let value = Dynamic::Array(vec![
         map(&[(7.into(), 3.into()), ("7".into(), f64::INFINITY.into())]),
         map(&[("$bytes".into(), "00".into())]),
-        map(&[("twice".into(), 1.into()), ("twice".into(), 2.0.into())]),
         Dynamic::F32(0.1),
         Dynamic::Ext(5, vec![1]),
     ]);

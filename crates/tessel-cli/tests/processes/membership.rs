@@ -293,7 +293,7 @@ fn a_program_makes_a_host_and_an_operator_moves_and_pins_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_array_is_spread_anew_unless_a_handle_on_an_element_is_stored() {
+async fn an_array_is_spread_anew_though_a_handle_on_an_element_is_stored() {
     let rig = Rig::new(3);
     let tessel = tessel::Tessel::connect(rig.addresses()).await.unwrap();
     let create = async |tx: &tessel::Tx| {
@@ -306,9 +306,10 @@ async fn an_array_is_spread_anew_unless_a_handle_on_an_element_is_stored() {
     tessel.atomically(create).await.unwrap();
     rig.tessel(&["spread", "tea"]).fails_with("is not a spread map");
     rig.tessel(&["spread", "stock", "--hosts", "1, 77"]).fails_with("no host 77");
-    rig.tessel(&["spread", "stock"]).fails_with("one of its elements is stored");
-    tessel.unregister("tea").await.unwrap();
+    let whole = tessel.lookup::<tessel::AnyHandle>("stock").await.unwrap().id().variable();
+    rig.tessel(&["set", &format!("var:{whole}"), "3"]).fails_with("is of another kind");
     assert_eq!(rig.tessel(&["spread", "stock", "--json"]).json()["copied"], 1);
     assert!(rig.tessel(&["spread", "stock"]).ok().contains("already"));
     assert_eq!(rig.tessel(&["get", "stock[7]"]).ok().trim(), "42");
+    assert_eq!(rig.tessel(&["get", "tea"]).ok().trim(), "42");
 }

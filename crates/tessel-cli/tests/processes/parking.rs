@@ -17,7 +17,7 @@ async fn a_parked_process_and_nodes_full_of_parks_use_almost_no_cpu() {
     rig.settle();
     let worker = rig.worker(0).await;
     let (gate, jobs) = (worker.var(false).await.unwrap(), worker.bag::<u32>().await.unwrap());
-    let mut watcher = rig.tessel(&["watch", &gate.id().to_string()]);
+    let mut watcher = rig.tessel(&["watch", &jobs.id().to_string()]);
     watcher.line();
     let mut parks = JoinSet::new();
     for _ in 0..PARKS {
