@@ -100,3 +100,12 @@ form, read back, and compared. If the bytes differ it is written in hexadecimal 
 - A lone program with no port has no operator to finalise it. The first release that drops format
   0.2 should raise such a folder when it opens it.
 - The simulator runs one build, so mixed clusters are tested only with real processes.
+
+## Release 0.4
+
+Several fixes needed new messages and log entries, so they make format 0.4. Before any of them, the samples of 0.3 were written
+again by its own code, with jobs in every state, ordered and record maps, expiries and a copied variable.
+
+A node of 0.4 refuses the folders of 0.2. The tests store those folders again as the real 0.3 left them after finalising, and audit them
+both before and after finalising 0.4. Some branches for clusters of format 0.2 are still in the code, with their tests. No node can
+reach them, and they are yet to be deleted.

@@ -170,6 +170,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Values and commands
 
+- [`tessel set` overwrote a spread array](set-overwrites-a-spread-array.md).
 - [Loads and the feed dropped unknown fields](unknown-fields-by-other-routes.md).
 - [A load stored a generator's last row under every key](load-of-a-refilled-row.md).
 - [A write stored one key twice, and could not be read again](key-stored-twice.md).
