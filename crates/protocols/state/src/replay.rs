@@ -260,8 +260,10 @@ fn a_dead_job_keeps_its_own_letter_behind_one_that_the_cut_has_put_far_ahead() {
     state.apply(Mutation::Create(letters, Shape::Queue { capacity: None }, Timestamp(2)));
     let [of_bag, form] = [bag, letters].map(|it| state.variable(it).unwrap().outline().into());
     let steps = [(900, b"a", true), (10, b"b", true), (11, b"a", true), (11, b"a", false)];
-    let mut replayer = Replayer::default();
-    for (letter, job, is_put) in steps {
+    // The first letter is the backup's own, so the replayer of the others has not seen it.
+    let mut replayers = [Replayer::default(), Replayer::default()];
+    for (nth, (letter, job, is_put)) in steps.into_iter().enumerate() {
+        let replayer = &mut replayers[nth.min(1)];
         let (value, key) = (Value::from(&job[..]), bag.at(JobKey::Generated.at(letter)));
         let record = |is_dead: bool| is_dead.then(|| Job::of_letter(letter, &value).to_value());
         let [old, content] =
