@@ -22,7 +22,15 @@ impl Shop {
         worker.register("bill", &bill).await.unwrap();
         // The worker holds the variable from now on, so the override gives it no reason to rerun a call.
         worker.atomically(async |tx| price.read(tx).await).await.unwrap();
-        rig.settle();
+        // A commit needs only two replicas, so the first node may not have these yet.
+        eventually("every replica has the whole log", || {
+            let survey = rig.settle();
+            let is_level = |&host| {
+                let ends = || survey.replicas(host).map(|(_, it)| it.replica.last_index);
+                ends().count() == 3 && ends().min() == ends().max()
+            };
+            survey.map.hosts.keys().all(is_level).then_some(())
+        });
         rig.node_mut(0).stop();
         Self { worker, price, bill }
     }
