@@ -380,7 +380,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Checks and suspicions
 
-- [Three fresh seeds fail after the fixes of 0.4](seeds-of-0.4.md), and are open.
+- [Some seeds fail after the fixes of 0.4](seeds-of-0.4.md), and are open.
 - [The simulator did not count a pop of a body's own item as a read](own-pop-was-no-read.md).
 - [The simulator excused a range's wakeup with no fault](range-wakeup-excused.md).
 - [A commit was released while its session still asked about it](released-while-being-asked-about.md).
