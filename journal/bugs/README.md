@@ -235,7 +235,19 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 ### Work queues
 
 - [The longest lease ended at once](longest-lease-ends-at-once.md).
-- [The other fixes were withdrawn](../withdrawn-jobs.md), and those bugs are open.
+- [A body did not see its own dead letters](body-misses-its-dead-letters.md).
+- [A popped dead job came back](popped-dead-job-comes-back.md).
+- [The jobs of one commit lost their order](jobs-of-one-commit-lose-their-order.md).
+- [Delayed jobs were not listed soonest first](delayed-jobs-out-of-order.md).
+- [Jobs got tries past their last](tries-past-the-last.md).
+- [A new priority took a job from its timer](new-priority-disarms-a-timer.md).
+- [Three counts of jobs were wrong](wrong-counts-of-jobs.md).
+- [The lease of an unreachable queue never ran out](lease-of-an-unreachable-queue.md).
+- [`tessel jobs list` missed some jobs and repeated others](jobs-list-reads-four-states.md).
+- [A queue's depth hid a group's backlog](depth-hides-a-groups-backlog.md).
+- [The feed missed some changes to jobs](feed-misses-jobs.md).
+- [The feed gave jobs other ids](feed-gives-jobs-other-ids.md).
+- [Extending many leases logs all their jobs in one entry](extensions-log-their-jobs.md).
 
 ### Security and hostile callers
 

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::time::SystemTime;
 
 use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tessel::{Abort, Attempt, Dynamic, JobCounts, JobCursor, JobInfo, JobState, TWorkQueue, Tx};
 
@@ -126,11 +127,14 @@ impl Place {
     }
 
     fn list(&self, only: Option<JobState>, limit: usize, from: Option<JobCursor>) -> Result<()> {
+        let states = JobState::LISTED.into_iter().filter(|&it| only.is_none_or(|only| it == only));
+        // One transaction reads every page, since jobs keep moving from one state to another.
+        let pages = self.transact(async |queue, tx| {
+            let page = |state| queue.page(tx, state, from.unwrap_or_default(), limit);
+            try_join_all(states.clone().map(page)).await
+        })?;
         let (mut jobs, mut more) = (Vec::new(), serde_json::Map::new());
-        for state in JobState::LISTED.into_iter().filter(|&it| only.is_none_or(|only| it == only)) {
-            let from = from.unwrap_or_default();
-            let (page, next) =
-                self.transact(async |it, tx| it.page(tx, state, from, limit).await)?;
+        for (state, (page, next)) in states.zip(pages) {
             jobs.extend(page);
             more.extend(next.map(|cursor| (state.word().into(), cursor.to_string().into())));
         }
@@ -174,7 +178,7 @@ impl Place {
             let count = self.transact(async |queue, tx| {
                 let (page, _) = queue.page(tx, JobState::Dead, JobCursor::default(), most).await?;
                 let revivals = page.iter().map(|job| queue.revive(tx, &job.id));
-                Ok(futures_util::future::try_join_all(revivals).await?.len())
+                Ok(try_join_all(revivals).await?.len())
             })?;
             if count == 0 {
                 break;

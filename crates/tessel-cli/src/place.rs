@@ -89,7 +89,7 @@ impl Place {
 
     /// The content as JSON. For a collection, that is its length and at most `limit` of its first
     /// members.
-    pub async fn content(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Value> {
+    pub async fn content(&self, tx: &Tx, limit: Option<usize>) -> Attempt<Value> {
         let handle = match self {
             Self::Variable(handle) => handle,
             Self::Part(_, value) => return Ok(to_json(value)),
@@ -97,7 +97,7 @@ impl Place {
         let most =
             limit.unwrap_or(if is_array(handle.kind()) { SHOWN_ELEMENTS } else { SHOWN_ITEMS });
         if handle.kind() == Kind::WorkQueue {
-            return work_queue(tessel, tx, handle, most).await;
+            return work_queue(tx, handle, most).await;
         }
         if handle.kind() == Kind::OrderedMap {
             return ordered_map(tx, handle.cast()?, most).await;
@@ -152,20 +152,12 @@ async fn items(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
     Ok(binding::items(tx, handle, limit).await?.iter().map(to_json).collect())
 }
 
-async fn work_queue(tessel: &Tessel, tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
+async fn work_queue(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
     let jobs = handle.cast::<TWorkQueue<Dynamic>>()?;
-    let (ready, dead) = (
-        binding::adopt(tessel, parts_of_work_queue(handle.id()).0),
-        jobs.dead_letters::<Dynamic>(),
-    );
-    let first = match tx.catch(async |tx| ready_jobs(tx, &jobs, limit).await).await? {
-        // A cluster of format 0.2 has only plain items.
-        Err(tessel::Error::Invalid(_)) => items(tx, &ready, limit).await?,
-        first => first?,
-    };
+    let dead = jobs.dead_letters::<Dynamic>();
     Ok(json!({
-        "ready": jobs.len(tx).await?,
-        "first": first,
+        "ready": jobs.counts(tx).await?.ready,
+        "first": ready_jobs(tx, &jobs, limit).await?,
         DEAD_LETTERS: dead.len(tx).await?,
         "dead_letters_id": dead.id().to_string(),
     }))

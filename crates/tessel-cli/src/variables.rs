@@ -121,7 +121,7 @@ impl Target {
 
     pub async fn look(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Sight> {
         let place = self.find(tessel, tx).await?;
-        Ok(Sight { id: place.id(), value: place.content(tessel, tx, limit).await? })
+        Ok(Sight { id: place.id(), value: place.content(tx, limit).await? })
     }
 
     pub fn print(&self, sight: &Sight, json: bool) -> Result<()> {

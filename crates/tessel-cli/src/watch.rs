@@ -208,7 +208,7 @@ impl Mirror {
                 (None, place::stored(tx, variable.id()).await?)
             }
             (Kind::Counter | Kind::Sem, _) => {
-                let count = Place::Variable(variable.clone()).content(tessel, tx, None).await?;
+                let count = Place::Variable(variable.clone()).content(tx, None).await?;
                 (None, count.as_i64().map(Dynamic::from))
             }
             (

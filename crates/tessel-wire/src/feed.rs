@@ -8,9 +8,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::inspect::Outline;
+use crate::jobs::bag_of;
 use crate::log::Mutation;
 use crate::{
-    Cell, Content, Format, HostId, HostTime, Key, Timestamp, Value, VarId, WallTime, frame, limits,
+    Cell, Content, Delivery, Format, HostId, HostTime, Key, Shape, Timestamp, Value, VarId,
+    WallTime, frame, limits,
 };
 
 /// Why a cluster refuses a [`Want`] of a later format than its own.
@@ -178,6 +180,30 @@ impl Change {
             Ok(Mutation::Time(time)) => Some(time),
             _ => None,
         }
+    }
+
+    /// What a timer was armed to do beforehand and afterwards, if this is a change of one.
+    pub fn deliveries(&self) -> [Option<Delivery>; 2] {
+        match self {
+            Self::Cell { form: Form::Timer, old: Content::Value(old), new, .. }
+                if let Content::Value(new) = &new.content =>
+            {
+                [old, new].map(Delivery::of)
+            }
+            Self::Other(_, encoded)
+                if let Ok(Mutation::Create(_, Shape::Timer(cell), _)) = frame::decode(encoded) =>
+            {
+                [None, Delivery::of(&cell)]
+            }
+            _ => [None, None],
+        }
+    }
+
+    /// Whether it changes one of `vars`, which are in order. A work queue's timers hold some of its jobs.
+    pub fn concerns(&self, vars: &[VarId]) -> bool {
+        let has = |var| vars.binary_search(&var).is_ok();
+        has(self.var())
+            || self.deliveries().iter().flatten().any(|it| has(it.target) || has(bag_of(it.target)))
     }
 
     pub fn var(&self) -> VarId {

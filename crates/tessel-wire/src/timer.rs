@@ -167,6 +167,16 @@ impl Schedule {
         }
     }
 
+    /// Whether it is known to be a lease. Format 0.2 did not tell leases from delays.
+    pub fn is_lease(self) -> bool {
+        matches!(self, Self::Unstarted(Span::Lease, _) | Self::Running { span: Span::Lease, .. })
+    }
+
+    /// The time by which a host lists it. A span that has not started comes after any likely date.
+    pub fn listed_us(self) -> u64 {
+        self.expected(WallTime(Self::LATEST_END_US)).0
+    }
+
     /// When the timer is due if nothing fails, and if a span that has not started starts `now`.
     pub fn expected(self, now: WallTime) -> WallTime {
         match self {

@@ -295,7 +295,7 @@ fn comparable(index: u64, content: &Content) -> Result<Content, Value> {
     } else if let Stage::Dead { letter } = &mut job.stage {
         *letter = 0;
     }
-    Ok(Content::Value(Job { place: Default::default(), ..job }.to_value()))
+    Ok(Content::Value(Job { place: Default::default(), ready_since: None, ..job }.to_value()))
 }
 
 fn apply(replayer: &mut Replayer, hosts: &mut Hosts, change: &Change, at: Position) -> Verdict {

@@ -71,8 +71,7 @@ impl Leader {
             let idle = alarms.filter(|it| self.alarms.is_idle(&it.timer));
             Vec::from_iter(idle.take_while(is_over).take(SLICE_JOBS).map(|it| it.timer))
         });
-        let bereft = self.participant.letters_taken.iter().filter(|it| self.alarms.is_idle(it));
-        let mut queues = Vec::from_iter(due.chain(bereft.take(SLICE_JOBS).copied()));
+        let mut queues = Vec::from_iter(due);
         queues.sort_unstable();
         queues.dedup();
         let (start, priority) = (step.speculative.head(), self.participant.draw_priority(step.now));
@@ -96,9 +95,7 @@ impl Leader {
         let (alarms, clocks) = (&self.alarms, &self.participant.timer_clocks);
         let first = |clock| step.state().heap().alarms(clock).find(|it| alarms.is_idle(&it.timer));
         let due = TimerClock::ALL.into_iter().filter_map(first).map(|it| clocks.reaches(it));
-        let bereft = self.participant.letters_taken.iter().any(|it| alarms.is_idle(it));
-        let others = alarms.resting.values().copied().chain(bereft.then_some(Time(0)));
-        self.alarms.next = due.chain(others).fold(Time::NEVER, Time::min);
+        self.alarms.next = due.chain(alarms.resting.values().copied()).fold(Time::NEVER, Time::min);
     }
 
     /// Attempts one queue's share of a slice.
@@ -107,10 +104,7 @@ impl Leader {
         if wake_dormant([queue, tessel_wire::jobs::dead_letters_of(queue)].into_iter(), step) {
             let (view, share) = (self.participant.view(step), self.alarms.ringing[&queue]);
             let is_free = |key| !view.intents.any_on(key);
-            let (writes, is_held_up) = self.participant.lapses(queue, share, is_free, view);
-            if writes.is_empty() && !is_held_up {
-                self.participant.letters_taken.remove(&queue);
-            }
+            let writes = self.participant.lapses(queue, share, is_free, view);
             if !writes.is_empty() {
                 match self.commit_for_jobs(writes, firing.priority, step) {
                     Err(Obstacle::Wait(wait)) => return Err(wait),

@@ -10,10 +10,10 @@ use rustc_hash::FxHashSet;
 use tessel_shapes::{Behaviour, Candidate, Items, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::{
-    Cell, Content, Delivery, Found, Schedule, Span, Timestamp, Value, VarId, limits,
+    Cell, Content, Delivery, Found, HostId, Schedule, Span, Timestamp, Value, VarId, limits,
 };
 
-use crate::{ArmedTimers, Deadline};
+use crate::ArmedTimers;
 
 /// One work queue, as an attempt would find it after its own writes.
 pub struct QueueView<'a> {
@@ -22,7 +22,7 @@ pub struct QueueView<'a> {
     /// The bag, with the attempt's writes.
     pub bag: Cow<'a, Items>,
     about: About,
-    /// The indexes that the attempt has written, and the version that they have in `bag`.
+    /// The indexes that the attempt has written, and the timestamp at which `bag` places its new jobs.
     own: FxHashSet<u64>,
     version: Timestamp,
 }
@@ -59,7 +59,11 @@ impl<'a> QueueView<'a> {
         if JobKey::of(index) == JobKey::Item {
             bag.set_item(index, None);
         } else {
-            let record = job.map(|job| job.placed_at(version).to_value()).unwrap_or_default();
+            let aged =
+                |job| Job { ready_since: self.stored.jobs().ready_since(index, &job), ..job };
+            let record = job.map(|job| aged(job).placed_at(version).to_value()).unwrap_or_default();
+            // A job that the attempt has made ready has no age.
+            let version = Timestamp::LIMIT;
             bag.swap_cell(index, &mut Cell { version, content: Content::Value(record) });
         }
     }
@@ -119,19 +123,13 @@ impl<'a> QueueView<'a> {
 
     fn counts(&self, around: Surroundings) -> Counts {
         let (mut counts, dead) = (self.bag.jobs().order().counts(), dead_letters_of(self.var));
-        // The attempt's own jobs have no age.
-        let stored = self.stored.jobs().order().counts().ready_since;
         let oldest_item = self.bag.items.get_min().map(|it| Timestamp(it.0));
-        counts.ready_since = stored
-            .into_iter()
-            .chain(oldest_item)
-            .min()
-            .filter(|_| counts.ready > 0 || oldest_item.is_some());
+        counts.ready_since = counts.ready_since.into_iter().chain(oldest_item).min();
         counts.ready += self.bag.items.len() as u64;
         counts.claimable += self.bag.items.len() as u64;
-        let [untried, tried] = around.timers.count_of_target(self.var);
-        counts.delayed += untried;
-        counts.leased += tried + around.timers.count_of_target(dead).iter().sum::<u64>();
+        let [delayed, leased] = around.timers.count_jobs(self.var);
+        counts.delayed += delayed;
+        counts.leased += leased;
         let letters = (around.variable)(dead);
         counts.dead = letters.as_ref().and_then(Variable::items).map_or(0, |it| it.len() as u64);
         counts
@@ -156,56 +154,66 @@ impl<'a> QueueView<'a> {
             Cursor::Item(index) => index,
             _ => u64::MAX,
         };
-        let clocks: &[_] = match state {
+        match state {
             State::Ready => {
                 let plain = self.bag.items.range(first_item..).map(items);
-                return page_of(plain.chain(jobs.order().ready_from(from).map(record)), most);
+                page_of(plain.chain(jobs.order().ready_from(from).map(record)), most)
             }
             State::Dead => {
                 let letters = letters.as_ref().and_then(Variable::items).into_iter();
-                return page_of(
-                    letters.flat_map(|it| it.items.range(first_item..)).map(items),
-                    most,
-                );
+                page_of(letters.flat_map(|it| it.items.range(first_item..)).map(items), most)
             }
-            State::Delayed => &[TimerClock::Wall, TimerClock::Delays, TimerClock::Unassigned],
-            State::Leased => &[TimerClock::Leases, TimerClock::Unassigned],
-            State::Ended => return Report::Page(Vec::new(), None),
-        };
-        let due = clocks.iter().flat_map(|&clock| jobs.order().due_from(clock, from));
-        page_of(due.map(record).chain(self.timers_from(state, from, around)), most)
+            State::Delayed => {
+                let earliest = VarId::root(HostId(0));
+                let first_timer =
+                    from.max(Cursor::Timer(0, from.position().0, Timestamp::NEVER, earliest));
+                let records = jobs.order().delayed_from(from).map(record);
+                page_of(merge(records, self.timers_from(state, first_timer, around)), most)
+            }
+            State::Leased => {
+                let clocks = [TimerClock::Leases, TimerClock::Unassigned].into_iter();
+                let due = clocks.flat_map(|clock| jobs.order().due_from(clock, from));
+                page_of(due.map(record).chain(self.timers_from(state, from, around)), most)
+            }
+            State::Ended => Report::Page(Vec::new(), None),
+        }
     }
 
-    /// The jobs that timers hold for the bag or for the dead letters, soonest first.
+    /// The jobs that timers hold for the bag or for the dead letters, soonest first. The place of each is
+    /// the version at which its timer was armed.
     fn timers_from(
         &self,
         state: State,
         from: Cursor,
         around: Surroundings,
     ) -> impl Iterator<Item = Entry> {
-        let first = match from {
-            Cursor::Timer(clock, at_us, armed, timer) => (TimerClock::ALL.get(usize::from(clock)))
-                .map(|&clock| Deadline { clock, at_us, armed, timer }),
-            _ => None,
+        let job_at = move |cursor| {
+            let Cursor::Timer(_, _, armed, timer) = cursor else { return None };
+            let delivery = Delivery::of((around.variable)(timer)?.timer()?)?;
+            let job = Job { place: (armed, 0), ..Job::of_delivery(self.var, &delivery)? };
+            (job.stage.state() == state).then(|| (Listed::Timer(timer), job.to_value()))
         };
-        let [mut for_bag, mut for_letters] = [self.var, dead_letters_of(self.var)]
-            .map(|target| around.timers.of_target(target, first).peekable());
-        let merged = std::iter::from_fn(move || match (for_bag.peek(), for_letters.peek()) {
-            (Some(this), other) if other.is_none_or(|it| this < it) => for_bag.next(),
-            _ => for_letters.next(),
-        });
-        merged.map(move |Deadline { clock, at_us, armed, timer }| {
-            let delivery = (around.variable)(timer).and_then(|it| Delivery::of(it.timer()?));
-            let job = delivery.as_ref().and_then(|it| Job::of_delivery(self.var, it));
-            let job = job.filter(|job| job.stage.state() == state);
-            let cursor = Cursor::Timer(clock as u8, at_us, armed, timer);
-            (cursor, job.map(|job| (Listed::Timer(timer), job.to_value())))
-        })
+        let [for_bag, for_letters] = [self.var, dead_letters_of(self.var)]
+            .map(|target| around.timers.listed_from(target, from).map(move |at| (at, job_at(at))));
+        merge(for_bag, for_letters)
     }
 }
 
 /// A place in a listing, and the job there if that is in the state that is wanted.
 type Entry = (Cursor, Option<(Listed, Value)>);
+
+/// Merges two listings that are each soonest first.
+fn merge(
+    first: impl Iterator<Item = Entry>,
+    second: impl Iterator<Item = Entry>,
+) -> impl Iterator<Item = Entry> {
+    let (mut first, mut second) = (first.peekable(), second.peekable());
+    std::iter::from_fn(move || {
+        let is_sooner =
+            |it: &Entry| second.peek().is_none_or(|other| it.0.position() < other.0.position());
+        first.next_if(is_sooner).or_else(|| second.next())
+    })
+}
 
 fn page_of(entries: impl Iterator<Item = Entry>, most: usize) -> Report {
     let (mut page, mut bytes) = (Vec::new(), 0);

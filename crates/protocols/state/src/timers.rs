@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use tessel_shapes::TimerClock;
-use tessel_wire::jobs::TRIES_BYTES;
+use tessel_wire::jobs::{Cursor, HAS_PRIORITY, TRIES_BYTES, dead_letters_of};
 use tessel_wire::{HostId, Schedule, Timestamp, Value, VarId, WallTime};
 
 /// What the clocks for timers show at one moment, in microseconds.
@@ -74,8 +74,18 @@ pub struct Armed {
     pub target: VarId,
     /// The whole length of a delay or lease that is stored as format 0.2 has it.
     pub old_length: Option<Duration>,
-    /// If its item is a work queue's job, whether that has been claimed.
-    is_tried: bool,
+    /// See [`Schedule::listed_us`].
+    listed_us: u64,
+    holds: Holds,
+}
+
+/// What a timer's cell says of its item, if that is a work queue's job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Holds {
+    Untried,
+    /// A dead letter has no count of tries, so for one of those this says no more than `Untried`.
+    Tried,
+    Leased,
 }
 
 /// Every armed timer of a host, whether in memory or dormant. Cheap to clone.
@@ -84,10 +94,12 @@ pub struct ArmedTimers {
     by_timer: OrdMap<VarId, Armed>,
     by_deadline: OrdSet<Deadline>,
     by_target: OrdSet<(VarId, Deadline)>,
+    /// The same timers, in the order in which a work queue lists them.
+    listed: OrdSet<(VarId, Cursor)>,
     /// Each target's first deadline on each clock, with that target.
     firsts: OrdMap<Deadline, VarId>,
-    /// How many timers each target has, by [`Armed::is_tried`].
-    counts: OrdMap<VarId, [u64; 2]>,
+    /// How many timers each target has, by what each [`Holds`].
+    counts: OrdMap<VarId, [u64; 3]>,
 }
 
 impl ArmedTimers {
@@ -137,10 +149,17 @@ impl ArmedTimers {
         })
     }
 
-    /// How many timers `target` has. If it is a work queue's bag, the first number is of the jobs that have
-    /// never been claimed, and the second of those that have.
-    pub fn count_of_target(&self, target: VarId) -> [u64; 2] {
-        self.counts.get(&target).copied().unwrap_or_default()
+    /// How many delayed jobs, and how many leased ones, timers hold for the work queue with this `bag`.
+    pub fn count_jobs(&self, bag: VarId) -> [u64; 2] {
+        let of = |target| self.counts.get(&target).copied().unwrap_or_default();
+        let ([untried, tried, leased], letters) = (of(bag), of(dead_letters_of(bag)));
+        let last_tries = letters[Holds::Leased as usize];
+        [untried + letters.iter().sum::<u64>() - last_tries, tried + leased + last_tries]
+    }
+
+    /// The cursors of the timers of `target`, soonest first, from `first` on.
+    pub fn listed_from(&self, target: VarId, first: Cursor) -> impl Iterator<Item = Cursor> {
+        self.listed.range((target, first)..).take_while(move |it| it.0 == target).map(|it| it.1)
     }
 
     /// The first deadline of each target on one clock, from `from` on, with that target.
@@ -161,15 +180,20 @@ impl ArmedTimers {
                 Schedule::ByWallClock { length, .. } => Some(length),
                 _ => None,
             };
-            let is_tried = !cell.bytes().ends_with(&[0; TRIES_BYTES]);
-            let armed = Armed { deadline, target: cell.refs()[0], old_length, is_tried };
+            let holds = match cell.bytes().last_chunk() {
+                _ if schedule.is_lease() => Holds::Leased,
+                Some(tries) if [[0; TRIES_BYTES], HAS_PRIORITY].contains(tries) => Holds::Untried,
+                _ => Holds::Tried,
+            };
+            let (target, listed_us) = (cell.refs()[0], schedule.listed_us());
+            let armed = Armed { deadline, target, old_length, listed_us, holds };
             self.by_timer.insert(timer, armed);
             self.list(armed, true);
         }
     }
 
     /// Adds a timer to the other indexes, or removes it from them.
-    fn list(&mut self, Armed { deadline, target, is_tried, .. }: Armed, is_added: bool) {
+    fn list(&mut self, Armed { deadline, target, listed_us, holds, .. }: Armed, is_added: bool) {
         let first = |this: &Self| {
             let &(of, first) =
                 this.by_target.get_next(&(target, Deadline::earliest(deadline.clock)))?;
@@ -177,15 +201,18 @@ impl ArmedTimers {
         };
         let before = first(self);
         let counts = self.counts.entry(target).or_default();
+        let listed = (target, Cursor::Timer(0, listed_us, deadline.armed, deadline.timer));
         if is_added {
-            counts[usize::from(is_tried)] += 1;
+            self.listed.insert(listed);
+            counts[holds as usize] += 1;
             self.by_target.insert((target, deadline));
             self.by_deadline.insert(deadline);
         } else {
-            counts[usize::from(is_tried)] -= 1;
-            if *counts == [0; 2] {
+            counts[holds as usize] -= 1;
+            if *counts == [0; 3] {
                 self.counts.remove(&target);
             }
+            self.listed.remove(&listed);
             self.by_target.remove(&(target, deadline));
             self.by_deadline.remove(&deadline);
         }

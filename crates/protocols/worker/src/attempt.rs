@@ -279,6 +279,16 @@ impl Attempt {
     }
 }
 
+/// Where the next item of a bag or queue comes from.
+enum Front {
+    /// It is stored, behind this many dead letters whose jobs the attempt has cancelled or revived.
+    Stored { passed: usize },
+    /// It is the letter of the job at this key, which the attempt has made dead.
+    Dead(Key),
+    /// The attempt has put it.
+    Put,
+}
+
 /// Bags and queues.
 impl Attempt {
     pub fn put(&mut self, items: Items, value: Value) -> Result<(), Error> {
@@ -347,29 +357,21 @@ impl Attempt {
         Ok(())
     }
 
-    pub fn len(&self, items: Items) -> Result<i64, Halt> {
+    pub fn len(&mut self, items: Items) -> Result<i64, Halt> {
         let head = items.var().head();
         let Some(stored) = self.stored_count(head)? else { return ask(head, Want::Exact) };
-        self.refuse_changed_letters(items)?;
-        Ok(stored + self.changes.traffic(items).growth())
+        Ok(stored + self.changes.traffic(items).growth() + self.growth_by_jobs(items)?)
     }
 
-    /// A queue's own operations do not see a letter's removal from the middle.
-    fn refuse_changed_letters(&self, items: Items) -> Result<(), Error> {
-        let why = "a transaction that has cancelled or revived a dead job cannot go on to read the dead letters";
-        if self.changes.has_job_writes(items.var()) {
-            Err(Error::Invalid(why.into()))
-        } else {
-            Ok(())
-        }
+    pub fn peek(&mut self, items: Items) -> Result<Value, Halt> {
+        Ok(self.front(items)?.1)
     }
 
-    pub fn peek(&self, items: Items) -> Result<Value, Halt> {
-        self.refuse_changed_letters(items)?;
-        let head = items.var().head();
-        let (seen, traffic) = (self.stored_items(items), self.changes.traffic(items));
-        if let Some((_, value)) = seen.get(traffic.stored_taken) {
-            return Ok(value.clone());
+    fn front(&mut self, items: Items) -> Result<(Front, Value), Halt> {
+        let (head, seen) = (items.var().head(), self.stored_items(items));
+        let left = &seen[self.changes.traffic(items).stored_taken..];
+        if let Some(passed) = left.iter().position(|it| !self.has_removed(items.var().at(it.0))) {
+            return Ok((Front::Stored { passed }, left[passed].1.clone()));
         }
         if self.stored_count(head)?.is_none_or(|len| len > seen.len() as i64) {
             let taken = self.view.known(head).map(|known| match items {
@@ -378,15 +380,18 @@ impl Attempt {
             });
             return ask(head, Want::Item { taken: taken.unwrap_or_default() });
         }
-        traffic.kept().first().cloned().ok_or(RETRY)
+        if let Some((key, job)) = self.death_before_pushes(items)? {
+            return Ok((Front::Dead(key), job));
+        }
+        Ok((Front::Put, self.changes.traffic(items).kept().first().cloned().ok_or(RETRY)?))
     }
 
     pub fn pop(&mut self, items: Items) -> Result<Value, Halt> {
-        let value = self.peek(items)?;
-        if self.changes.traffic(items).stored_taken < self.stored_items(items).len() {
-            self.changes.take_stored(items);
-        } else {
-            self.changes.take_own(items);
+        let (front, value) = self.front(items)?;
+        match front {
+            Front::Stored { passed } => (0..=passed).for_each(|_| self.changes.take_stored(items)),
+            Front::Dead(key) => self.store_job(key, None),
+            Front::Put => self.changes.take_own(items),
         }
         Ok(value)
     }

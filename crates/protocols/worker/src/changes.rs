@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tessel_wire::deferred::Returned;
-use tessel_wire::jobs::{JobKey, TALLY};
+use tessel_wire::jobs::{JobKey, TALLY, bag_of, dead_letters_of};
 use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write};
 
 use super::Items;
@@ -44,6 +44,7 @@ impl Traffic {
 enum Undo {
     Create(VarId),
     Change(Key, Option<Change>),
+    Order(Key, Option<u32>),
     Put(Items),
     TakeStored(Items),
     TakeOwn(Items),
@@ -62,6 +63,8 @@ pub struct Changes {
     traffic: SmallMap<Items, Traffic>,
     /// The bags and dead letters of work queues, whose `cells` are sent as writes to jobs.
     work_queues: SmallMap<VarId, ()>,
+    /// The [moments](Self::moment) of the writes that send a job to the back, or that may make it dead.
+    job_order: SmallMap<Key, u32>,
     pub deferred: Deferred,
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
@@ -179,6 +182,35 @@ impl Changes {
         self.job_writes(var).next().is_some()
     }
 
+    /// A number that is higher for each later mutation, and is never zero.
+    pub fn moment(&self) -> u32 {
+        self.undo.len() as u32 + 1
+    }
+
+    /// Has the host apply the write to the job or lease at `key` after those of earlier moments.
+    pub fn order_job(&mut self, key: Key, moment: u32) {
+        self.deferred.note_use(dead_letters_of(key.var).head());
+        let before = self.job_order.insert(key, moment);
+        self.log(Undo::Order(key, before));
+    }
+
+    /// The moment that `key` was given, or else zero.
+    pub fn moment_of(&self, key: Key) -> u32 {
+        self.job_order.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn has_ordered_jobs(&self) -> bool {
+        !self.job_order.is_empty()
+    }
+
+    /// The moments of the [kept](Traffic::kept) puts.
+    pub fn moments_of_puts(&self, items: Items) -> impl Iterator<Item = u32> {
+        let puts =
+            (1..).zip(&self.undo).filter(move |it| matches!(it.1, Undo::Put(to) if *to == items));
+        let traffic = self.traffic(items);
+        puts.map(|it| it.0).take(traffic.puts.len()).skip(traffic.own_taken)
+    }
+
     pub fn put(&mut self, items: Items, value: Value) {
         self.written_bytes += WRITE_BYTES + value.weight();
         self.traffic_mut(items).puts.push(value);
@@ -226,7 +258,7 @@ impl Changes {
             Undo::Put(items) | Undo::TakeStored(items) | Undo::TakeOwn(items) => {
                 Some(items.var().head())
             }
-            Undo::Defer | Undo::Provide(_) => None,
+            Undo::Order(..) | Undo::Defer | Undo::Provide(_) => None,
         });
         self.looks() > looks && keys.any(|key| latest.get(&key).is_some_and(|&look| look > looks))
     }
@@ -245,6 +277,8 @@ impl Changes {
                 Undo::Create(var) => drop(self.created.remove(&var)),
                 Undo::Change(key, Some(before)) => drop(self.cells.insert(key, before)),
                 Undo::Change(key, None) => drop(self.cells.remove(&key)),
+                Undo::Order(key, Some(before)) => _ = self.job_order.insert(key, before),
+                Undo::Order(key, None) => _ = self.job_order.remove(&key),
                 Undo::Put(items) => drop(self.traffic_mut(items).puts.pop()),
                 // Had the step been run, its branch might have ended in another way.
                 Undo::Defer => self.deferred.abandon(),
@@ -301,6 +335,7 @@ impl Changes {
             parts.entry(var.host).or_default().creates.push((var, shape));
         }
         let mut write = |host, write| parts.entry(host).or_default().writes.push(write);
+        let mut ordered = Vec::new();
         for (&key, change) in &self.cells {
             let is_in_shape = match self.created(key.var) {
                 Some(Shape::One(_)) => !self.may_close_cycle(change),
@@ -309,8 +344,10 @@ impl Changes {
             match change {
                 _ if is_in_shape => {}
                 Change::Set(value) if self.work_queues.contains_key(&key.var) => {
-                    if value.weight() > 0 || JobKey::of(key.index) != JobKey::Lease {
-                        write(key.host(), Write::Job(key, value.clone()))
+                    match self.moment_of(key) {
+                        _ if value.weight() == 0 && JobKey::of(key.index) == JobKey::Lease => {}
+                        0 => write(key.host(), Write::Job(key, value.clone())),
+                        moment => ordered.push((moment, Write::Job(key, value.clone()))),
                     }
                 }
                 Change::Set(value) => write(key.host(), Write::Set(key, value.clone())),
@@ -322,18 +359,24 @@ impl Changes {
             let stored = view.known(var.head()).map_or(&[][..], |known| &known.items);
             // Takes go first, to make room in a bounded queue.
             for &(index, _) in &stored[..traffic.stored_taken] {
-                write(var.host, Write::Take(var.at(index)));
+                if !self.cells.contains_key(&var.at(index)) {
+                    write(var.host, Write::Take(var.at(index)));
+                }
             }
-            for value in traffic.kept() {
-                write(var.host, Write::Put(var, value.clone()));
+            let puts = traffic.kept().iter().map(|value| Write::Put(var, value.clone()));
+            match self.work_queues.contains_key(&bag_of(var)) {
+                true => ordered.extend(self.moments_of_puts(*items).zip(puts)),
+                false => puts.for_each(|put| write(var.host, put)),
             }
         }
+        ordered.sort_by_key(|it| it.0);
+        ordered.into_iter().for_each(|(_, it)| write(it.cell().host(), it));
         parts
     }
 }
 
 impl Change {
-    fn value(&self) -> Option<&Value> {
+    pub fn value(&self) -> Option<&Value> {
         if let Self::Set(value) = self { Some(value) } else { None }
     }
 

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use anyhow::{Result, bail};
 use tessel::Kind;
 use tessel::binding::{Collation, OrderedLayout};
+use tessel_wire::jobs::HAS_PRIORITY;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Format, HostId, Shape, Value, VarId, expiry};
 
@@ -61,6 +62,9 @@ impl Needs {
             {
                 Some((Format::V0_4, "a part of an array that has been spread anew"))
             }
+            Mutation::Create(_, shape @ Shape::Timer(_), _) if has_priority(&value_in(shape)?) => {
+                Some((Format::V0_4, "a job from `put_later` that has a priority"))
+            }
             Mutation::Create(_, shape, _) => of_value(&value_in(shape)?),
             Mutation::Cell(key, cell) => {
                 let expires = self.last_tables.get(&key.host()) == Some(&key.var)
@@ -75,6 +79,14 @@ impl Needs {
             _ => None,
         }
     }
+}
+
+/// Whether a timer's item is a value that is followed by a job's priority.
+fn has_priority(item: &Value) -> bool {
+    let mut rest = item.bytes();
+    rest.ends_with(&HAS_PRIORITY)
+        && rmpv::decode::read_value_ref(&mut rest).is_ok()
+        && rest.len() == size_of::<i32>() + HAS_PRIORITY.len()
 }
 
 fn of_value(value: &Value) -> Option<Need> {

@@ -95,12 +95,18 @@ pub fn queues(probe: Probe, hosts: impl Iterator<Item = HostId>) -> Vec<Queue> {
         if let Some(Outline::Bag { len, .. } | Outline::Queue { len, .. }) =
             inspection.map(|it| it.outline)
         {
-            queues.push(Queue {
+            // A work queue's length leaves out the jobs that wait for room in their groups.
+            let (kind, var) = (reached.kind, reached.id.variable());
+            let depth = match kind {
+                Kind::WorkQueue => inspector.count_jobs(var).map(|counts| counts.ready),
+                _ => Some(len),
+            };
+            queues.extend(depth.map(|depth| Queue {
                 path: reached.path.to_string(),
-                kind: reached.kind,
-                depth: len,
-                var: reached.id.variable(),
-            });
+                kind,
+                depth,
+                var,
+            }));
         }
     }
     queues.sort_by_key(|queue| Reverse(queue.depth));

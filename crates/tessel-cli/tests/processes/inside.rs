@@ -192,6 +192,10 @@ async fn metrics_show_queues_flushes_the_disk_and_calls_that_wait() {
         tx.register("dock", &tx.var([routine])?).await?;
         let picks = tx.work_queue::<u8>(1)?;
         picks.put_later(tx, 1, std::time::Duration::from_secs(3600))?;
+        let in_group = tessel::JobOptions { group: Some("a".into()), ..Default::default() };
+        for job in 0..2 {
+            picks.submit(tx, job, &in_group).await?;
+        }
         tx.register("picks", &picks).await?;
         Ok(rush)
     });
@@ -210,6 +214,7 @@ async fn metrics_show_queues_flushes_the_disk_and_calls_that_wait() {
     assert_eq!(page["work_queues"][0]["delayed"], 1);
     let depth = |labels| metric(&metrics, &format!("tessel_queue_depth{{{labels}}}"));
     assert_eq!(depth(r#"queue="\"rush \\\"jobs\\\"\"",kind="queue""#), Some(1.0));
+    assert_eq!(depth(r#"queue="picks",kind="work-queue""#), Some(2.0));
     assert_eq!(depth(r#"queue="dock[0]",kind="bag""#), Some(3.0));
     for series in ["flush_seconds_count", "flush_seconds_sum", "disk_used_bytes", "disk_free_bytes"]
     {

@@ -54,6 +54,7 @@ async fn jobs_are_counted_listed_shown_cancelled_and_retried() {
         ["ready", "delayed", "leased", "dead"].map(|state| counts[state].as_u64().unwrap())
     };
     assert_eq!(counts(), [2, 1, 1, 1]);
+    assert_eq!(rig.tessel(&["get", "jobs"]).json()["ready"], 2);
     assert_eq!(rig.tessel(&["jobs", "list", "jobs"]).ok().lines().count(), 6);
     let page = ["jobs", "list", "jobs", "--json", "--state", "ready", "--limit", "1"];
     let first = rig.tessel(&page).json();
@@ -100,5 +101,28 @@ async fn jobs_in_every_state_come_back_from_a_backup_and_from_a_dump() {
         assert!(worker.atomically(change).await.unwrap());
         let stock = async |tx: &Tx| jobs.claim(tx, HOUR).await?.job.unwrap().get(tx).await;
         assert_eq!(in_time(worker.atomically(stock)).await.unwrap(), 7);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_list_of_a_busy_queue_has_each_job_once() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let polls = worker.work_queue::<u8>(1).await.unwrap();
+    let fill = async |tx: &Tx| polls.put(tx, 1).and(tx.register("polls", &polls).await);
+    worker.atomically(fill).await.unwrap();
+    let lists = tokio::task::spawn_blocking(move || {
+        let list = |_| rig.tessel(&["jobs", "list", "polls", "--json"]).json();
+        (Vec::from_iter((0..20).map(list)), rig)
+    });
+    while !lists.is_finished() {
+        let claim = worker.atomically(async |tx| polls.claim(tx, HOUR).await);
+        let lease = in_time(claim).await.unwrap().lease;
+        in_time(worker.atomically(async |tx| lease.put_off(tx, Duration::ZERO).await))
+            .await
+            .unwrap();
+    }
+    for list in lists.await.unwrap().0 {
+        assert_eq!(list["jobs"].as_array().unwrap().len(), 1, "{list}");
     }
 }

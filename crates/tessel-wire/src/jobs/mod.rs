@@ -25,6 +25,9 @@ use crate::{Content, Value, VarId};
 
 /// A plain item is followed by the number of times that it has been claimed.
 pub const TRIES_BYTES: usize = size_of::<u32>();
+/// Since format 0.4, this number of tries says that a timer's job is untried, and that a priority comes
+/// before the number.
+pub const HAS_PRIORITY: [u8; TRIES_BYTES] = [u8::MAX; TRIES_BYTES];
 /// The longest id, and the longest name of a group.
 pub const NAME_BYTES: usize = 256;
 /// How much of a failure's reason is kept.

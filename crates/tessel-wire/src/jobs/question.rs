@@ -93,6 +93,17 @@ pub enum Cursor {
     Timer(u8, u64, Timestamp, VarId),
 }
 
+impl Cursor {
+    /// Orders the cursors of delayed jobs, and those of dead ones. Delayed jobs go by the time at which they
+    /// are expected, so all their cursors name the wall clock.
+    pub fn position(self) -> (u64, Self) {
+        match self {
+            Self::Due(_, at_us, _) | Self::Timer(_, at_us, ..) => (at_us, self),
+            _ => (0, self),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
     /// One job or more, in the order in which to claim them.

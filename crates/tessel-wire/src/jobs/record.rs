@@ -12,6 +12,8 @@ use crate::{Delivery, Key, Schedule, Span, Timestamp, Value, VarId, frame};
 /// A back-off stops doubling once it is this long.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
 const RAN_OUT: &str = "its lease ran out";
+/// The tries of a job that has one left. A lease of format 0.2 for a last try does not say which that is.
+const ALL_BUT_ONE: u32 = u32::MAX - 1;
 
 /// A view of a record. That is stored as the job itself, then the other fields, and then their length. So
 /// it begins with a value that any tool can decode.
@@ -37,6 +39,10 @@ pub struct Job<'a> {
     /// For how long its id stays taken once it has ended.
     pub remember: Duration,
     pub stage: Stage,
+    /// When a ready job became so, if its record has been written since. Only a host sets this, and only
+    /// since format 0.4. It is stored after the other fields, where earlier releases ignore it.
+    #[serde(skip)]
+    pub ready_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +117,23 @@ impl Stage {
         }
     }
 
+    /// The stage of a job that has had its last try, and goes to the dead letters once it is `due`.
+    fn dying(due: Schedule) -> Self {
+        match due {
+            Schedule::Unstarted(_, Duration::ZERO) => Self::Dead { letter: 0 },
+            due => Self::Delayed { due, is_out: false, dies: true },
+        }
+    }
+
+    /// The stage of a ready or delayed job that is given another time.
+    pub fn rescheduled(self, due: Schedule) -> Option<Self> {
+        match self {
+            Self::Delayed { dies: true, .. } => Some(Self::dying(due)),
+            Self::Ready | Self::Delayed { .. } => Some(Self::waiting(due, self.is_out())),
+            _ => None,
+        }
+    }
+
     /// When it ends by itself, and the kind of span that it lasts for.
     pub fn end(&mut self) -> Option<(&mut Schedule, Span)> {
         match self {
@@ -150,8 +173,11 @@ impl<'a> Job<'a> {
     pub fn of_item(index: u64, item: &'a Value) -> Self {
         let split = item.bytes().split_last_chunk::<TRIES_BYTES>();
         let (bytes, &tries) = split.unwrap_or((item.bytes(), &[0; TRIES_BYTES]));
-        let (tries, place) = (u32::from_be_bytes(tries), (Timestamp(index), 0));
-        Self { bytes, tries, place, ..Self::new(item) }
+        let (bytes, priority, tries) = match bytes.split_last_chunk() {
+            Some((rest, &it)) if tries == HAS_PRIORITY => (rest, i32::from_be_bytes(it), 0),
+            _ => (bytes, 0, u32::from_be_bytes(tries)),
+        };
+        Self { bytes, priority, tries, place: (Timestamp(index), 0), ..Self::new(item) }
     }
 
     /// The job that is the dead letter at `index`, and has no record.
@@ -164,11 +190,35 @@ impl<'a> Job<'a> {
         let &Delivery { schedule, target, ref item } = delivery;
         let is_last_try = target == dead_letters_of(bag);
         let job = if is_last_try { Self::new(item) } else { Self::of_item(0, item) };
-        let stage = match is_last_try || job.tries > 0 {
+        let stage = match schedule.is_lease() || job.tries > 0 {
             true => Stage::Leased { ends: schedule, lease: 0, is_last_try },
-            false => Stage::Delayed { due: schedule, is_out: false, dies: false },
+            false => Stage::Delayed { due: schedule, is_out: false, dies: is_last_try },
         };
         (is_last_try || target == bag).then_some(Self { stage, ..job })
+    }
+
+    /// As [`Self::of_delivery`], for a timer that is known to be a lease.
+    pub fn of_timed_lease(bag: VarId, delivery: &'a Delivery) -> Option<Self> {
+        let is_last_try = delivery.target != bag;
+        let stage = Stage::Leased { ends: delivery.schedule, lease: 0, is_last_try };
+        Some(Self { stage, ..Self::of_delivery(bag, delivery)? })
+    }
+
+    /// The inverse of [`Self::of_delivery`], for a timer's job that is still delayed.
+    pub fn to_delivery(self, bag: VarId) -> Option<Delivery> {
+        let Stage::Delayed { due: schedule, dies, .. } = self.stage else { return None };
+        let (target, suffix) = match self.priority {
+            _ if dies => (dead_letters_of(bag), Vec::new()),
+            0 => (bag, vec![0; TRIES_BYTES]),
+            priority => (bag, [priority.to_be_bytes(), HAS_PRIORITY].concat()),
+        };
+        let item = Value::new(&[self.bytes, &suffix].concat(), self.refs.to_vec());
+        Some(Delivery { schedule, target, item })
+    }
+
+    /// How many tries it is known to have used.
+    pub fn known_tries(&self) -> u32 {
+        if self.tries == ALL_BUT_ONE { 0 } else { self.tries }
     }
 
     /// The job with its place filled in, if it has none yet, for a commit at `timestamp`.
@@ -184,22 +234,24 @@ impl<'a> Job<'a> {
     pub fn of(record: &'a Value) -> Option<Self> {
         let (rest, &length) = record.bytes().split_last_chunk()?;
         let at = rest.len().checked_sub(u16::from_be_bytes(length).into())?;
-        let header: Self = postcard::from_bytes(&rest[at..]).ok()?;
-        Some(Self { bytes: &rest[..at], refs: record.refs(), ..header })
+        let (header, since): (Self, _) = postcard::take_from_bytes(&rest[at..]).ok()?;
+        let ready_since = since.try_into().ok().map(|it| Timestamp(u64::from_be_bytes(it)));
+        Some(Self { bytes: &rest[..at], refs: record.refs(), ready_since, ..header })
     }
 
     pub fn to_value(self) -> Value {
         let mut bytes = Vec::with_capacity(self.bytes.len() + 128);
         bytes.extend_from_slice(self.bytes);
         frame::encode_into(&self, &mut bytes);
+        bytes.extend(self.ready_since.into_iter().flat_map(|it| it.0.to_be_bytes()));
         bytes.extend(((bytes.len() - self.bytes.len()) as u16).to_be_bytes());
         Value::new(&bytes, self.refs.to_vec())
     }
 
     /// The plain item that is as good as this record at `index`, if any is.
     pub fn as_item(&self, index: u64) -> Option<Value> {
-        let &Self { bytes, refs, tries, place, .. } = self;
-        let is_plain = *self == Self { bytes, refs, tries, place, ..Self::default() };
+        let &Self { bytes, refs, tries, place, ready_since, .. } = self;
+        let is_plain = *self == Self { bytes, refs, tries, place, ready_since, ..Self::default() };
         (is_plain && JobKey::of(index) == JobKey::Generated && index & JobKey::DRAWN == 0)
             .then(|| with_tries(&self.payload(), tries))
     }
@@ -239,8 +291,9 @@ impl<'a> Job<'a> {
 
     /// The record of a ready job once it is claimed, which is to be stored at `key`, and the claim.
     pub fn claim(self, key: Key, terms: LeaseTerms) -> (Value, Returned) {
-        let (LeaseTerms { lease, duration, max_tries }, tries) =
-            (terms, self.tries.saturating_add(1));
+        let LeaseTerms { lease, duration, max_tries } = terms;
+        let tries =
+            if self.tries == ALL_BUT_ONE { max_tries } else { self.tries.saturating_add(1) };
         let ends = Schedule::Unstarted(Span::Lease, duration);
         let stage = Stage::Leased { ends, lease, is_last_try: tries >= max_tries };
         let granted =
@@ -263,16 +316,21 @@ impl<'a> Job<'a> {
             }
             Ending::PutOff(due) => Self {
                 stage: Stage::waiting(due, false),
-                tries: self.tries.saturating_sub(1),
+                tries: if is_last_try && self.tries == 0 {
+                    ALL_BUT_ONE
+                } else {
+                    self.tries.saturating_sub(1)
+                },
                 place: (Timestamp::NEVER, 0),
                 ..self
             },
-            Ending::Fail { reason, delay, doubles: false } if is_last_try && !delay.is_zero() => {
-                let due = Schedule::Unstarted(Span::Delay, delay);
-                Self { stage: Stage::Delayed { due, is_out: false, dies: true }, reason, ..self }
-            }
-            Ending::Fail { reason, .. } if is_last_try => {
-                Self { stage: Stage::Dead { letter: 0 }, reason, ..self }
+            Ending::Fail { reason, delay, doubles } if is_last_try => {
+                let delay = if doubles { Duration::ZERO } else { delay };
+                Self {
+                    stage: Stage::dying(Schedule::Unstarted(Span::Delay, delay)),
+                    reason,
+                    ..self
+                }
             }
             Ending::Fail { reason, delay, doubles } => {
                 let doublings = if doubles { self.tries.saturating_sub(1) } else { 0 };
@@ -323,6 +381,19 @@ mod tests {
         let record = claimed(Job::of_item(5, &with_tries(&job, 7)), 9);
         let again = Job::of(&record).and_then(Job::lapsed).unwrap();
         assert_eq!((again.payload(), again.tries, again.stage), (job, 8, Stage::Ready));
+    }
+
+    #[test]
+    fn a_last_try_of_format_0_2_that_is_put_off_comes_again_as_the_last() {
+        let (bag, schedule) = (
+            VarId { host: HostId(1), maker: 2, serial: 3 },
+            Schedule::Unstarted(Span::Delay, Duration::ZERO),
+        );
+        let lease = Delivery { schedule, target: dead_letters_of(bag), item: Value::default() };
+        let put_off = Job::of_timed_lease(bag, &lease).unwrap().after(Ending::PutOff(schedule));
+        let record = claimed(put_off.unwrap(), 3);
+        let lapsed = Job::of(&record).and_then(Job::lapsed).unwrap();
+        assert_eq!((lapsed.tries, lapsed.stage.state()), (3, State::Dead));
     }
 
     #[test]

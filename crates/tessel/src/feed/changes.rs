@@ -1,12 +1,12 @@
 //! Turning the cells that a transaction changed into the keys and values that a program knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::feed::{self as wire, Form};
-use tessel_wire::jobs::{Job, JobKey, State};
+use tessel_wire::jobs::{Job, Listed, State, bag_of};
 use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterId, Content, Delivery, Freeze, Key, Shape, Value, VarId, expiry, frame};
 use tessel_worker::field_count;
@@ -129,12 +129,17 @@ struct Decoder<'a> {
 
 impl Decoder<'_> {
     fn add(&mut self, change: &wire::Change) {
+        self.add_jobs_of_timer(change);
         match *change {
             wire::Change::Cell { key, form: Form::Table, ref old, ref new } => {
                 self.add_table(key, old, &new.content)
             }
-            wire::Change::Cell { key, form: form @ Form::Bag { .. }, ref old, ref new } => {
-                self.add_job(key, id_of(key.var, form), [old, &new.content])
+            wire::Change::Cell { key, form: Form::Bag { .. }, ref old, ref new } => {
+                let jobs = [old, &new.content].map(|content| match content {
+                    Content::Value(record) => Job::of(record),
+                    Content::Count(_) => None,
+                });
+                self.add_job(key.var, Listed::At(key.index), jobs)
             }
             wire::Change::Cell { form: Form::Queue { .. }, .. } | wire::Change::Context(..) => {}
             wire::Change::Cell { old: Content::Value(ref old), .. } if is_saved_position(old) => {}
@@ -147,8 +152,11 @@ impl Decoder<'_> {
             }
             wire::Change::Item { key, form, ref value, is_put } => {
                 let op = if is_put { Op::Put } else { Op::Take };
-                let item =
-                    replacement(id_of(key.var, form), key.index.into(), None, dynamic(value));
+                let name = match self.is_work_queue(key.var) {
+                    true => Listed::At(key.index).id().into(),
+                    false => key.index.into(),
+                };
+                let item = replacement(id_of(key.var, form), name, None, dynamic(value));
                 self.push(key, Change { op, ..item });
             }
             wire::Change::Free(var, form) => self.add_whole(var, form, Op::Reclaim, None),
@@ -185,26 +193,40 @@ impl Decoder<'_> {
         );
     }
 
-    fn add_job(&mut self, cell: Key, id: Id, contents: [&Content; 2]) {
-        let jobs = contents.map(|content| match content {
-            Content::Value(record) => Job::of(record).filter(|it| it.stage.state() != State::Ended),
-            Content::Count(_) => None,
-        });
+    /// Whether `var` is the bag of a chosen work queue.
+    fn is_work_queue(&self, var: VarId) -> bool {
+        self.selection.roles(var).iter().any(|(id, _)| id.kind == Kind::WorkQueue)
+    }
+
+    fn add_jobs_of_timer(&mut self, change: &wire::Change) {
+        let deliveries = change.deliveries();
+        let targets = deliveries.iter().flatten().flat_map(|it| [it.target, bag_of(it.target)]);
+        for bag in BTreeSet::from_iter(targets.filter(|&it| self.is_work_queue(it))) {
+            let jobs = deliveries.each_ref().map(|it| Job::of_delivery(bag, it.as_ref()?));
+            self.add_job(bag, Listed::Timer(change.var()), jobs);
+        }
+    }
+
+    fn add_job(&mut self, bag: VarId, listed: Listed, jobs: [Option<Job>; 2]) {
+        let jobs = jobs.map(|job| job.filter(|it| it.stage.state() != State::Ended));
         let key = match jobs[0].or(jobs[1]) {
             None => return,
-            Some(Job { id: "", .. }) => JobKey::Item.at(cell.index).into(),
+            Some(Job { id: "", .. }) => listed.id().into(),
             Some(job) => job.id.into(),
         };
         let describe = |job: Job| {
             Dynamic::Map(vec![
                 ("job".into(), dynamic(&job.payload()).unwrap_or(Dynamic::Nil)),
                 ("state".into(), job.stage.state().word().into()),
-                ("tries".into(), job.tries.into()),
+                ("tries".into(), job.known_tries().into()),
             ])
         };
         let [old, new] = jobs.map(|job| job.map(describe));
         if old != new {
-            self.push(cell, replacement(id, key, old, new));
+            self.push(
+                bag.head(),
+                replacement(id_of(bag, Form::Bag { capacity: 0 }), key, old, new),
+            );
         }
     }
 

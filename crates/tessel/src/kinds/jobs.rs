@@ -58,7 +58,6 @@ impl FromStr for JobCursor {
     }
 }
 
-/// Until an upgrade from format 0.2 is finalised, each of these fails with [`Error::Invalid`].
 impl<T: Serialize + DeserializeOwned> TWorkQueue<T> {
     /// Adds a job, and returns its id. If `options` gives an id that is taken, it does nothing and returns
     /// `None`. Takes a `T` or a `&T`.
@@ -120,7 +119,8 @@ impl<T: Serialize + DeserializeOwned> TWorkQueue<T> {
         })
     }
 
-    /// Gives a ready or delayed job another due time. Returns whether there was one.
+    /// Gives a ready or delayed job another due time. Returns whether there was one. A job that has had its
+    /// last try still goes to the dead letters when it is due.
     pub fn reschedule(
         &self,
         tx: &Tx,
@@ -163,7 +163,10 @@ impl<T: Serialize + DeserializeOwned> TWorkQueue<T> {
         most: usize,
     ) -> impl Future<Output = Attempt<(Vec<JobInfo<T>>, Option<JobCursor>)>> {
         tx.operation("`TWorkQueue::page`", async move {
-            let (jobs, next) = self.core(tx)?.page(&tx.core, state, from.0, most).await?;
+            let (jobs, next) = self
+                .core(tx)?
+                .page(&tx.core, state, from.0, most, SystemTime::now().into())
+                .await?;
             Ok((jobs.into_iter().map(|job| self.typed(tx, job)).collect(), next.map(JobCursor)))
         })
     }

@@ -66,7 +66,7 @@ pub struct Claim<T> {
 }
 
 impl<T> Claim<T> {
-    /// The job's id. It is empty until an upgrade from format 0.2 is finalised.
+    /// The job's id.
     pub fn id(&self) -> &str {
         &self.lease.holds
     }

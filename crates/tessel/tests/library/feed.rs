@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tessel::feed::{Change, Feed, Loss, Op, Options, Transaction};
-use tessel::{Bytes, Dynamic, Error, Tessel, Tx};
+use tessel::{Bytes, Dynamic, Error, JobState, Tessel, Tx};
 
 use crate::support::*;
 
@@ -173,6 +173,67 @@ async fn an_ordered_map_shows_its_entries_and_not_its_trees() {
         told(&drain(&tessel, &feed).await),
         ["ordered-map set 1 2", "ordered-map remove 1 nil"]
     );
+}
+
+#[tokio::test]
+async fn each_transaction_leaves_a_mirror_of_a_work_queue_with_the_jobs_that_pages_give() {
+    let ((tessel, _folder), hour) = (alone().await, Duration::from_secs(3600));
+    let queue = tessel.work_queue::<u8>(1).await.unwrap();
+    let (letters, mut mirror) = (queue.dead_letters::<u8>(), BTreeMap::new());
+    let feed = tessel.feed("it", [queue.clone().erase()]).await.unwrap();
+    let page =
+        async |tx: &Tx, state| queue.page(tx, state, Default::default(), 9).await.map(|it| it.0);
+    let first_delayed =
+        async |tx: &Tx| page(tx, JobState::Delayed).await.map(|it| it[0].id.clone());
+    for step in 0..11 {
+        let body = async |tx: &Tx| match step {
+            0 => queue.put(tx, step),
+            1 | 2 => queue.put_later(tx, step, hour).map(drop),
+            3 => letters.put_later(tx, step, 2 * hour).map(drop),
+            4 => queue.claim(tx, hour).await?.lease.fail(tx, "no", hour).await,
+            5 => letters.push(tx, step).await,
+            6 => queue.submit(tx, step, &Default::default()).await.map(drop),
+            7 => queue.cancel(tx, &first_delayed(tx).await?).await.map(drop),
+            8 => queue.reschedule(tx, &first_delayed(tx).await?, Duration::ZERO).await.map(drop),
+            _ => letters.pop(tx).await.map(drop),
+        };
+        tessel.atomically(body).await.unwrap();
+        let [transaction] = &drain(&tessel, &feed).await[..] else {
+            panic!("step {step} is not one")
+        };
+        for Change { op, key, value, .. } in &transaction.changes {
+            let id = key.as_str().expect("an id is text").to_owned();
+            match op {
+                Op::Put => mirror.insert(id, "ready".to_owned()),
+                Op::Set => mirror.insert(id, value["state"].as_str().unwrap().to_owned()),
+                _ => mirror.remove(&id),
+            };
+        }
+        let mut listed = BTreeMap::new();
+        for state in JobState::LISTED {
+            let jobs = tessel.atomically(async |tx| page(tx, state).await).await.unwrap();
+            listed.extend(jobs.into_iter().map(|job| (job.id, state.word().to_owned())));
+        }
+        assert_eq!(mirror, listed, "after step {step}");
+    }
+}
+
+#[tokio::test]
+async fn a_dead_job_leaves_in_the_transaction_that_pops_its_letter() {
+    let ((tessel, _folder), hour) = (alone().await, Duration::from_secs(3600));
+    let (queue, popped) =
+        (tessel.work_queue::<i64>(1).await.unwrap(), tessel.counter(0).await.unwrap());
+    let kill = async |tx: &Tx| {
+        queue.put(tx, 1)?;
+        queue.claim(tx, hour).await?.lease.fail(tx, "no", hour).await
+    };
+    tessel.atomically(kill).await.unwrap();
+    let feed = tessel.feed("it", [queue.clone().erase(), popped.clone().erase()]).await.unwrap();
+    tessel
+        .atomically(async |tx| popped.add(tx, queue.dead_letters().pop(tx).await?))
+        .await
+        .unwrap();
+    assert_eq!(Vec::from_iter(drain(&tessel, &feed).await.iter().map(|it| it.changes.len())), [2]);
 }
 
 #[tokio::test]

@@ -277,3 +277,162 @@ async fn or_else_reaches_the_last_of_thousands_of_queues() {
     };
     assert_eq!(in_time(tessel.atomically(claim)).await.unwrap().job.unwrap(), 7);
 }
+
+/// A queue whose jobs are the numbers below `count`, each leased for its only try.
+async fn with_leases(tessel: &Tessel, count: u32) -> (Queue, Vec<Lease>) {
+    let (queue, mut leases) = (tessel.work_queue(1).await.unwrap(), Vec::new());
+    for job in 0..count {
+        let options = JobOptions { id: Some(job.to_string()), ..Default::default() };
+        tessel.atomically(async |tx| queue.submit(tx, job, &options).await).await.unwrap();
+        leases.push(claim_later(tessel, &queue, None).await.lease);
+    }
+    (queue, leases)
+}
+
+async fn listed(tessel: &Tessel, queue: &Queue, state: JobState) -> Vec<u32> {
+    tessel.atomically(async |tx| all_jobs(tx, queue, state, 2).await).await.unwrap()
+}
+
+async fn hasten_first(tessel: &Tessel, queue: &Queue, state: JobState) {
+    let hasten = async |tx: &Tx| {
+        let (page, _) = queue.page(tx, state, JobCursor::default(), 1).await?;
+        queue.set_priority(tx, &page[0].id, 5).await
+    };
+    assert!(tessel.atomically(hasten).await.unwrap());
+}
+
+#[tokio::test]
+async fn the_longest_lease_outlasts_a_short_one() {
+    let (tessel, _folder) = alone().await;
+    let (queue, leases) = with_leases(&tessel, 2).await;
+    for (lease, length) in
+        leases.iter().zip([Duration::from_secs(1 << 63), Duration::from_millis(1)])
+    {
+        tessel.atomically(async |tx| lease.extend(tx, length).await).await.unwrap();
+    }
+    let first_to_die = tessel.atomically(async |tx| queue.dead_letters::<u32>().pop(tx).await);
+    assert_eq!(in_time(first_to_die).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn jobs_are_put_off_in_the_order_of_the_body() {
+    let (tessel, _folder) = alone().await;
+    let (queue, leases) = with_leases(&tessel, 2).await;
+    let body = async |tx: &Tx| {
+        queue.put(tx, 7)?;
+        leases[1].put_off(tx, Duration::ZERO).await?;
+        leases[0].put_off(tx, Duration::ZERO).await?;
+        queue.put(tx, 8)
+    };
+    tessel.atomically(body).await.unwrap();
+    assert_eq!(listed(&tessel, &queue, JobState::Ready).await, [7, 1, 0, 8]);
+}
+
+#[tokio::test]
+async fn a_deferred_take_finds_the_letter_of_a_job_that_its_body_has_failed() {
+    let (tessel, _folder) = alone().await;
+    let (queue, leases) = with_leases(&tessel, 1).await;
+    let body = async |tx: &Tx| {
+        leases[0].fail(tx, "no", HOUR).await?;
+        tx.take_later(&[&queue.dead_letters::<u32>()]).await
+    };
+    assert_eq!(in_time(tessel.atomically(body)).await.unwrap().get().unwrap(), 0);
+    assert!(listed(&tessel, &queue, JobState::Dead).await.is_empty());
+}
+
+#[tokio::test]
+async fn rescheduling_gives_no_try_past_the_last() {
+    let (tessel, _folder) = alone().await;
+    let (queue, leases) = with_leases(&tessel, 1).await;
+    tessel.atomically(async |tx| leases[0].put_back(tx, HOUR).await).await.unwrap();
+    for delay in [2 * HOUR, Duration::ZERO] {
+        tessel.atomically(async |tx| queue.reschedule(tx, "0", delay).await).await.unwrap();
+    }
+    assert_eq!(listed(&tessel, &queue, JobState::Dead).await, [0]);
+}
+
+#[tokio::test]
+async fn a_timer_keeps_its_job_and_delivers_it_with_its_new_priority() {
+    let (tessel, _folder) = alone().await;
+    let queue: Queue = tessel.work_queue(1).await.unwrap();
+    let timer = tessel.atomically(async |tx| queue.put_later(tx, 2, HOUR)).await.unwrap();
+    tessel.atomically(async |tx| queue.put(tx, 1)).await.unwrap();
+    hasten_first(&tessel, &queue, JobState::Delayed).await;
+    assert!(
+        tessel.atomically(async |tx| timer.reschedule(tx, Duration::ZERO).await).await.unwrap()
+    );
+    in_time(tessel.atomically(async |tx| tx.check(queue.len(tx).await? == 2))).await.unwrap();
+    let claim = claim_later(&tessel, &queue, None).await;
+    assert_eq!((claim.job.unwrap(), claim.tries), (2, 1));
+}
+
+#[tokio::test]
+async fn a_new_priority_leaves_a_jobs_age_as_it_is() {
+    let (tessel, _folder) = alone().await;
+    let queues: [Queue; 2] =
+        [tessel.work_queue(1).await.unwrap(), tessel.work_queue(1).await.unwrap()];
+    let fill = async |tx: &Tx| {
+        queues[0].put(tx, 1).and(queues[1].submit(tx, 1, &JobOptions::default()).await)
+    };
+    tessel.atomically(fill).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for queue in queues.iter().chain(&queues) {
+        let oldest =
+            async || tessel.atomically(async |tx| queue.counts(tx).await).await.unwrap().oldest;
+        let before = oldest().await;
+        hasten_first(&tessel, queue, JobState::Ready).await;
+        assert!(oldest().await + Duration::from_secs(1) >= before);
+    }
+}
+
+#[tokio::test]
+async fn len_goes_by_the_limit_of_each_job() {
+    let (tessel, _folder) = alone().await;
+    for (limits, claimable) in [([3, 1, 1], 1), ([1, 3, 3], 3)] {
+        let queue: Queue = tessel.work_queue(1).await.unwrap();
+        for limit in limits {
+            let options = JobOptions { group: Some("a".into()), limit, ..Default::default() };
+            tessel.atomically(async |tx| queue.submit(tx, 0, &options).await).await.unwrap();
+        }
+        assert_eq!(tessel.atomically(async |tx| queue.len(tx).await).await.unwrap(), claimable);
+    }
+}
+
+#[tokio::test]
+async fn len_may_be_joined_with_a_submit() {
+    let (tessel, _folder) = alone().await;
+    let (queue, options): (Queue, _) = (tessel.work_queue(1).await.unwrap(), JobOptions::default());
+    let both = async |tx: &Tx| tokio::try_join!(queue.len(tx), queue.submit(tx, 0, &options));
+    assert_eq!(tessel.atomically(both).await.unwrap().0, 1);
+}
+
+#[tokio::test]
+async fn delayed_jobs_of_every_form_are_listed_soonest_first() {
+    let (tessel, _folder) = alone().await;
+    let queue: Queue = tessel.work_queue(1).await.unwrap();
+    let plan = async |tx: &Tx| {
+        for (job, due) in [(4, (SystemTime::now() + 4 * HOUR).into()), (2, (2 * HOUR).into())] {
+            queue.submit(tx, job, &JobOptions { due: Some(due), ..Default::default() }).await?;
+        }
+        queue.put_later(tx, 1, HOUR)?;
+        queue.dead_letters::<u32>().put_later(tx, 3, 3 * HOUR)
+    };
+    tessel.atomically(plan).await.unwrap();
+    assert_eq!(listed(&tessel, &queue, JobState::Delayed).await, [1, 2, 3, 4]);
+}
+
+#[tokio::test]
+async fn a_job_that_is_given_back_can_be_claimed_again_under_its_own_higher_limit() {
+    let (tessel, _folder) = alone().await;
+    let queue: Queue = tessel.work_queue(2).await.unwrap();
+    for limit in [2, 1] {
+        let options = JobOptions { group: Some("a".into()), limit, ..Default::default() };
+        tessel.atomically(async |tx| queue.submit(tx, limit, &options).await).await.unwrap();
+    }
+    let lease = claim_later(&tessel, &queue, None).await.lease;
+    let body = async |tx: &Tx| {
+        lease.put_off(tx, Duration::ZERO).await?;
+        Ok([queue.claim(tx, HOUR).await?, queue.claim(tx, HOUR).await?].map(|it| it.job.unwrap()))
+    };
+    assert_eq!(in_time(tessel.atomically(body)).await.unwrap(), [1, 2]);
+}

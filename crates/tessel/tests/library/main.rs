@@ -11,6 +11,7 @@ mod errors;
 mod faults;
 mod feed;
 mod guesses;
+mod job_model;
 mod jobs;
 mod keys;
 mod kinds;

@@ -5,9 +5,10 @@ use std::rc::Rc;
 
 use tessel_sim::check::jobs::{FIRST_JOB, FOR_EVER, JobEvent, replay};
 use tessel_sim::{Hardware, rules};
-use tessel_wire::jobs::{Cursor, NO_RECORDS, State, with_tries};
+use tessel_wire::jobs::{Cursor, Listed, State, with_tries};
+use tessel_wire::reclaim::Residence;
 use tessel_wire::{Delivery, Due, Format, Timestamp, Value};
-use tessel_worker::{Error, JobOptions, Lease, Stop, Tx, WorkQueue};
+use tessel_worker::{JobOptions, Lease, Stop, Tx, WorkQueue};
 
 use super::*;
 
@@ -88,19 +89,55 @@ fn a_body_whose_finish_has_succeeded_never_sees_the_job_done_already() {
 }
 
 #[test]
-fn a_queue_of_format_0_2_works_as_it_did_and_refuses_what_is_new() {
-    let (mut world, queue) = queue_in(Format::V0_2);
-    transact(&mut world, async move |tx| queue.put(tx, &job(1)));
-    let first = transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).lease;
-    let refusals = transact(&mut world, async move |tx| {
-        let submitted = queue.submit(tx, &job(2), &JobOptions::default()).await.map(drop);
-        Ok([submitted, queue.counts(tx).await.map(drop), first.put_off(tx, HOUR.into()).await])
-    });
-    assert_eq!(refusals, [(); 3].map(|()| Err(Error::Invalid(NO_RECORDS.into()).into())));
-    transact(&mut world, async move |tx| first.put_back(tx, ms(10)).await);
-    assert_eq!(transact(&mut world, async move |tx| queue.claim(tx, ms(10)).await).tries, 2);
+#[should_panic(expected = "the job never reached the dead letters")]
+fn known_issue_a_lease_runs_out_though_only_its_queues_dead_letters_can_be_reached() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
     let letters = Items::Queue(queue.dead_letters());
-    assert_eq!(transact(&mut world, async move |tx| tx.pop(letters).await), job(1));
+    transact(&mut world, async move |tx| {
+        queue.put(tx, &job(1))?;
+        queue.claim(tx, HOUR).await?.lease.put_back(tx, Duration::ZERO).await?;
+        queue.claim(tx, HOUR / 6).await?;
+        tx.write(A.var.at(100), Value::new(b"", vec![letters.var()]))
+    });
+    world.run_for(HOUR / 3);
+    assert_eq!(world.residence(queue.ready()), Residence::Gone);
+    let dead = transact(&mut world, async move |tx| tx.len(letters).await);
+    assert_eq!(dead, 1, "the job never reached the dead letters");
+}
+
+#[test]
+#[should_panic(expected = "the extensions logged their jobs again")]
+fn known_issue_extending_leases_logs_little_however_large_their_jobs_are() {
+    let ((mut world, queue), large) = (queue_in(Format::NEWEST), 20_000);
+    let leases = [(); 4].map(|()| {
+        transact(&mut world, async move |tx| {
+            queue.put(tx, &Value::from(&vec![1; large][..]))?;
+            Ok(queue.claim(tx, HOUR).await?.lease)
+        })
+    });
+    world.run_for(ms(1000));
+    let largest = Rc::new(Cell::new(0));
+    let witness = largest.clone();
+    world.hold(move |packet| {
+        witness.set(witness.get().max(tessel_wire::frame::encode(&packet.message).len()));
+        false
+    });
+    transact(&mut world, async move |tx| {
+        for lease in leases {
+            lease.extend(tx, HOUR).await?;
+        }
+        Ok(())
+    });
+    assert!(largest.get() < large, "the extensions logged their jobs again");
+}
+
+#[test]
+fn a_timers_job_is_given_no_priority_until_format_0_4_is_in_use() {
+    let (mut world, queue) = queue_in(Format::V0_3);
+    let timer = transact(&mut world, async move |tx| queue.put_later(tx, &job(1), HOUR.into()));
+    let id = Listed::Timer(timer).id();
+    let changed = transact(&mut world, async move |tx| Ok(queue.set_priority(tx, &id, 1).await));
+    assert!(matches!(changed, Err(Stop::Error(tessel_worker::Error::Invalid(_)))), "{changed:?}");
 }
 
 #[test]
@@ -119,7 +156,8 @@ fn a_client_of_0_2_claims_jobs_that_have_options_and_its_leases_gain_the_new_ste
     }
     let ((first, put_off), (second, failed)) =
         (claim_as_0_2(&mut world, queue, false), claim_as_0_2(&mut world, queue, true));
-    assert_eq!(([first, second], counts(&mut world, queue)), ([3, 2], [1, 0, 2, 0]));
+    // Its lease for a last try is stored exactly as a delayed dead letter is.
+    assert_eq!(([first, second], counts(&mut world, queue)), ([3, 2], [1, 1, 1, 0]));
     transact(&mut world, async move |tx| {
         put_off.put_off(tx, HOUR.into()).await?;
         failed.fail(tx, "jammed", HOUR).await
@@ -128,8 +166,9 @@ fn a_client_of_0_2_claims_jobs_that_have_options_and_its_leases_gain_the_new_ste
     for (state, expected) in
         [(State::Delayed, (job(3), None)), (State::Dead, (job(2), Some("jammed".into())))]
     {
-        let (mut page, _) =
-            transact(&mut world, async move |tx| queue.page(tx, state, Cursor::Start, 9).await);
+        let (mut page, _) = transact(&mut world, async move |tx| {
+            queue.page(tx, state, Cursor::Start, 9, Default::default()).await
+        });
         assert_eq!(page.pop().map(|it| (it.job, it.reason)), Some(expected));
     }
 }
@@ -145,8 +184,9 @@ fn jobs_with_no_record_are_listed_and_changed_by_their_ids() {
     let (_, lease) = claim_as_0_2(&mut world, queue, false);
     assert_eq!(counts(&mut world, queue), [2, 1, 1, 1]);
     let [ready, delayed, leased, dead] = State::LISTED.map(|state| {
-        let (mut page, _) =
-            transact(&mut world, async move |tx| queue.page(tx, state, Cursor::Start, 9).await);
+        let (mut page, _) = transact(&mut world, async move |tx| {
+            queue.page(tx, state, Cursor::Start, 9, Default::default()).await
+        });
         page.pop().unwrap().id
     });
     let expected = [(job(3), delayed.clone()), (job(2), ready.clone())];
@@ -272,8 +312,9 @@ fn a_backup_has_an_undecided_job_before_those_of_later_commits() {
 fn a_snapshot_lists_undecided_jobs_as_the_leader_does() {
     let agrees = |shape: u8| {
         let (mut world, queue) = queue_in(Format::NEWEST);
-        let ready =
-            async move |tx: &Tx| Ok(queue.page(tx, State::Ready, Cursor::Start, 9).await?.0);
+        let ready = async move |tx: &Tx| {
+            Ok(queue.page(tx, State::Ready, Cursor::Start, 9, Default::default()).await?.0)
+        };
         let add = |world: &mut World, number: u8| {
             transact(world, async move |tx| {
                 if shape >> number & 1 == 1 {

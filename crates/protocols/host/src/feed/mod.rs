@@ -214,8 +214,7 @@ impl Leader {
         for entry in backlog.entries_from(next) {
             match (entry, entries.last_mut()) {
                 _ if bytes >= PAGE_BYTES => break,
-                (Entry::Change(it), _)
-                    if vars.is_some_and(|all| all.binary_search(&it.var()).is_err()) => {}
+                (Entry::Change(it), _) if vars.is_some_and(|all| !it.concerns(all)) => {}
                 // No other part is joined to one that has a single participant.
                 (
                     Entry::Part(_),

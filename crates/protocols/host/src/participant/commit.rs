@@ -10,11 +10,9 @@ use std::sync::Arc;
 
 use tessel_base::Rule;
 use tessel_shapes::Effect;
-use tessel_state::{Items, Variable};
 use tessel_wire::deferred::{Returned, Returns};
 use tessel_wire::feed::Edit;
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::jobs::bag_of;
 use tessel_wire::log::{Arrival, Mutation, Outcome};
 use tessel_wire::{Key, Shape, Timestamp, Write};
 
@@ -195,6 +193,7 @@ impl Participant {
     ) {
         if !self.write_job(write, jobs, changed, step) {
             changed.extend(self.write(write, timestamp, jobs, step));
+            self.follow_letter(write, jobs, changed, step);
         }
     }
 
@@ -224,13 +223,6 @@ impl Participant {
         if let Write::Take(item) = write {
             let is_there = variable.version(item.index) != Timestamp::NEVER;
             assert!(is_there || !Rule::all_kept(), "an item is taken at most once");
-            if variable.items().is_some_and(Items::is_queue)
-                && let Some(of_bag) =
-                    step.state().variable(bag_of(key.var)).and_then(Variable::jobs)
-                && of_bag.order().dead().contains_key(&item.index)
-            {
-                self.letters_taken.insert(bag_of(key.var));
-            }
         }
         let targets = variable.timer().map(|old| [old.refs(), cell.content.refs()]);
         let targets = targets.map(|both| both.map(|refs| refs.first().copied()));

@@ -55,9 +55,14 @@ impl<'a> Transition<'a> {
         if old == new { [None; 2] } else { [old, new] }
     }
 
-    /// Whether it may make a job claimable.
+    /// Whether it may make a job claimable. A ready job may have held back some that have higher limits.
     fn may_offer(&self) -> bool {
-        self.new.is_some_and(|job| job.stage == Stage::Ready) || self.places()[0].is_some()
+        let makes_way =
+            self.old.is_some_and(|job| job.stage == Stage::Ready && !job.group.is_empty())
+                && self.places()[1].is_none();
+        makes_way
+            || self.new.is_some_and(|job| job.stage == Stage::Ready)
+            || self.places()[0].is_some()
     }
 
     /// Whether it may change what a claim gets.
@@ -145,9 +150,13 @@ impl Preview<'_> {
             }
             let [freed, taken] = transition.places();
             freed.inspect(|&group| groups.entry((var, group)).or_default().freed += 1);
-            if let Some((group, job)) = taken.zip(transition.new) {
-                let places = groups.entry((var, group)).or_default();
-                (places.taken, places.limit) = (places.taken + 1, places.limit.max(job.limit));
+            taken.inspect(|&group| groups.entry((var, group)).or_default().taken += 1);
+            // A job that was out already may have been given back and claimed again, under its own limit.
+            let is_claimed =
+                |job: &Job| job.stage.is_out() && !job.group.is_empty() && key == transition.key;
+            if let Some(job) = transition.new.filter(is_claimed) {
+                let places = groups.entry((var, job.group)).or_default();
+                places.limit = places.limit.max(job.limit);
             }
         }
         let own = accesses[first..].iter().filter(|it| it.access == Access::WRITE);

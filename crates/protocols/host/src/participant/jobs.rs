@@ -3,6 +3,9 @@
 //! The leader turns each write into plain assignments of cells, so followers evaluate nothing.
 //!
 //! - A job's place is the timestamp of its commit, however late the decision reaches this host.
+//! - Jobs die, and are put off, in the order of the part's writes.
+//! - A dead letter and its job's record come and go in one commit. Whoever reads that record reads the dead
+//!   letters too, so a push or a pop needs no access to it.
 //! - A part gives one version to all that it changes in a queue. That is above every version there.
 //! - After each part, the head is the number of jobs that can be claimed.
 //! - A stage ends by a commit of the leader's own, as a timer [fires](super::firing). So a lease is either
@@ -12,7 +15,7 @@ use tessel_shapes::Jobs;
 use tessel_state::{State, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Key, Timestamp, Value, VarId, Write};
+use tessel_wire::{Content, Format, Key, Timestamp, Value, VarId, Write};
 
 use super::job_access::Transition;
 use super::{Participant, View};
@@ -31,6 +34,8 @@ pub struct JobWrites {
     timestamp: Timestamp,
     version: Timestamp,
     opened: Vec<Opened>,
+    /// The highest number that a job has been given within the commit.
+    last_number: u32,
     /// The queues that the part puts plain items in, and that a later commit has changed already.
     overtaken: Vec<VarId>,
 }
@@ -39,9 +44,41 @@ fn jobs_of(var: VarId, state: &State) -> Option<&Jobs> {
     state.variable(var)?.jobs()
 }
 
+/// Whether `bag` is that of a work queue, and is in memory.
+pub(super) fn is_work_queue(bag: VarId, state: &State) -> bool {
+    let has_root =
+        || state.cell(root_of(bag).head()).is_some_and(|it| it.content == root_content(bag));
+    let items = state.variable(bag).and_then(Variable::items);
+    items.is_some_and(|it| it.has_jobs() || (it.may_have_jobs() && has_root()))
+}
+
+/// Where a job that the host gives this `id` can be stored.
+fn free_slot(bag: VarId, id: &str, state: &State) -> Option<Key> {
+    let jobs = state.variable(bag)?.items()?.jobs();
+    JobKey::slots(id).into_iter().find(|&slot| jobs.job(slot).is_none()).map(|slot| bag.at(slot))
+}
+
+/// The write to a record that goes with `write`, if that has just pushed or popped a dead letter.
+fn record_for_letter(write: &Write, state: &State) -> Option<(Key, Value)> {
+    match *write {
+        Write::Take(letter) => {
+            let bag = bag_of(letter.var);
+            let index = *jobs_of(bag, state)?.order().dead().get(&letter.index)?;
+            Some((bag.at(index), Value::default()))
+        }
+        Write::Put(letters, ref letter) if is_work_queue(bag_of(letters), state) => {
+            let index = state.variable(letters)?.items()?.items.get_max()?.0;
+            let id = Listed::Letter(index).id();
+            let job = Job { id: &id, ..Job::of_letter(index, letter) };
+            Some((free_slot(bag_of(letters), &id, state)?, job.to_value()))
+        }
+        _ => None,
+    }
+}
+
 impl JobWrites {
     pub fn new(timestamp: Timestamp, version: Timestamp) -> Self {
-        Self { timestamp, version, opened: Vec::new(), overtaken: Vec::new() }
+        Self { timestamp, version, opened: Vec::new(), last_number: 0, overtaken: Vec::new() }
     }
 
     /// Finds the work queues in which a decided part's plain items would come after later commits' jobs.
@@ -107,6 +144,19 @@ impl Participant {
         true
     }
 
+    /// Keeps the records of dead jobs in step with a `write` that has been applied.
+    pub(super) fn follow_letter(
+        &mut self,
+        write: &Write,
+        writes: &mut JobWrites,
+        changed: &mut Vec<Key>,
+        step: &mut Step,
+    ) {
+        if let Some((key, record)) = record_for_letter(write, step.state()) {
+            self.change_job(key, &record, writes, changed, step);
+        }
+    }
+
     fn change_job(
         &mut self,
         written: Key,
@@ -123,16 +173,25 @@ impl Participant {
         };
         queue.changes_head |= transition.changes_head();
         let (key, leases, mut new) = (transition.key, transition.leases(), transition.new);
-        let mut letter = None;
+        let (version, letters, mut letter) = (queue.version, dead_letters_of(var), None);
+        let items = step.state().variable(letters).and_then(Variable::items);
+        // The part may have changed a dead job, and popped its letter too.
+        let is_taken = |index| items.is_some_and(|it| !it.items.contains_key(&index));
+        new.take_if(|job| matches!(job.stage, Stage::Dead { letter: at @ 1.. } if is_taken(at)));
         if let Some(job) = &mut new {
+            let has_ages = self.timer_clocks.format() >= Format::V0_4;
+            job.ready_since = jobs.ready_since(key.index, job).filter(|_| has_ages);
+            if job.place.0 == Timestamp::NEVER {
+                // A worker numbers only the records that it writes itself.
+                job.place.1 =
+                    if key == written { job.place.1 } else { writes.last_number.saturating_add(1) };
+                writes.last_number = writes.last_number.max(job.place.1);
+            }
             let by_timestamp = rules::JobsArePlacedByTimestamp.kept();
-            *job = job.placed_at(if by_timestamp { timestamp } else { queue.version });
+            *job = job.placed_at(if by_timestamp { timestamp } else { version });
             self.timer_clocks.start_stage(&mut job.stage);
-            let letters = dead_letters_of(var);
-            if transition.dies()
-                && let Some(items) = step.state().variable(letters).and_then(Variable::items)
-            {
-                job.stage = Stage::Dead { letter: queue.version.max(items.head.version.next()).0 };
+            if let Some(items) = items.filter(|_| transition.dies()) {
+                job.stage = Stage::Dead { letter: version.max(items.head.version.next()).0 };
                 letter = Some(Write::Put(letters, job.payload()));
             }
         }
@@ -140,7 +199,6 @@ impl Participant {
         if new.is_none() && JobKey::of(key.index) == JobKey::Named {
             self.purger.on_emptied(var);
         }
-        let version = queue.version;
         changed.extend(letter.and_then(|put| self.write(&put, version, writes, step)));
         set(key, Content::Value(record), version, step);
         changed.push(key);
@@ -190,18 +248,19 @@ impl Participant {
     }
 
     /// The writes that end at most `most` of a queue's stages that are over. They leave out the jobs that
-    /// are not `is_free`, and the result says whether there were any.
+    /// are not `is_free`.
     pub fn lapses(
         &self,
         var: VarId,
         most: usize,
         is_free: impl Fn(Key) -> bool,
         View { state, .. }: View,
-    ) -> (Vec<Write>, bool) {
-        let Some(jobs) = jobs_of(var, state) else { return (Vec::new(), false) };
+    ) -> Vec<Write> {
+        let Some(jobs) = jobs_of(var, state) else { return Vec::new() };
         let (order, now) = (jobs.order(), self.timer_clocks.readings());
         let letters = state.variable(dead_letters_of(var)).and_then(Variable::items);
         let first_letter = letters.and_then(|it| it.items.get_min()).map_or(u64::MAX, |it| it.0);
+        // Release 0.3 left a record behind when its letter was popped.
         let taken = order.dead().range(..first_letter).map(|(_, &index)| (index, true));
         // Leases go first, so that a mass of delayed jobs does not keep a dead worker's job out.
         let due = TimerClock::ALL.into_iter().rev().flat_map(|clock| {
@@ -209,7 +268,7 @@ impl Participant {
             let now_us = if is_started { now.of(clock) } else { u64::MAX };
             order.due(clock, now_us).map(move |index| (index, is_started))
         });
-        let (mut writes, mut bytes, mut is_held_up) = (Vec::new(), 0, false);
+        let (mut writes, mut bytes) = (Vec::new(), 0);
         for (index, is_over) in due.chain(taken) {
             let job = jobs.job(index).expect("the order follows the records");
             let mut keys = [index].into_iter().chain(job.stage.lease());
@@ -219,23 +278,19 @@ impl Participant {
                 let new = if is_over { job.lapsed() } else { Some(job) };
                 writes.push(Write::Job(var.at(index), new.map(Job::to_value).unwrap_or_default()));
                 bytes += job.bytes.len();
-            } else {
-                is_held_up = true;
             }
         }
-        (writes, is_held_up)
+        writes
     }
 }
 
 /// The write that delivers a timer's `item`, if that is a new job for the work queue with this `bag`. As a plain
 /// item, the job would lose the id under which it has been listed.
 pub(super) fn job_of_timer(timer: VarId, bag: VarId, item: &Value, state: &State) -> Option<Write> {
-    let is_work_queue = state.cell(root_of(bag).head())?.content == root_content(bag);
-    let id = is_work_queue.then(|| Listed::Timer(timer).id())?;
+    let id = is_work_queue(bag, state).then(|| Listed::Timer(timer).id())?;
     let job = Job { id: &id, ..Job::of_item(Timestamp::NEVER.0, item) };
-    let jobs = state.variable(bag)?.items().filter(|it| it.may_have_jobs())?.jobs();
-    let slot = JobKey::slots(&id).into_iter().find(|&slot| jobs.job(slot).is_none())?;
-    (job.tries == 0).then(|| Write::Job(bag.at(slot), job.to_value()))
+    let slot = free_slot(bag, &id, state)?;
+    (job.tries == 0).then(|| Write::Job(slot, job.to_value()))
 }
 
 /// The writes that turn a ready job into a plain item, which is all that a client of format 0.2 can claim.

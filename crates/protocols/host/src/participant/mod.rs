@@ -48,14 +48,14 @@ mod timer_clocks;
 mod validate;
 mod vote;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tessel_base::Time;
 use tessel_state::{Position, State};
 use tessel_wire::capacity::Shortage;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, VarId};
+use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
@@ -118,8 +118,6 @@ pub struct Participant {
     dooms: Dooms,
     enrolments: Enrolments,
     purger: Purger,
-    /// The work queues that may still have the records of dead letters which have been taken.
-    pub letters_taken: BTreeSet<VarId>,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -160,7 +158,6 @@ impl Participant {
             dooms: Dooms::default(),
             enrolments: Enrolments::default(),
             purger: Purger::new(&State::default()),
-            letters_taken: BTreeSet::new(),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             keep_fences_until: step.now,

@@ -2,13 +2,17 @@
 //! applied, so they change no version and wake no one.
 //!
 //! The order counts, in a bag too. A consumer that puts an item back expects to get another one next.
+//! A dead letter that is put back is a new job with a new id, so that is always a change.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_state::{State, Variable};
 use tessel_wire::deferred::Returned;
 use tessel_wire::host::Proposal;
+use tessel_wire::jobs::bag_of;
 use tessel_wire::{Value, VarId, Write};
+
+use super::jobs::is_work_queue;
 
 /// The most items that are compared, besides those that a commit has put.
 const MAX_COMPARED: usize = 1024;
@@ -77,7 +81,9 @@ impl Traffic<'_> {
         let kept = items.items.range(first..).filter(|(index, _)| !self.taken.contains(index));
         let after = kept.map(|(_, item)| item).chain(self.put.iter().copied());
         let before = items.items.range(first..).map(|(_, item)| item);
-        self.taken.len() == self.put.len() && before.take(self.put.len() + MAX_COMPARED).eq(after)
+        !is_work_queue(bag_of(var), state)
+            && self.taken.len() == self.put.len()
+            && before.take(self.put.len() + MAX_COMPARED).eq(after)
     }
 }
 

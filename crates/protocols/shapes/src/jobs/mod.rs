@@ -17,7 +17,7 @@ mod turns;
 use std::iter::once;
 use std::sync::LazyLock;
 
-use tessel_wire::jobs::{Job, JobKey, TALLY};
+use tessel_wire::jobs::{Job, JobKey, Stage, TALLY};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Shape, Timestamp, Value, VarId};
 
@@ -69,6 +69,17 @@ impl Jobs {
     /// The job whose record is at `index`.
     pub fn job(&self, index: u64) -> Option<Job<'_>> {
         Job::of(value_of(self.cell(index)?)?)
+    }
+
+    /// Since when a job has been ready, if it was so before `new` is written at `index`, and stays so.
+    pub fn ready_since(&self, index: u64, new: &Job) -> Option<Timestamp> {
+        (new.stage == Stage::Ready).then_some(())?;
+        let Some(old) = self.job(index) else {
+            let was_plain_item = index == JobKey::Generated.at(new.place.0.0);
+            return was_plain_item.then_some(new.place.0);
+        };
+        ((old.stage, old.place, old.tries) == (new.stage, new.place, new.tries))
+            .then_some(old.ready_since.unwrap_or(self.cell(index)?.version))
     }
 
     /// The index of the job that this lease is on, if it is held.

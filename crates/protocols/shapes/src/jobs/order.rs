@@ -84,8 +84,7 @@ impl Group {
 
     /// Its turn, and how many of its jobs can be claimed, unless none can.
     fn turn(&self, index: u64) -> Option<(Turn, u64)> {
-        let (first, limit) = self.ready.first()?;
-        let room = u64::from(limit).saturating_sub(self.out()).min(self.ready.len() as u64);
+        let (first, room) = (self.ready.first()?.0, self.ready.claimable(self.out()));
         (room > 0).then(|| (Turn::new(index, first, self.served), room))
     }
 
@@ -118,6 +117,8 @@ pub struct Order {
     ready_since: OrdMap<u64, u64>,
     /// The delayed and leased jobs on each clock.
     due: [Deadlines; TimerClock::ALL.len()],
+    /// The delayed jobs on every clock, by the time at which each is expected.
+    delayed: Deadlines,
     /// The ended jobs that are on the clock for delays.
     remembered: Deadlines,
     /// The index of each dead job's record, by that of its letter.
@@ -177,12 +178,16 @@ impl Order {
         count(&mut self.counts[stage.state() as usize]);
         match stage {
             Stage::Ready => {
-                let span = version.0 / AGE_STEP_US;
+                let span = job.ready_since.map_or(version, |it| it.min(version)).0 / AGE_STEP_US;
                 let ready = self.ready_since.entry(span).or_default();
                 count(ready);
                 if *ready == 0 {
                     self.ready_since.remove(&span);
                 }
+            }
+            Stage::Delayed { due, .. } => {
+                let entry = (due.listed_us(), job.rank(index));
+                _ = if is_added { self.delayed.insert(entry) } else { self.delayed.remove(&entry) };
             }
             Stage::Dead { letter } if is_added => _ = self.dead.insert(letter, index),
             Stage::Dead { letter } => _ = self.dead.remove(&letter),
@@ -248,7 +253,18 @@ impl Order {
         })
     }
 
-    /// The same for the delayed or leased records on a clock, soonest first.
+    /// The same for the delayed records, soonest first.
+    pub fn delayed_from(&self, from: Cursor) -> impl Iterator<Item = (Cursor, u64)> {
+        let first = match from {
+            Cursor::Due(_, at_us, rank) => Some((at_us, rank)),
+            Cursor::Timer(_, at_us, ..) => at_us.checked_add(1).map(|next| (next, FIRST)),
+            _ => Some((0, FIRST)),
+        };
+        let rest = first.into_iter().flat_map(|it| self.delayed.range(it..));
+        rest.map(|&(at_us, rank)| (Cursor::Due(0, at_us, rank), rank.index))
+    }
+
+    /// The same for all the records on one clock.
     pub fn due_from(&self, clock: TimerClock, from: Cursor) -> impl Iterator<Item = (Cursor, u64)> {
         let number = clock as u8;
         let first = match from.max(Cursor::Due(number, 0, FIRST)) {

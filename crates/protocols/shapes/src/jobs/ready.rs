@@ -19,12 +19,18 @@ type Entry = (Rank, u32);
 struct Chunk {
     /// A copy of the first of `jobs`, of which there is at least one.
     first: Entry,
+    /// The lowest limit among `jobs`.
+    least: u32,
     jobs: Arc<VecDeque<Entry>>,
+}
+
+fn least_limit(jobs: &VecDeque<Entry>) -> u32 {
+    jobs.iter().fold(u32::MAX, |least, job| least.min(job.1))
 }
 
 impl Chunk {
     fn new(jobs: VecDeque<Entry>) -> Self {
-        Self { first: jobs[0], jobs: jobs.into() }
+        Self { first: jobs[0], least: least_limit(&jobs), jobs: jobs.into() }
     }
 
     /// How many of its jobs are before `rank`.
@@ -59,6 +65,21 @@ impl Ready {
         self.chunks.front().map(|chunk| chunk.first)
     }
 
+    /// How many could be claimed in a row while `out` others are out. Each goes by its own limit.
+    pub fn claimable(&self, out: u64) -> u64 {
+        let mut all_out = out;
+        for chunk in self.chunks.iter() {
+            let is_held_back = |(job, out): (&Entry, u64)| u64::from(job.1) <= out;
+            if all_out + chunk.jobs.len() as u64 > chunk.least.into()
+                && let Some(place) = chunk.jobs.iter().zip(all_out..).position(is_held_back)
+            {
+                return all_out + place as u64 - out;
+            }
+            all_out += chunk.jobs.len() as u64;
+        }
+        all_out - out
+    }
+
     /// The jobs from `rank` on, in order.
     pub fn iter_from(&self, rank: Rank) -> impl Iterator<Item = Entry> {
         let chunks = self.chunks.range(self.chunk_for(rank)..);
@@ -85,7 +106,7 @@ impl Ready {
         let (place, jobs) = (chunk.place_of(new.0), Arc::make_mut(&mut chunk.jobs));
         if jobs.len() < CHUNK_JOBS {
             jobs.insert(place, new);
-            chunk.first = chunk.first.min(new);
+            (chunk.first, chunk.least) = (chunk.first.min(new), chunk.least.min(new.1));
             return;
         }
         let mut rest = jobs.split_off(place.max(CHUNK_JOBS / 2));
@@ -94,7 +115,7 @@ impl Ready {
         } else {
             jobs.insert(place, new)
         }
-        chunk.first = jobs[0];
+        (chunk.first, chunk.least) = (jobs[0], least_limit(jobs));
         // Otherwise jobs that come in descending order would each get a chunk of their own.
         if chunks.get(at + 1).is_some_and(|next| next.jobs.len() < CHUNK_JOBS / 2) {
             rest.extend(chunks.remove(at + 1).iter().flat_map(|next| next.jobs.iter()));
@@ -108,7 +129,11 @@ impl Ready {
         let (at, chunks) = (self.chunk_for(rank), Arc::make_mut(&mut self.chunks));
         let chunk = &mut chunks[at];
         let (place, jobs) = (chunk.place_of(rank), Arc::make_mut(&mut chunk.jobs));
-        assert_eq!(jobs.remove(place).map(|it| it.0), Some(rank), "the order follows the records");
+        let (_, limit) =
+            jobs.remove(place).filter(|it| it.0 == rank).expect("the order follows the records");
+        if limit == chunk.least && jobs.iter().all(|job| job.1 != limit) {
+            chunk.least = least_limit(jobs);
+        }
         if jobs.len() < jobs.capacity() / 8 {
             jobs.shrink_to(2 * jobs.len());
         }
@@ -149,6 +174,9 @@ mod tests {
             }
             for (ready, model, job) in clones {
                 prop_assert_eq!((ready.len(), ready.first()), (model.len(), model.first().copied()));
+                let out = job.0.index / 8;
+                let fit = model.iter().zip(out..).take_while(|(job, out)| *out < job.1.into());
+                prop_assert_eq!(ready.claimable(out), fit.count() as u64);
                 prop_assert!(ready.iter_from(job.0).eq(model.range(job..).copied()));
             }
         }

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tessel_wire::deferred::{MAX_STEPS, Update};
-use tessel_wire::jobs::{Ending, JobKey};
+use tessel_wire::jobs::{Ending, JobKey, bag_of};
 use tessel_wire::{HostId, Key, VarId};
 
 pub use self::later::Later;
@@ -189,6 +189,7 @@ impl Attempt {
                         && supplies
                             .iter()
                             .all(|it| is_fresh(it.var().head()) && only_finishes(it.var()))
+                        && !supplies.iter().any(|it| self.changes.has_job_writes(bag_of(it.var())))
                 }
             }
             && deferred.operations().all(joins)

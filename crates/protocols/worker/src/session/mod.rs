@@ -75,8 +75,8 @@ pub struct Session {
     pub node_format: Format,
     /// The first of the guard of the session's last claim, if that seemed to have a backlog.
     pub stocked_guard: Option<VarId>,
-    /// Whether the cluster is known to have a format with records of jobs.
-    pub has_job_records: bool,
+    /// A format that the cluster is known to have reached.
+    pub format: Option<tessel_wire::Format>,
     /// Whether the cluster is known to use a format that has snapshots.
     pub has_snapshots: bool,
     closed: bool,
@@ -135,7 +135,7 @@ impl Session {
             welcome: None,
             node_format: Format::NEWEST,
             stocked_guard: None,
-            has_job_records: false,
+            format: None,
             has_snapshots: false,
             closed: false,
             refuses_calls: false,

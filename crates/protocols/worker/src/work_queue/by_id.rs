@@ -7,10 +7,11 @@
 //! | `#dead-` and a number | the dead letter with that index |
 //! | `#timer-` and two numbers | the item of that timer |
 //!
-//! A job that has no record is given one when it is changed, and keeps its id.
+//! A job that has no record is given one when it is changed, and keeps its id. But a timer keeps its job
+//! for as long as that is delayed, so that the timer can still cancel or reschedule it.
 
 use tessel_wire::jobs::*;
-use tessel_wire::{Delivery, Due, Key, Value};
+use tessel_wire::{Delivery, Due, Format, Key, Value};
 
 use super::{JobInfo, WorkQueue};
 use crate::attempt::{Attempt, Halt, each};
@@ -51,7 +52,7 @@ impl Attempt {
         let letters = Items::Queue(queue.dead_letters());
         let popped = &self.stored_items(letters)[..self.changes.traffic(letters).stored_taken];
         popped.last().is_some_and(|last| index <= last.0)
-            || self.changes.cell(letters.var().at(index)).is_some()
+            || self.has_removed(letters.var().at(index))
     }
 
     /// The record at `key`. That of a dead letter which has been taken only waits to be dropped.
@@ -130,22 +131,25 @@ impl Attempt {
         old: &Located,
         new: Option<Job>,
     ) -> Result<(), Error> {
+        let was = Job::of(&old.record).expect("only a job is located");
+        if new == Some(was) {
+            return Ok(());
+        }
         self.job_use.runs.remove(&queue.ready());
         match old.holder {
             Some(item) if item.var == queue.ready() => self.store_job(item, None),
-            Some(timer) => self.write(timer, Value::default())?,
+            Some(timer) => match new.and_then(|job| job.to_delivery(queue.ready())) {
+                Some(delivery) => return self.write(timer, delivery.to_cell()),
+                None => self.write(timer, Value::default())?,
+            },
             None => {}
         }
-        if let Some(was @ Stage::Dead { letter: index @ 1.. }) =
-            Job::of(&old.record).map(|it| it.stage)
-            && new.is_none_or(|job| job.stage != was)
+        if let Stage::Dead { letter: index @ 1.. } = was.stage
+            && new.is_none_or(|job| job.stage != was.stage)
         {
             self.store_job(queue.dead_letters().at(index), None);
         }
-        match new {
-            Some(job) if job.place == Default::default() => self.add_job(old.key, job),
-            _ => self.store_job(old.key, new),
-        }
+        self.step_job(self.changes.moment(), old.key, &was, new);
         Ok(())
     }
 }
@@ -153,7 +157,6 @@ impl Attempt {
 impl WorkQueue {
     /// The job with this id, if the queue has it or remembers it.
     pub async fn job(self, tx: &Tx, id: &str) -> Result<Option<JobInfo>, Stop> {
-        tx.require_job_records().await?;
         let found = tx.run(|attempt| attempt.locate(self, id)).await?;
         Ok(found.and_then(|it| JobInfo::of(Listed::At(it.key.index), &it.record)))
     }
@@ -163,11 +166,24 @@ impl WorkQueue {
         self.change(tx, id, |job| (job.stage.state() != State::Ended).then(|| job.ended())).await
     }
 
-    /// Gives a job another priority. Returns false if it has ended, or if a timer is its lease.
+    /// Gives a job another priority. Returns false if it has ended, or if a timer holds it as a lease or for
+    /// the dead letters.
     pub async fn set_priority(self, tx: &Tx, id: &str, priority: i32) -> Result<bool, Stop> {
+        if let Some(Listed::Timer(timer)) = Listed::parse(id, self.ready())
+            && let Some(found) = tx.run(|attempt| attempt.locate(self, id)).await?
+            && found.holder == Some(timer.head())
+        {
+            let stage = Job::of(&found.record).map(|job| job.stage);
+            if !matches!(stage, Some(Stage::Delayed { dies: false, .. })) {
+                return Ok(false);
+            } else if !tx.has_format(Format::V0_4).await? {
+                let why = "a job from `put_later` can be given a priority only in format 0.4; upgrade \
+                           every node, and run `tessel upgrade finalise`";
+                return Err(Error::Invalid(why.into()).into());
+            }
+        }
         self.change(tx, id, |job| {
-            let can_change = job.stage.state() != State::Ended && job.stage.lease() != Some(0);
-            can_change.then_some(Some(Job { priority, ..job }))
+            (job.stage.state() != State::Ended).then_some(Some(Job { priority, ..job }))
         })
         .await
     }
@@ -175,9 +191,7 @@ impl WorkQueue {
     /// Gives a ready or delayed job another due time. Returns whether it was one.
     pub async fn reschedule(self, tx: &Tx, id: &str, due: Due) -> Result<bool, Stop> {
         self.change(tx, id, |job| {
-            let stage = Stage::waiting(due.into(), job.stage.is_out());
-            matches!(job.stage.state(), State::Ready | State::Delayed)
-                .then_some(Some(Job { stage, ..job }))
+            Some(Some(Job { stage: job.stage.rescheduled(due.into())?, ..job }))
         })
         .await
     }
@@ -198,7 +212,7 @@ impl WorkQueue {
         id: &str,
         change: impl Fn(Job) -> Option<Option<Job>>,
     ) -> Result<bool, Stop> {
-        tx.require_job_records().await?;
+        tx.record_own_puts(self.ready())?;
         tx.run(|attempt| {
             let Some(old) = attempt.locate(self, id)? else { return Ok(false) };
             let Some(new) = Job::of(&old.record).and_then(&change) else { return Ok(false) };

@@ -48,6 +48,8 @@ impl Lease {
 
     /// Ends the lease without using a try. The job comes again when it is `due`.
     pub async fn put_off(self, tx: &Tx, due: Due) -> Result<(), Stop> {
+        // Only records can say that the attempt put them before this job.
+        self.key()?.map_or(Ok(()), |key| tx.record_own_puts(key.var))?;
         self.end(tx, Ending::PutOff(due.into())).await
     }
 
@@ -106,7 +108,7 @@ impl State {
         }
         attempt.presumed.insert(lease, HELD);
         attempt.job_use.presumed.push(lease);
-        attempt.changes.change_job(lease, ending.to_value());
+        attempt.leave_to_host(lease, ending);
         true
     }
 }
@@ -116,22 +118,27 @@ impl Attempt {
         !self.job_use.seen.contains_key(&lease.var) && self.changes.cell(lease).is_none()
     }
 
+    fn leave_to_host(&mut self, lease: Key, ending: Ending) {
+        if matches!(ending, Ending::PutOff(_) | Ending::Fail { .. }) {
+            self.changes.order_job(lease, self.changes.moment());
+        }
+        self.changes.change_job(lease, ending.to_value());
+    }
+
     fn end_lease(&mut self, lease: Key, ending: Ending, has_locks: bool) -> Result<(), Halt> {
         if !has_locks && self.can_leave_to_host(lease) {
             match self.stored_count(lease)? {
                 None => return Err(Halt::Ask(vec![(lease, Want::Exact)])),
                 Some(0) => {}
                 Some(_) => {
-                    self.changes.change_job(lease, ending.to_value());
+                    self.leave_to_host(lease, ending);
                     return Ok(());
                 }
             }
         }
         self.settle_endings(lease.var)?;
         match self.leased_job(lease)? {
-            Some((key, record)) => {
-                self.store_job(key, Job::of(&record).and_then(|it| it.after(ending)))
-            }
+            Some(job) => self.apply_ending(self.changes.moment(), job, ending),
             None if ending == Ending::Finish && !rules::FinishNeedsLease.kept() => {}
             None => {
                 self.unwatch_if_gone(lease);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessel_wire::jobs::*;
-use tessel_wire::{Delivery, Key, Schedule, Value, VarId};
+use tessel_wire::{Delivery, Key, Schedule, Timestamp, Value, VarId, WallTime};
 
 use super::WorkQueue;
 use crate::attempt::{Attempt, Halt, each};
@@ -53,11 +53,27 @@ impl JobInfo {
             job: job.payload(),
             priority: job.priority,
             group: text(job.group),
-            tries: job.tries,
+            tries: job.known_tries(),
             due: job.stage.end().map(|(end, _)| *end),
             reason: text(job.reason),
         })
     }
+}
+
+/// A job's cursor among the delayed jobs, or among the dead ones if its letter is stored.
+fn cursor_of(listed: Listed, mut job: Job, now: WallTime) -> Cursor {
+    let at_us = job.stage.end().map_or(0, |(end, _)| end.expected(now).0);
+    let job = job.placed_at(Timestamp::LIMIT);
+    match (job.stage, listed) {
+        (Stage::Dead { letter }, _) | (_, Listed::Letter(letter)) => Cursor::Item(letter),
+        (_, Listed::At(index)) => Cursor::Due(0, at_us, job.rank(index)),
+        (_, Listed::Timer(timer)) => Cursor::Timer(0, at_us, job.place.0, timer),
+    }
+}
+
+/// Whether a job's delay starts only at the commit. A host cannot tell when that job is due.
+fn is_unstarted(job: &Job) -> bool {
+    matches!(job.stage, Stage::Delayed { due: Schedule::Unstarted(..), .. })
 }
 
 impl Attempt {
@@ -74,75 +90,110 @@ impl Attempt {
         Ok(answers.pop().expect("each key has an answer"))
     }
 
-    /// The jobs that the attempt itself has made dead, and that have no letters until it commits.
-    fn own_dead(&self, queue: WorkQueue) -> impl Iterator<Item = (Listed, Value)> {
-        let is_dead =
-            |record| Job::of(record).is_some_and(|it| it.stage == Stage::Dead { letter: 0 });
-        let records = self.changes.sets_from(queue.ready().head());
-        records.filter(move |it| is_dead(it.1)).map(|(at, record)| (Listed::At(at), record.clone()))
-    }
-
     /// The queue's timers that the attempt has changed, each with the job that it held and the one that it holds.
     /// A question carries only records, so the host's answer does not allow for these.
-    fn own_timers(&self, queue: WorkQueue) -> BTreeMap<VarId, [Option<JobInfo>; 2]> {
-        let job_in = |timer: Key, cell: Result<Value, Halt>| {
+    fn own_timers(&self, queue: WorkQueue) -> BTreeMap<VarId, [Option<Value>; 2]> {
+        let job_in = |cell: Result<Value, Halt>| {
             let delivery = Delivery::of(&cell.ok()?)?;
-            let record = Job::of_delivery(queue.ready(), &delivery)?.to_value();
-            JobInfo::of(Listed::Timer(timer.var), &record)
+            Some(Job::of_delivery(queue.ready(), &delivery)?.to_value())
         };
         let is_near = |key: &Key| key.index == 0 && key.host() == queue.root.host;
         (self.changes.changed_cells().filter(is_near))
-            .map(|it| (it.var, [job_in(it, self.read_stored(it)), job_in(it, self.read(it))]))
+            .map(|it| (it.var, [job_in(self.read_stored(it)), job_in(self.read(it))]))
             .filter(|(_, jobs)| jobs.iter().any(Option::is_some))
             .collect()
+    }
+
+    /// The attempt's jobs in a state that a host's page leaves out or misplaces, each with its cursor.
+    fn own_jobs(
+        &mut self,
+        queue: WorkQueue,
+        state: State,
+        now: WallTime,
+    ) -> Result<Vec<(Cursor, Listed, Value)>, Halt> {
+        if state == State::Dead {
+            let deaths = self.deaths(Items::Queue(queue.dead_letters()))?.into_iter();
+            let last = |moment| Cursor::Item(Timestamp::LIMIT.0 + u64::from(moment));
+            return Ok(deaths
+                .map(|(moment, key, it)| (last(moment), Listed::At(key.index), it))
+                .collect());
+        }
+        let timers = self.own_timers(queue).into_iter();
+        let armed = timers.filter_map(|(timer, [_, now])| Some((Listed::Timer(timer), now?)));
+        let records = self
+            .changes
+            .job_writes(queue.ready())
+            .filter(|it| Job::of(it.1).as_ref().is_some_and(is_unstarted));
+        let placed = |(listed, record): (Listed, Value)| {
+            let job = Job::of(&record).filter(|job| job.stage.state() == state)?;
+            Some((cursor_of(listed, job, now), listed, record))
+        };
+        Ok(records
+            .map(|(at, it)| (Listed::At(at), it.clone()))
+            .chain(armed)
+            .filter_map(placed)
+            .collect())
     }
 
     fn list_jobs(
         &mut self,
         queue: WorkQueue,
-        state: State,
-        from: Cursor,
-        most: u16,
+        (state, from, most): (State, Cursor, usize),
+        now: WallTime,
     ) -> Result<(Vec<JobInfo>, Option<Cursor>), Halt> {
-        let Report::Page(mut jobs, next) = self.survey(queue, About::Page(state, from, most))?
+        let Report::Page(jobs, mut next) =
+            self.survey(queue, About::Page(state, from, most as u16))?
         else {
             return Err(Error::WrongKind(queue.root.head()).into());
         };
-        if state == State::Dead {
-            jobs.retain(|(_, record)| match Job::of(record).map(|job| job.stage) {
-                Some(Stage::Dead { letter }) => !self.has_taken_letter(queue, letter),
-                _ => false,
-            });
-            jobs.extend(self.own_dead(queue).filter(|_| next.is_none()));
-        }
-        let timers = self.own_timers(queue);
-        let describe = |(listed, record): (Listed, Value)| match listed {
-            Listed::Timer(timer) if timers.contains_key(&timer) => None,
+        let (now, timers) = (*self.job_use.listed_at.get_or_insert(now), self.own_timers(queue));
+        let confirmed = |(listed, record): (Listed, Value)| {
             // The host was sent the attempt's own records without their payloads.
-            Listed::At(index) => match self.changes.cell(queue.ready().at(index)) {
-                Some(Change::Set(own)) => JobInfo::of(listed, own),
-                _ => JobInfo::of(listed, &record),
-            },
-            _ => JobInfo::of(listed, &record),
+            let own = match listed {
+                Listed::At(index) => {
+                    self.changes.cell(queue.ready().at(index)).and_then(Change::value)
+                }
+                _ => None,
+            };
+            let job = Job::of(&record)?;
+            let is_wrong = match (listed, job.stage) {
+                (Listed::Timer(timer), _) => timers.contains_key(&timer),
+                (_, Stage::Dead { letter }) => self.has_taken_letter(queue, letter),
+                _ => own.is_some() && is_unstarted(&job),
+            };
+            (!is_wrong)
+                .then(|| (cursor_of(listed, job, now), listed, own.unwrap_or(&record).clone()))
         };
-        let mut page = Vec::from_iter(jobs.into_iter().filter_map(describe));
-        let armed = timers.into_values().filter_map(|[_, now]| now);
-        page.extend(armed.filter(|job| job.state == state && next.is_none()));
-        Ok((page, next))
+        let mut page = Vec::from_iter(jobs.into_iter().filter_map(confirmed));
+        let mut own = self.own_jobs(queue, state, now)?;
+        if state == State::Leased {
+            page.extend(own.into_iter().filter(|_| next.is_none()));
+        } else if !own.is_empty() {
+            let is_before = |first: Cursor, second: Cursor| first.position() < second.position();
+            own.retain(|it| {
+                !is_before(it.0, from) && next.is_none_or(|next| is_before(it.0, next))
+            });
+            page.append(&mut own);
+            page.sort_by_key(|it| it.0.position());
+            next = page.get(most).map(|it| it.0).or(next);
+            page.truncate(most);
+        }
+        Ok((
+            page.iter().filter_map(|(_, listed, record)| JobInfo::of(*listed, record)).collect(),
+            next,
+        ))
     }
 
     fn count_jobs(&mut self, queue: WorkQueue) -> Result<Counts, Halt> {
         let Report::Counts(mut counts) = self.survey(queue, About::Counts)? else {
             return Err(Error::WrongKind(queue.root.head()).into());
         };
-        let letters = queue.dead_letters();
-        let added = self.changes.traffic(Items::Queue(letters)).growth()
-            + self.own_dead(queue).count() as i64
-            - self.changes.sets_from(letters.head()).count() as i64;
-        counts.dead = counts.dead.saturating_add_signed(added);
+        counts.dead = self.len(Items::Queue(queue.dead_letters()))?.cast_unsigned();
+        let puts = self.changes.traffic(Items::Bag(queue.ready())).kept().len() as u64;
+        (counts.ready, counts.claimable) = (counts.ready + puts, counts.claimable + puts);
         for [before, now] in self.own_timers(queue).into_values() {
             for (job, step) in [now.zip(Some(1)), before.zip(Some(-1))].into_iter().flatten() {
-                let is_leased = job.state == State::Leased;
+                let is_leased = Job::of(&job).is_some_and(|it| it.stage.state() == State::Leased);
                 let count = if is_leased { &mut counts.leased } else { &mut counts.delayed };
                 *count = count.saturating_add_signed(step);
             }
@@ -154,43 +205,41 @@ impl Attempt {
 impl WorkQueue {
     /// How many jobs can be claimed now.
     pub async fn len(self, tx: &Tx) -> Result<u64, Stop> {
-        let count_items = |attempt: &mut Attempt| match attempt.changes.has_job_writes(self.ready())
-        {
-            true => Ok(None),
-            false => attempt.len(Items::Bag(self.ready())).map(Some),
-        };
-        match tx.run(count_items).await? {
-            Some(len) => Ok(len.cast_unsigned()),
-            None => {
-                Ok(self.run_on_records(tx, |attempt| attempt.count_jobs(self)).await?.claimable)
-            }
-        }
+        tx.run(|attempt| match attempt.changes.has_job_writes(self.ready()) {
+            true => Ok(attempt.count_jobs(self)?.claimable),
+            false => Ok(attempt.len(Items::Bag(self.ready()))?.cast_unsigned()),
+        })
+        .await
     }
 
     /// How many jobs are in each state.
     pub async fn counts(self, tx: &Tx) -> Result<JobCounts, Stop> {
-        tx.require_job_records().await?;
-        let mut counts = self.run_on_records(tx, |attempt| attempt.count_jobs(self)).await?;
+        let mut counts = tx.run(|attempt| attempt.count_jobs(self)).await?;
         counts.now = counts.now.max(tx.priority().drawn);
         let Counts { ready, delayed, leased, dead, .. } = counts;
         Ok(JobCounts { ready, delayed, leased, dead, oldest: counts.oldest() })
     }
 
-    /// At most `most` of the jobs in a state, and where the next page starts if there may be more.
+    /// At most `most` of the jobs in a state, and where the next page starts if there may be more. A delay
+    /// that starts at the commit is listed as if it started `now`.
     pub async fn page(
         self,
         tx: &Tx,
         state: State,
         from: Cursor,
         most: usize,
+        now: WallTime,
     ) -> Result<(Vec<JobInfo>, Option<Cursor>), Stop> {
         if state == State::Ended || !(1..=PAGE_JOBS).contains(&most) {
             let why =
                 format!("a page has 1 to {PAGE_JOBS} jobs that are ready, delayed, leased or dead");
             return Err(Error::Invalid(why).into());
         }
-        tx.require_job_records().await?;
-        self.run_on_records(tx, |attempt| attempt.list_jobs(self, state, from, most as u16)).await
+        if state == State::Dead {
+            // A letter that has no record gets its id only at the commit.
+            tx.record_own_items(self.ready(), Items::Queue(self.dead_letters()))?;
+        }
+        self.run_on_records(tx, |attempt| attempt.list_jobs(self, (state, from, most), now)).await
     }
 
     /// Runs an operation that sees only records. A joined operation may put a plain job while it waits.

@@ -4,10 +4,11 @@
 //!   has a copy, which is its dead letter.
 //! - A lease's index is never used again, so a lease that is lost stays lost.
 //!
-//! Until a cluster has format 0.3 its jobs are all plain items, and [leases are timers](timed).
+//! A lease that was granted in format 0.2 [is a timer](timed).
 
 mod by_id;
 mod lease;
+mod letters;
 mod listing;
 mod records;
 mod runs;
@@ -87,7 +88,7 @@ impl JobOptions {
 pub struct Claim {
     /// The job, as it was put.
     pub job: Value,
-    /// The job's id. It is empty until the cluster has format 0.3.
+    /// The job's id.
     pub id: String,
     /// How many times the job has been claimed, this time included.
     pub tries: u32,
@@ -136,7 +137,7 @@ impl WorkQueue {
     pub fn put(self, tx: &Tx, job: &Value) -> Result<(), Stop> {
         tx.put(Items::Bag(self.ready()), with_tries(checked(job)?, 0))?;
         // Only records can say in which order one transaction put them.
-        match tx.with(|state| Ok(state.attempt.job_use.has_placed()))? {
+        match tx.with(|state| Ok(state.attempt.changes.has_ordered_jobs()))? {
             true => tx.record_own_puts(self.ready()),
             false => Ok(()),
         }
@@ -165,7 +166,6 @@ impl WorkQueue {
             stage: options.due.map_or(Stage::Ready, |due| Stage::waiting(due.into(), false)),
             ..Job::new(checked(job)?)
         };
-        tx.require_job_records().await?;
         tx.hold(job.refs);
         tx.record_own_puts(self.ready())?;
         if options.id.is_some() {
@@ -189,9 +189,6 @@ impl WorkQueue {
         tx: &Tx,
         duration: Duration,
     ) -> Result<Option<Returned>, Stop> {
-        if !tx.has_job_records().await? {
-            return self.claim_by_timer(tx, duration).await;
-        }
         tx.record_own_puts(self.ready())?;
         let terms = self.terms(tx.draw_job_numbers(1), duration);
         tx.run_as_consumer(Items::Bag(self.ready()), |it| it.claim_job(self.ready(), terms)).await

@@ -9,7 +9,9 @@ use tessel_state::{ArmedTimers, QueueView, Surroundings, Variable};
 use tessel_wire::deferred::Returned;
 use tessel_wire::jobs::*;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Bounds, Format, Found, Key, ReadCondition, Timestamp, Value, VarId, Want};
+use tessel_wire::{
+    Bounds, Format, Found, Key, ReadCondition, Timestamp, Value, VarId, WallTime, Want,
+};
 
 use super::runs::{Claims, Next};
 use crate::attempt::{Attempt, Halt, each};
@@ -23,10 +25,10 @@ pub const HELD: Bounds = Bounds { min: 1, ..Bounds::ANY };
 /// What an attempt keeps about work queues, besides its writes. No branch undoes any of it.
 #[derive(Default)]
 pub struct JobUse {
-    /// How many jobs it has given a place.
-    placed: u32,
     /// The bags whose records it may have read.
     pub(super) seen: SmallMap<VarId, ()>,
+    /// The time from which its pages count the delays that it has yet to start.
+    pub(super) listed_at: Option<WallTime>,
     /// The job of each lease that it has granted.
     granted: SmallMap<Key, u64>,
     /// The run of claims that is under way in each bag. Any write there to a job but the last one or a new one ends it.
@@ -42,10 +44,6 @@ impl JobUse {
     /// Whether the body has learnt anything of a job, or has gone on as if it had.
     pub fn has_asked(&self) -> bool {
         !self.seen.is_empty() || !self.presumed.is_empty()
-    }
-
-    pub(super) fn has_placed(&self) -> bool {
-        self.placed > 0
     }
 }
 
@@ -64,7 +62,7 @@ impl Attempt {
         Ok(())
     }
 
-    pub(super) fn store_job(&mut self, key: Key, job: Option<Job>) {
+    pub(crate) fn store_job(&mut self, key: Key, job: Option<Job>) {
         if self.job_use.runs.get(&key.var).is_some_and(|run| run.last != key) {
             self.job_use.runs.remove(&key.var);
         }
@@ -73,10 +71,38 @@ impl Attempt {
 
     /// Stores a job behind all those that are there.
     pub(super) fn add_job(&mut self, key: Key, job: Job) {
-        self.job_use.placed += 1;
+        self.add_job_as_of(self.changes.moment(), key, job);
+    }
+
+    fn add_job_as_of(&mut self, moment: u32, key: Key, job: Job) {
         self.job_use.runs.get_mut(&key.var).into_iter().for_each(|it| it.give_way_to(job.priority));
-        let placed = Job { place: (Timestamp::NEVER, self.job_use.placed), ..job };
-        self.changes.change_job(key, placed.to_value());
+        self.changes.order_job(key, moment);
+        self.changes.change_job(key, Job { place: (Timestamp::NEVER, moment), ..job }.to_value());
+    }
+
+    /// Stores what a step at `moment` has left of the job `old`. If that has no place, it goes to the back.
+    pub(super) fn step_job(&mut self, moment: u32, key: Key, old: &Job, mut new: Option<Job>) {
+        if let Some(job) = new.as_mut().filter(|it| it.stage.state() != State::Ended) {
+            let has_no_place = job.place == Default::default();
+            if has_no_place {
+                job.place.1 = moment;
+            }
+            if has_no_place || (job.stage != old.stage && job.stage.state() == State::Dead) {
+                self.changes.order_job(key, moment);
+            }
+        }
+        self.store_job(key, new);
+    }
+
+    /// Applies an ending that the body chose at `moment` to a [leased job](Self::leased_job).
+    pub(super) fn apply_ending(
+        &mut self,
+        moment: u32,
+        (key, record): (Key, Value),
+        ending: Ending,
+    ) {
+        let old = Job::of(&record).expect("a leased job has a record");
+        self.step_job(moment, key, &old, old.after(ending));
     }
 
     /// The key and the record of the job that `lease` is on, unless an ending of it is yet to be settled.
@@ -102,9 +128,8 @@ impl Attempt {
             endings.filter(|it| it.1.weight() > 0).map(|it| (bag.at(it.0), it.1.clone())).unzip();
         let jobs = each(&leases, |lease| self.leased_job(lease))?;
         for ((lease, ending), job) in leases.into_iter().zip(endings).zip(jobs) {
-            let (key, record) = job.ok_or(Halt::Stop(Stop::Conflict))?;
-            let step = Job::of(&record).zip(Ending::of(&ending));
-            self.store_job(key, step.and_then(|(job, ending)| job.after(ending)));
+            let (job, ending) = job.zip(Ending::of(&ending)).ok_or(Halt::Stop(Stop::Conflict))?;
+            self.apply_ending(self.changes.moment_of(lease), job, ending);
             self.store_job(lease, None);
         }
         self.job_use.seen.insert(bag, ());
@@ -186,19 +211,16 @@ impl Attempt {
 }
 
 impl Tx {
-    /// Whether the cluster's format has records of jobs.
-    pub(super) async fn has_job_records(&self) -> Result<bool, Error> {
-        if self.worker().session().has_job_records {
-            return Ok(true);
+    /// Whether the cluster's format is at least `format`.
+    pub(super) async fn has_format(&self, format: Format) -> Result<bool, Error> {
+        let is_known = || self.worker().session().format >= Some(format);
+        if !is_known()
+            && let Response::Map(map) = Box::pin(self.worker().request(Request::Map)).await?
+        {
+            let known = &mut self.worker().session().format;
+            *known = Some(map.formats.in_use).max(*known);
         }
-        let map = Box::pin(self.worker().request(Request::Map)).await?;
-        let has_them = matches!(map, Response::Map(map) if map.formats.in_use >= Format::V0_3);
-        self.worker().session().has_job_records |= has_them;
-        Ok(has_them)
-    }
-
-    pub(super) async fn require_job_records(&self) -> Result<(), Error> {
-        if self.has_job_records().await? { Ok(()) } else { Err(Error::Invalid(NO_RECORDS.into())) }
+        Ok(is_known())
     }
 
     /// The first of `count` numbers in a row, for new jobs or leases.
@@ -208,7 +230,11 @@ impl Tx {
 
     /// Turns the plain items that the attempt has put in `bag` into records.
     pub(super) fn record_own_puts(&self, bag: VarId) -> Result<(), Stop> {
-        let items = Items::Bag(bag);
+        self.record_own_items(bag, Items::Bag(bag))
+    }
+
+    /// The same for `items`, which are that bag or its dead letters.
+    pub(super) fn record_own_items(&self, bag: VarId, items: Items) -> Result<(), Stop> {
         self.alone(|| {
             let puts =
                 self.with(|state| Ok(state.attempt.changes.traffic(items).kept().to_vec()))?;
@@ -217,11 +243,15 @@ impl Tx {
             }
             let numbers = self.draw_job_numbers(puts.len() as u64)..;
             self.with(|state| {
-                for (item, number) in puts.iter().zip(numbers) {
-                    state.attempt.changes.take_own(items);
-                    state
-                        .attempt
-                        .add_job(bag.at(JobKey::Generated.at(number)), Job::of_item(0, item));
+                let attempt = &mut state.attempt;
+                let moments = Vec::from_iter(attempt.changes.moments_of_puts(items));
+                for ((item, number), moment) in puts.iter().zip(numbers).zip(moments) {
+                    let job = match items {
+                        Items::Bag(_) => Job::of_item(0, item),
+                        Items::Queue(_) => Job::of_letter(0, item),
+                    };
+                    attempt.changes.take_own(items);
+                    attempt.add_job_as_of(moment, bag.at(JobKey::Generated.at(number)), job);
                 }
                 Ok(())
             })

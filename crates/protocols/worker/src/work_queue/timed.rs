@@ -1,38 +1,13 @@
 //! Leases as format 0.2 has them.
 //!
-//! A claim takes a plain item, and creates a timer that will put it back. That timer is the lease: it is
+//! A claim took a plain item, and created a timer that will put it back. That timer is the lease: it is
 //! held for exactly as long as the timer is armed. Finishing empties the timer in the worker's own
 //! transaction, and so conflicts with the firing. A lease like this works on after the upgrade.
 
-use std::time::Duration;
+use tessel_wire::jobs::{Ending, Job, JobKey, bag_of};
+use tessel_wire::{Delivery, Schedule, Span, VarId};
 
-use tessel_wire::deferred::Returned;
-use tessel_wire::jobs::{Ending, Granted, Job, JobKey, bag_of, with_tries};
-use tessel_wire::{Delivery, Schedule, Shape, Span, VarId};
-
-use super::WorkQueue;
-use crate::{Error, Items, Stop, Tx, rules};
-
-impl WorkQueue {
-    pub(super) async fn claim_by_timer(
-        self,
-        tx: &Tx,
-        duration: Duration,
-    ) -> Result<Option<Returned>, Stop> {
-        let Some(item) = tx.try_pop(Items::Bag(self.ready())).await? else { return Ok(None) };
-        let job = Job::of_item(0, &item);
-        let (value, tries) = (job.payload(), job.tries.saturating_add(1));
-        let (target, item) = match tries >= self.terms(0, duration).max_tries {
-            true => (self.dead_letters(), value.clone()),
-            false => (self.ready(), with_tries(&value, tries)),
-        };
-        let schedule = Schedule::Unstarted(Span::Lease, duration);
-        let timer =
-            tx.create(target.host, Shape::Timer(Delivery { schedule, target, item }.to_cell()))?;
-        let granted = Granted { lease: (timer, 0), tries, job: Default::default() };
-        Ok(Some(Returned { value, source: Some(self.ready()), lease: Some(granted.into()) }))
-    }
-}
+use crate::{Error, Stop, Tx, rules};
 
 /// Takes a step with the lease that is `timer`.
 pub(super) async fn end(tx: &Tx, timer: VarId, ending: Ending<'_>) -> Result<(), Stop> {
@@ -59,13 +34,13 @@ pub(super) async fn end(tx: &Tx, timer: VarId, ending: Ending<'_>) -> Result<(),
 
 /// Gives the job in a lease's timer the record that it has after `ending`.
 async fn give_record(tx: &Tx, delivery: &Delivery, ending: Ending<'_>) -> Result<(), Stop> {
-    tx.require_job_records().await?;
     // A bag is followed by its queue's root, which is a value. Dead letters are followed by the bag.
     let bag = match tx.read(bag_of(delivery.target).head()).await {
         Err(Stop::Error(Error::WrongKind(_))) => bag_of(delivery.target),
         other => other.map(|_| delivery.target)?,
     };
-    let job = Job::of_delivery(bag, delivery).and_then(|job| job.after(ending));
+    tx.record_own_puts(bag)?;
+    let job = Job::of_timed_lease(bag, delivery).and_then(|job| job.after(ending));
     let key = bag.at(JobKey::Generated.at(tx.draw_job_numbers(1)));
     tx.with(|state| {
         job.into_iter().for_each(|job| state.attempt.add_job(key, job));

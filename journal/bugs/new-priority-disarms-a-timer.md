@@ -1,0 +1,13 @@
+# A new priority took a job from its timer
+
+**Found by** an outside test of work queues.
+
+**How it showed.** After `set_priority`, the timer's `cancel` was false, and the job still came.
+
+**The cause.** Any change by id moved the job into a record.
+
+**The fix.** A timer keeps its job while that is delayed. In format 0.4 its item can carry a priority.
+
+**What it cost.** Until an upgrade is finalised, `set_priority` refuses such a job.
+
+**The tests.** `a_timer_keeps_its_job_and_delivers_it_with_its_new_priority`.
