@@ -44,8 +44,7 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 1453: Progress: waited in vain for every replica")]
-fn known_issue_so_do_they_while_nodes_come_and_go() {
+fn so_do_they_while_nodes_come_and_go() {
     let paths =
         ["node joined", "node removed", "node retired", "replica discarded", "sent: configuration"];
     check_seeds(Options { reshapes: true, ..Options::default() }, &paths);
@@ -189,15 +188,13 @@ fn so_do_they_when_machines_with_several_nodes_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 4003: Progress: waited in vain for every replica")]
-fn known_issue_so_do_they_when_two_processes_run_as_one_node_on_such_machines() {
+fn so_do_they_when_two_processes_run_as_one_node_on_such_machines() {
     let paths = ["machine destroyed", "replaced folder booted"];
     check_seeds(Options { machines: true, twins: true, ..Options::default() }, &paths);
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 4283: Progress: waited in vain for every replica")]
-fn known_issue_so_do_they_when_a_member_is_logged_out_and_the_other_two_fail() {
+fn so_do_they_when_a_member_is_logged_out_and_the_other_two_fail() {
     let paths = ["member logged out", "word given to a pair", "replaced folder booted"];
     check_seeds(Options { pairs: true, twins: true, ..Options::default() }, &paths);
 }

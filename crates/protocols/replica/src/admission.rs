@@ -12,7 +12,8 @@
 //!    a pair that has restarted. So a replacement in a pair **needs an operator** to say that the earlier
 //!    process has stopped for good.
 //! 3. *Does every quorum have a member whose log counts?* The log of a folder that is empty, damaged or a
-//!    copy does not count until it has caught up. If such logs may have been a quorum, then they may have
+//!    copy does not count until it has caught up. Nor does a blank log, if the map shows that its node has
+//!    had entries. If such logs may have been a quorum, then they may have
 //!    been all that had a commit, or knew of a newer member, or knew that a survivor's folder was retired.
 //!    Their replicas then **need an operator** to accept the loss. The others are too few to serve.
 //!
@@ -190,18 +191,21 @@ impl<'a> Knowledge<'a> {
             && rules::PairNeedsEndedRuns.kept()
     }
 
+    fn is_committed_pair(&self) -> bool {
+        self.is_in_pair() && self.known.nodes.len() == 2
+    }
+
     /// Whether this replica's log is among those that do not count, and those may have been a quorum.
     pub fn risks_loss(&self) -> bool {
         // The survivor of a pair may be on a retired folder, which only the lost one would have refused.
-        let has_lost_partner = self.is_in_pair()
-            && self.known.nodes.len() == 2
+        let has_lost_partner = self.is_committed_pair()
             && self.replicas().any(|(node, shown)| self.is_lost(node, shown));
         let is_doubted = |node, shown| {
             self.is_lost(node, shown) || (has_lost_partner && shown == Shown::Unchecked)
         };
         // If no replica has a log, there is nothing to go on from.
         let has_log = |(_, shown)| matches!(shown, Shown::Copy | Shown::Unchecked | Shown::Current);
-        self.own != Shown::Blank
+        (self.own != Shown::Blank || rules::BlankVotersAwaitOperator.kept())
             && is_doubted(self.me, self.own)
             && self.is_quorum(is_doubted)
             && self.replicas().any(has_log)
@@ -217,12 +221,14 @@ impl<'a> Knowledge<'a> {
             Shown::Excused | Shown::Emptied => true,
             // If one machine has the whole host, then its disk is all there is, and may be copied whole.
             Shown::Copy => is_spread(),
-            // Before format 0.4, an emptied neighbour cannot say that it is no newcomer.
+            // Before format 0.4, an emptied node cannot say that it is no newcomer.
+            Shown::Blank if node != self.me && !self.assignment.tells_footing() => {
+                settled.voters.contains(&node)
+                    || (machines.are_together(self.me, node) && is_spread())
+            }
             Shown::Blank => {
                 settled.voters.contains(&node)
-                    || (!self.assignment.tells_footing()
-                        && machines.are_together(self.me, node)
-                        && is_spread())
+                    && (!self.assignment.has_newcomers || self.is_committed_pair())
             }
             Shown::Nothing | Shown::Unchecked | Shown::Current => false,
         }

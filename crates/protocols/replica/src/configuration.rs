@@ -39,6 +39,8 @@ pub struct Assignment {
     pub format: Format,
     /// Where the replicas were when they last stopped moving.
     pub settled: Configuration,
+    /// Whether some of those may never have had a log, as the followers of a joiner's host have none at first.
+    pub has_newcomers: bool,
     /// Where they should be, the home first.
     pub replicas: Vec<NodeId>,
     /// Every node that an unfinished order has named, and that has not been dismissed. Any of them
@@ -68,6 +70,9 @@ impl Assignment {
                 voters: map.settled(host).expect("the host is in the map").to_vec(),
                 ..Configuration::default()
             },
+            has_newcomers: at == Point::default()
+                && host != HostId::DIRECTORY
+                && Some(&host) > map.name_hosts.last(),
             replicas: map.wanted(host).to_vec(),
             visited: match rules::LoneReplicaAsksAllVisited.kept() {
                 true => map.holders(host).filter(|&node| !map.has_dismissed(node)).collect(),

@@ -144,7 +144,7 @@ impl Replica {
     }
 
     /// Whether this replica has not recently heard from a leader, or supported a candidate.
-    fn is_unattached(&self) -> bool {
+    pub(super) fn is_unattached(&self) -> bool {
         let backs_another = self.consensus.ballot().vote.is_some_and(|node| node != self.me);
         let attached = self.leader().is_some() || backs_another;
         let lease_ticks = LEADER_LEASE_TICKS + self.timeout_ticks - ELECTION_TIMEOUT_TICKS;

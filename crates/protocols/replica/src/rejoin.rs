@@ -508,7 +508,8 @@ impl Replica {
             }),
             Phase::CaughtUp if self.consensus.is_voter() => Role::Follower,
             Phase::CaughtUp => Role::CatchingUp,
-            Phase::Behind if self.leader().is_some() => Role::CatchingUp,
+            // It cannot stand, and so would never forget a leader that has died.
+            Phase::Behind if self.leader().is_some() && !self.is_unattached() => Role::CatchingUp,
             Phase::Behind if self.rejoin.risks_loss => Role::Waiting(vec![Role::OPERATOR]),
             Phase::Behind
                 if self.rejoin.furthest_end().max(end) < self.rejoin.floor().max(FIRST) =>

@@ -29,6 +29,8 @@ tessel_base::rules! {
     LostCommitsAreDiscarded,
     /// A host that has lost the folders of most of its replicas serves again only on an operator's word.
     LostMajorityAwaitsOperator,
+    /// A voter whose log has gone waits for that word too, even if it takes its folder for the latest.
+    BlankVotersAwaitOperator,
 
     // Restarting.
 

@@ -80,24 +80,39 @@ impl World {
         }
     }
 
-    /// The operator does what `tessel status` asks for. A pair gets that once the faults have ended, and
-    /// the recovery of a lost machine amid them. One lost disk gets nothing, since it must mend itself.
+    /// The operator does what `tessel status` asks for, if the manual says that it may ask. A pair gets that
+    /// once the faults have ended, and the recovery of a lost machine amid them. Any other wait fails the run.
     pub(super) fn give_needed_words(&mut self) {
         if !self.mended && !self.has_lost_two {
             return;
         }
         for id in self.nodes() {
-            let needs_consent = self.needs_consent(id);
-            if self.mended && self.has_paired && !needs_consent && self.needs_word(id) {
-                self.probes.hit("word given to a pair");
-                self.stop_predecessors(id);
-            } else if needs_consent
-                && (self.has_lost_two || self.has_paired)
+            let (risked, rivalled) =
+                (self.hosts_awaiting(id, Role::OPERATOR), self.hosts_awaiting(id, id));
+            if risked.is_empty() {
+                let is_due =
+                    !rivalled.is_empty() && rivalled.iter().all(|it| self.paired.contains(it));
+                if self.mended && is_due {
+                    self.probes.hit("word given to a pair");
+                    self.stop_predecessors(id);
+                }
+            } else if risked.iter().all(|&host| self.may_have_lost_quorum(host))
                 && self.is_ready_to_recover(id)
             {
                 self.probes.hit("loss accepted");
                 self.consent(id);
             }
+        }
+    }
+
+    /// Whether the manual lets `host` wait for a loss to be accepted: two of its folders are in doubt now,
+    /// or one of a pair's is.
+    fn may_have_lost_quorum(&self, host: HostId) -> bool {
+        let is_in_doubt = |node: &NodeId| self.machines[node.0 as usize - 1].suspect;
+        match self.map.holders(host).filter(is_in_doubt).count() {
+            0 => false,
+            1 => self.paired.contains(&host),
+            _ => self.paired.contains(&host) || self.has_lost_two,
         }
     }
 

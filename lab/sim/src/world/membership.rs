@@ -11,7 +11,7 @@ use tessel_node::Seeds;
 use tessel_placement as placement;
 use tessel_wire::log::Record;
 use tessel_wire::placement::Wish;
-use tessel_wire::status::Hindrance;
+use tessel_wire::status::{self, Hindrance, ReplicaStatus};
 use tessel_wire::worker::{FromWorker, Request};
 use tessel_wire::{
     ClusterMap, Format, HostId, Member, NodeId, Replication, RequestId, Role, Standing,
@@ -209,15 +209,22 @@ impl World {
         }
     }
 
-    /// A replica that restarts before a gone node is replaced waits for that node, until an
-    /// operator overrides it.
+    /// A replica that restarts before a gone node is logged out waits for that node, until an operator
+    /// overrides it. So does the gone node's partner in a pair. No other host gets an override.
     pub(super) fn stop_waiting_for_the_gone(&mut self) {
         let map = self.map.clone();
         for &gone in map.members.keys().filter(|&&node| map.has_dismissed(node)) {
-            self.nodes().into_iter().for_each(|node| self.stop_predecessors(node));
-            self.has_overridden = true;
-            map.replicas_on(gone)
-                .for_each(|host| self.tell_nodes(&Request::Override { host, gone }));
+            let waits = |replica: ReplicaStatus| {
+                matches!(replica.role, status::Role::Waiting(on) if on.contains(&gone))
+                    || (replica.voters.len() == 2 && replica.voters.contains(&gone))
+            };
+            for host in map.replicas_on(gone) {
+                if self.replicas_of(host).any(waits) {
+                    map.holders(host).for_each(|node| self.stop_predecessors(node));
+                    self.has_overridden = true;
+                    self.tell_nodes(&Request::Override { host, gone });
+                }
+            }
         }
     }
 
@@ -228,18 +235,12 @@ impl World {
         Seeds::unheard(members.map(|seed| member(seed.0 as usize).address))
     }
 
-    /// Restarts with new seeds each node that asks for some or waits for a removed one, and fetches the
-    /// maps that nodes wait for. A real node fetches those as it starts, so it seldom meets a removed seed.
+    /// Restarts with seeds each node that asks for some, and fetches the maps that nodes wait for.
     pub(super) fn attend_to_seeds(&mut self) {
         for id in self.nodes() {
             let Some(report) = self.node(id).map(|node| node.status()) else { continue };
             let replicas = || report.copies.iter().map(|hosted| &hosted.replica);
-            let removed = self.all_nodes().into_iter().filter(|&it| self.map.has_dismissed(it));
-            let awaits_removed = (removed.map(|it| member(it.0 as usize).address))
-                .any(|seed| replicas().any(|hosted| hosted.unheard_seeds.contains(&seed)));
-            if awaits_removed
-                || replicas().any(|hosted| hosted.hindrance == Some(Hindrance::NoSeeds))
-            {
+            if replicas().any(|hosted| hosted.hindrance == Some(Hindrance::NoSeeds)) {
                 self.restart_with_seeds(id);
             }
             if replicas().any(|hosted| !hosted.unheard_seeds.is_empty()) {
@@ -306,7 +307,8 @@ impl World {
 
     /// The voters of each host that is moving or may have a member logged out, by the log of each of its replicas.
     pub(super) fn moving_voters(&self) -> impl Iterator<Item = Vec<NodeId>> {
-        let may_differ = |host: &&HostId| self.has_paired || self.map.moves.contains_key(host);
+        let may_differ =
+            |host: &&HostId| self.paired.contains(host) || self.map.moves.contains_key(host);
         self.map.hosts.keys().filter(may_differ).flat_map(|&host| self.voters(host))
     }
 
@@ -317,14 +319,15 @@ impl World {
             _ => &[],
         });
         if logged.any(is_pair) && self.map.wanted(host).len() > 2 {
-            self.has_paired = true;
+            self.paired.insert(host);
             self.probes.hit("member logged out");
         }
     }
 
     /// Whether some replica's log has `node` as one of only two voters.
     pub fn is_paired(&self, node: NodeId) -> bool {
-        self.has_paired && self.moving_voters().any(|it| it.len() == 2 && it.contains(&node))
+        !self.paired.is_empty()
+            && self.moving_voters().any(|it| it.len() == 2 && it.contains(&node))
     }
 
     pub(super) fn has_vote(&self, host: HostId, node: NodeId) -> bool {
@@ -334,9 +337,13 @@ impl World {
     }
 
     fn voters(&self, host: HostId) -> impl Iterator<Item = Vec<NodeId>> {
+        self.replicas_of(host).map(|replica| replica.voters)
+    }
+
+    fn replicas_of(&self, host: HostId) -> impl Iterator<Item = ReplicaStatus> {
         let reports = self.map.holders(host).filter_map(|node| Some(self.node(node)?.status()));
         let replicas =
             reports.flat_map(|report| report.copies).filter(move |hosted| hosted.host == host);
-        replicas.map(|hosted| hosted.replica.voters)
+        replicas.map(|hosted| hosted.replica)
     }
 }

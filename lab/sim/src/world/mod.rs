@@ -103,8 +103,8 @@ pub struct World {
     ordered: bool,
     /// Whether the faults have been ended since the last order.
     mended: bool,
-    /// Whether a leader has ever logged a member out.
-    has_paired: bool,
+    /// The hosts whose leaders have ever logged a pair.
+    paired: BTreeSet<HostId>,
     /// Whether two folders have ever been in doubt at once: with a machine, or as one was taken back.
     has_lost_two: bool,
     /// Whether an operator has ever given an override.
@@ -161,7 +161,7 @@ impl World {
             map,
             ordered: false,
             mended: false,
-            has_paired: false,
+            paired: BTreeSet::new(),
             has_lost_two: false,
             has_overridden: false,
             on_one_machine: BTreeSet::new(),

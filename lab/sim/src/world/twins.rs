@@ -25,6 +25,8 @@ pub struct Twin {
     pub is_original: bool,
     /// What the replacement found out about its folder.
     origin: Origin,
+    /// What the driver will find out about this disk at its next start.
+    next_origin: Origin,
     process: Option<Process>,
     disk: Disk,
     /// The work that its disk has yet to report.
@@ -59,7 +61,14 @@ impl World {
         }
         let mut disk = Disk::default();
         disk.durable_state = self.machine(node).disk.durable_state.clone();
-        let copy = Twin { is_original: false, origin, process: None, disk, pending: Vec::new() };
+        let copy = Twin {
+            is_original: false,
+            origin,
+            next_origin: origin,
+            process: None,
+            disk,
+            pending: Vec::new(),
+        };
         let machine = self.machine(node);
         machine.twin = Some(copy);
         machine.is_exact_copy = !machine.suspect;
@@ -143,6 +152,7 @@ impl World {
             self.has_lost_two |= others.any(|other| self.machine(other).suspect);
             let machine = self.machine(node);
             (machine.origin, machine.rival_generation) = (Origin::TakenBack, rival_generation);
+            (machine.suspect, machine.is_exact_copy) = (true, false);
             self.restart(node, Comeback::Intact);
             self.note_jolt(None);
         }
@@ -173,6 +183,7 @@ impl World {
         let twin = machine.twin.as_mut().expect("the node has two processes");
         mem::swap(&mut machine.process, &mut twin.process);
         mem::swap(&mut machine.disk, &mut twin.disk);
+        mem::swap(&mut machine.origin, &mut twin.next_origin);
         twin.is_original = pauses_original;
         if let Some(paused) = &mut twin.process {
             (paused.linked, paused.schedule) = (BTreeSet::new(), Schedule::new());

@@ -1,5 +1,6 @@
 //! Stories in which nodes restart beside one that is dead, or seems so, and no operator helps.
 
+mod blanks;
 mod five;
 mod lost_machine;
 mod pairs;

@@ -1,7 +1,8 @@
 //! Three nodes, of which C is logged out.
 
-use tessel_sim::{Order, rules};
+use tessel_sim::{Order, Packet, rules};
 use tessel_wire::Standing;
+use tessel_wire::replica::Message;
 use tessel_wire::worker::Request;
 
 use super::*;
@@ -236,6 +237,36 @@ fn among_three_a_restarted_replica_skips_no_one() {
         regroup(world, &[A]);
         happen(world, restart(B, Comeback::Old), 7000);
         attempt(world, C, Read(KEY), 1000);
+        Ok(())
+    });
+}
+
+/// B has joined and follows A, but has yet to catch up when A loses its disk.
+#[test]
+fn a_survivor_that_was_catching_up_says_that_it_needs_an_operator() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        write(world, A)?;
+        happen(world, restart(B, Comeback::Intact), 0);
+        // B's second question is the one whose answer would let it count as caught up.
+        let limit = world.now() + ms(1000);
+        world.hold(|it| it.to == B && matches!(it.message, PeerMessage::Replica(HOST, _)));
+        let is_answer = |it: &Packet| {
+            matches!(it.message, PeerMessage::Replica(HOST, Message::Answer { .. })) && it.to == B
+        };
+        while !world.held().iter().any(is_answer) {
+            assert!(world.step(limit), "A never answered");
+        }
+        let held = std::mem::take(world.held());
+        world.release();
+        world.hold(is_answer);
+        held.into_iter().for_each(|packet| world.pass(packet));
+        world.run_until("B to follow A", |world| replica(world, B).role == Role::CatchingUp)?;
+        happen(world, [Fault::Kill(A)], 10);
+        world.held().clear();
+        world.release();
+        happen(world, [Fault::Restart(A, Comeback::Empty)], 2000);
+        assert_eq!(replica(world, B).role, Role::Waiting(vec![Role::OPERATOR]));
         Ok(())
     });
 }

@@ -178,7 +178,7 @@ impl Cluster {
 
     /// Starts `id` on an empty folder, with the oldest map that a running node could give it. If that map
     /// does not list it, it stays out of the cluster.
-    pub fn empty(&mut self, id: NodeId) {
+    pub fn empty(&mut self, id: NodeId, footing: Footing) {
         let up = self.nodes.iter().filter(|(other, node)| **other != id && node.footing.is_some());
         let oldest = up.map(|(_, node)| &node.folder.map).min_by_key(|map| map.epoch);
         let map = oldest.unwrap_or(&self.latest.map).clone();
@@ -188,7 +188,7 @@ impl Cluster {
         let configuration =
             Configuration { voters: map.hosts[&HOST].clone(), ..Configuration::default() };
         let folder = Folder { map, configuration, end: 0, lineages: [(id, u32::MAX)].into() };
-        self.start(id, folder.into(), Footing::Rebuilding);
+        self.start(id, folder.into(), footing);
     }
 
     pub fn start(&mut self, id: NodeId, folder: Rc<Folder>, footing: Footing) {
@@ -204,7 +204,7 @@ impl Cluster {
     pub fn replace(&mut self, id: NodeId) -> Option<()> {
         // An empty folder is refused in the place of a host's only replica.
         let old = (self.voters().len() > 1).then(|| self.nodes[&id].folder.clone())?;
-        self.empty(id);
+        self.empty(id, Footing::Rebuilding);
         match self.judge(id).verdict {
             Verdict::TakePart => self.node(id).retired.push(old),
             Verdict::NeedsOperator { risks_loss: false, .. } => self.node(id).retired.clear(),

@@ -33,6 +33,8 @@ enum Fate {
     Away,
     Restarts,
     Empty,
+    /// Its logs have gone, and it does not know that.
+    Blank,
     Copied(usize),
     RolledBack(usize),
     Retired(usize),
@@ -82,7 +84,7 @@ fn all_fates(cluster: &Cluster) -> Vec<Fates> {
         let is_new = |&age: &usize| age == 0 || node.past[age] != node.past[age - 1];
         let ages = (0..node.past.len()).filter(is_new);
         let older = ages.clone().filter(|&age| node.past[age] != node.folder);
-        let own = [Fate::Runs, Fate::Away, Fate::Restarts, Fate::Empty]
+        let own = [Fate::Runs, Fate::Away, Fate::Restarts, Fate::Empty, Fate::Blank]
             .into_iter()
             .chain(ages.map(Fate::Copied))
             .chain(older.map(Fate::RolledBack))
@@ -114,7 +116,8 @@ fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     let count = |test: fn(&Fate) -> bool| {
         cluster.nodes.values().filter(|it| fates.get(&it.machine).is_some_and(test)).count()
     };
-    let lost = count(|it| matches!(it, Fate::Empty | Fate::Copied(_) | Fate::RolledBack(_)));
+    let lost =
+        count(|it| matches!(it, Fate::Empty | Fate::Blank | Fate::Copied(_) | Fate::RolledBack(_)));
     let has_retired = count(|it| matches!(it, Fate::Retired(_))) > 0;
     fates.iter().all(|(&machine, fate)| {
         let is_only_machine = cluster.machines(cluster.voters()) == [machine].into();
@@ -136,15 +139,20 @@ fn meet(fates: &Fates, mut cluster: Cluster) -> Cluster {
         let pick = |folders: &[_], age| folders.get(age).unwrap_or(&node.folder).clone();
         match fates[&node.machine] {
             Fate::Runs => {}
-            Fate::Away | Fate::Empty => cluster.node(id).footing = None,
+            Fate::Away | Fate::Empty | Fate::Blank => cluster.node(id).footing = None,
             Fate::Restarts => cluster.start(id, node.folder.clone(), Footing::Unchecked),
             Fate::Copied(age) => cluster.start(id, pick(&node.past, age), Footing::Rebuilding),
             Fate::RolledBack(age) => cluster.start(id, pick(&node.past, age), Footing::Unchecked),
             Fate::Retired(age) => cluster.start(id, pick(&node.retired, age), Footing::Unchecked),
         }
     }
-    let emptied = nodes.iter().filter(|(_, node)| fates[&node.machine] == Fate::Empty);
-    emptied.for_each(|(&id, _)| cluster.empty(id));
+    for (&id, node) in &nodes {
+        match fates[&node.machine] {
+            Fate::Empty => cluster.empty(id, Footing::Rebuilding),
+            Fate::Blank => cluster.empty(id, Footing::Unchecked),
+            _ => {}
+        }
+    }
     // An override of one node loses nothing if each other has its own folder, just as it left it.
     let away = BTreeSet::from_iter(nodes.into_keys().filter(|&id| !cluster.is_up(id)));
     if away.len() == 1
@@ -247,6 +255,14 @@ fn it_finds_two_lost_folders_beside_a_survivor_that_is_behind_or_retired() {
         expect_loss_without(rule, "abc", &[Step::Die(3)], &[lost, lost, Fate::Restarts]);
     }
     expect_loss_without(rule, "aab", &[Step::Replace(3)], &[Fate::Empty, Fate::Retired(0)]);
+}
+
+#[test]
+fn it_finds_a_blank_voter_that_elects_such_a_survivor() {
+    let rule = rules::BlankVotersAwaitOperator;
+    let fates = [Fate::Empty, Fate::Blank, Fate::Retired(0)];
+    expect_loss_without(rule, "abc", &[Step::Replace(3)], &fates);
+    expect_loss_without(rule, "aab", &[Step::Replace(3)], &fates[1..]);
 }
 
 #[test]
