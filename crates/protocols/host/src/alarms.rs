@@ -103,8 +103,7 @@ impl Leader {
         let (queue, mut rests) = (firing.target, true);
         if wake_dormant([queue, tessel_wire::jobs::dead_letters_of(queue)].into_iter(), step) {
             let (view, share) = (self.participant.view(step), self.alarms.ringing[&queue]);
-            let is_free = |key| !view.intents.any_on(key);
-            let writes = self.participant.lapses(queue, share, is_free, view);
+            let writes = self.participant.lapses(queue, share, view);
             if !writes.is_empty() {
                 match self.commit_for_jobs(writes, firing.priority, step) {
                     Err(Obstacle::Wait(wait)) => return Err(wait),

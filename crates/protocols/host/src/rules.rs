@@ -134,9 +134,8 @@ tessel_base::rules! {
     CutProvesLead,
     /// No read passes the intents of a transaction whose prepare is in an image.
     ImagesCastVotes,
-    /// An image commits those transactions at their votes, so that their jobs come before those of later commits.
-    ImagesCommitAtVotes,
     /// A snapshot waits until the leader has durably placed their items, jobs and deadlines, and does the same.
+    /// A backup does so if they have jobs.
     ImagesFollowPlacings,
     /// A collection keeps what a snapshot's image refers to where the live state no longer does.
     ImagesKeepReferences,
@@ -197,6 +196,8 @@ tessel_base::rules! {
     GroupsUseEscrow,
     /// A job is not claimed while an undecided transaction may have put an earlier job in its group.
     GroupsAwaitEarlierJobs,
+    /// No job joins a strict group while an undecided transaction gives another a place there.
+    StrictGroupsAwaitDecisions,
     /// A job's place in its queue is its commit's timestamp, and not the moment at which the host hears of that.
     JobsArePlacedByTimestamp,
 

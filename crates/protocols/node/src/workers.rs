@@ -48,6 +48,14 @@ impl Node {
                 self.replicas.entry(host).and_modify(|hosted| hosted.replica.found());
                 self.status_response(now)
             }
+            Request::Backup(host, ref order)
+                if self
+                    .replicas
+                    .get_mut(&host)
+                    .is_some_and(|it| it.must_wait(Owner::Backup(conn), order)) =>
+            {
+                return self.snapshots.settling_backups.push((conn, message));
+            }
             Request::Backup(host, order) => Response::Backup(match self.replicas.get_mut(&host) {
                 Some(hosted) => {
                     hosted.obey(Owner::Backup(conn), order, now, &mut self.from_leaders)

@@ -1,11 +1,12 @@
 //! The writes of an attempt. Each can be undone, latest first, when a branch is abandoned.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tessel_wire::deferred::Returned;
-use tessel_wire::jobs::{JobKey, TALLY, bag_of, dead_letters_of};
+use tessel_wire::jobs::{Job, JobKey, TALLY, bag_of, dead_letters_of};
 use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write};
 
 use super::Items;
@@ -310,7 +311,14 @@ impl Changes {
         });
         let shared = self.work_queues.keys().flat_map(|var| [var.head(), var.at(TALLY)]);
         let heads = heads.chain(shared.map(|key| (key, Access::CHANGE)));
-        cells.chain(heads).filter(|(key, _)| !self.created.contains_key(&key.var))
+        let groups = self.work_queues.keys().flat_map(|&bag| {
+            let joined = self.job_writes(bag).filter_map(|it| Job::of(it.1)?.group_access());
+            joined.map(move |(group, access)| (bag.at(group), access))
+        });
+        cells
+            .chain(heads)
+            .chain(BTreeSet::from_iter(groups))
+            .filter(|(key, _)| !self.created.contains_key(&key.var))
     }
 
     /// Whether a change to a new variable refers to a new one. It is then sent as a write, and not as

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::*;
 use crate::deferred::Returned;
-use crate::{Delivery, Key, Schedule, Span, Timestamp, Value, VarId, frame};
+use crate::{Access, Delivery, Key, Schedule, Span, Timestamp, Value, VarId, frame};
 
 /// A back-off stops doubling once it is this long.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3600);
@@ -282,6 +282,14 @@ impl<'a> Job<'a> {
     /// The index of its group, if it has one.
     pub fn group_index(&self) -> Option<u64> {
         (!self.group.is_empty()).then(|| JobKey::of_group(self.group))
+    }
+
+    /// The index of its group and how a write of this record uses that, if the write adds to the group's order.
+    /// A new place in a strict group is a push, so no other job joins the group until that is decided.
+    pub fn group_access(&self) -> Option<(u64, Access)> {
+        let is_strict_push = self.limit == 1 && self.place.0 == Timestamp::NEVER;
+        (is_strict_push || self.stage == Stage::Ready).then_some(())?;
+        Some((self.group_index()?, if is_strict_push { Access::PUSH } else { Access::APPEND }))
     }
 
     pub fn rank(&self, index: u64) -> Rank {

@@ -288,22 +288,45 @@ fn a_job_whose_decision_comes_late_keeps_the_place_of_its_commit() {
     }
 }
 
+/// The first job's prepare reaches the queue's host before the second job, but its other host only after. It is
+/// decided during the backup.
 #[test]
-fn a_backup_has_an_undecided_job_before_those_of_later_commits() {
-    let order = || {
+fn a_backup_has_undecided_jobs_with_the_ids_and_the_order_that_the_leader_gives_them() {
+    let agrees = |is_overtaken: bool| {
         let (mut world, queue) = queue_in(Format::NEWEST);
         counts(&mut world, queue);
-        hold_decisions(&mut world);
-        transact(&mut world, async move |tx| {
-            tx.write(A.var.at(101), job(1)).and(submit_to_group(queue, tx, 1, 0).await)
+        let is_decision = |it: &Packet| matches!(it.request(), Some(Request::Decide(..)));
+        let far = world.leader(C.host()).filter(|_| is_overtaken);
+        world.hold(move |it| {
+            is_decision(it)
+                || (Some(it.to) == far && matches!(it.request(), Some(Request::Commit(..))))
         });
-        transact(&mut world, async move |tx| submit_to_group(queue, tx, 2, 0).await);
-        let backup = world.back_up_stamped().unwrap();
-        let jobs = backup.hosts[&B.host()].variable(queue.ready()).unwrap().jobs().unwrap();
-        let ready = jobs.order().ready_from(Cursor::Start);
-        Vec::from_iter(ready.map(|(_, index)| jobs.job(index).unwrap().bytes[0]))
+        world.spawn(0, async move |context| {
+            let put =
+                async |tx: &Tx, _: &_| tx.write(C.var.at(101), job(1)).and(queue.put(tx, &job(1)));
+            context.call_with_timer_events(put, ms(20_000)).await;
+        });
+        world.run_for(ms(5));
+        transact(&mut world, async move |tx| queue.put(tx, &job(2)));
+        if is_overtaken {
+            world.release();
+            world.hold(is_decision);
+            world.run_for(ms(5));
+        }
+        // Each of the three hosts has been told to remember, to hold and to release by then.
+        let mut requests = 0..;
+        let backup =
+            world.back_up(|world| _ = (requests.next() == Some(10)).then(|| world.release()));
+        world.run_for(ms(100));
+        let order = |state: &tessel_state::State| {
+            let bag = state.variable(queue.ready()).unwrap().items().unwrap();
+            Vec::from_iter(bag.candidates(&[]).map(|it| it.index))
+        };
+        let live = order(world.node(ONE).unwrap().state(B.host()).unwrap().state());
+        live.len() == 2 && live == order(&backup.unwrap().hosts[&B.host()])
     };
-    assert_eq!([order(), rules::ImagesCommitAtVotes.broken_in(order)], [[1, 2], [2, 1]]);
+    assert!(agrees(false) && agrees(true));
+    assert!(!rules::ImagesFollowPlacings.broken_in(|| agrees(true)));
 }
 
 /// Each bit of `shape` makes one of four jobs wait for its decision, or gives it options. Three commit before
@@ -371,8 +394,42 @@ fn a_dead_letter_whose_decision_comes_late_keeps_the_place_of_its_commit() {
 }
 
 async fn submit_to_group(queue: WorkQueue, tx: &Tx, number: u8, priority: i32) -> Result<(), Stop> {
-    let options = JobOptions { priority, group: Some("aisle".into()), ..Default::default() };
-    queue.submit(tx, &job(number), &options).await.map(drop)
+    queue.submit(tx, &job(number), &JobOptions { priority, ..in_group(1) }).await.map(drop)
+}
+
+fn in_group(limit: u32) -> JobOptions {
+    JobOptions { group: Some("aisle".into()), limit, ..Default::default() }
+}
+
+/// A worker submits two jobs, one after the other. Every node restarts before the first's hosts hear its decision.
+fn first_claim_after_a_failover(limit: u32) -> u8 {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    hold_decisions(&mut world);
+    transact(&mut world, async move |tx| {
+        tx.write(C.var.at(101), job(1))?;
+        queue.submit(tx, &job(1), &in_group(limit)).await
+    });
+    world.spawn(0, async move |context| {
+        let submit = async |tx: &Tx, _: &_| queue.submit(tx, &job(2), &in_group(limit)).await;
+        context.call_with_timer_events(submit, ms(20_000)).await;
+    });
+    world.run_for(ms(20));
+    world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    world
+        .nodes()
+        .into_iter()
+        .for_each(|node| world.inflict(Fault::Restart(node, Comeback::Intact)));
+    world.held().clear();
+    world.release();
+    world.run_for(ms(5_000));
+    assert_eq!(counts(&mut world, queue), [2, 0, 0, 0]);
+    transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job.bytes()[0]
+}
+
+#[test]
+fn a_strict_group_keeps_its_order_through_a_failover() {
+    let first = || first_claim_after_a_failover(1);
+    assert_eq!([first(), rules::StrictGroupsAwaitDecisions.broken_in(first)], [1, 2]);
 }
 
 /// What a claim gets, if it starts while decisions are held and they then arrive.
@@ -397,9 +454,9 @@ fn a_job_does_not_overtake_an_undecided_one_of_its_group() {
         hold_decisions(&mut world);
         transact(&mut world, async move |tx| {
             tx.write(A.var.at(101), job(1))?;
-            submit_to_group(queue, tx, 1, 0).await
+            queue.submit(tx, &job(1), &in_group(2)).await
         });
-        transact(&mut world, async move |tx| submit_to_group(queue, tx, 2, 0).await);
+        transact(&mut world, async move |tx| queue.submit(tx, &job(2), &in_group(2)).await);
         claimed_across_release(world, queue)
     };
     assert_eq!([first(), rules::GroupsAwaitEarlierJobs.broken_in(first)], [Some(1), Some(2)]);

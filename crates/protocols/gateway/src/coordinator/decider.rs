@@ -2,13 +2,15 @@
 //!
 //! A queue is in the order of its pushes' commits, so only one push onto it can be undecided at a
 //! time. A decider's part is never undecided. So if all of a commit's pushes are at one host, that
-//! host can decide, and the pushes conflict with no others of their kind.
+//! host can decide, and the pushes conflict with no others of their kind. A new job in a strict group is
+//! a push too.
 //!
 //! Such a commit takes two flushes in turn, and keeps its other keys for that long. So a queue's host
 //! decides only once some call at this gateway has had to ask for a lock to push there. No safety rule
 //! rests on that choice.
 
 use rustc_hash::FxHashSet;
+use tessel_wire::jobs::Job;
 use tessel_wire::{Access, Ask, Format, HostId, Part, Query, VarId, Want, Write};
 
 use crate::transport::Transport;
@@ -53,7 +55,13 @@ impl ContendedQueues {
         if parts.len() == 1 || self.0.is_empty() {
             return None;
         }
-        let is_push = |write: &Write| matches!(write, Write::Put(var, _) if self.0.contains(var));
+        let is_push = |write: &Write| match write {
+            Write::Put(var, _) => self.0.contains(var),
+            Write::Job(key, record) if self.0.contains(&key.var) => Job::of(record)
+                .and_then(|job| job.group_access())
+                .is_some_and(|it| it.1 == Access::PUSH),
+            _ => false,
+        };
         let mut pushing = (0..parts.len()).filter(|&at| parts[at].1.writes.iter().any(is_push));
         pushing.next().filter(|_| pushing.next().is_none())
     }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_wire::host::Proposal;
+use tessel_wire::jobs::JobKey;
 use tessel_wire::{Access, Key, Timestamp, TxId};
 
 use super::access::KeyAccess;
@@ -155,7 +156,13 @@ impl Intents {
         self.last_place += 1;
         let (id, place) = (prepared.proposal.id, self.last_place);
         for intent in prepared.accesses.iter().filter(|it| leaves_intent(it)) {
-            assert!(!self.conflict_with(intent.key, intent.access), "intents conflict");
+            // A leader of release 0.3 prepared any number of pushes to one group of jobs.
+            let may_conflict =
+                prepared.since.is_none() && JobKey::of(intent.key.index) == JobKey::Group;
+            assert!(
+                may_conflict || !self.conflict_with(intent.key, intent.access),
+                "intents conflict"
+            );
             let on_key = match self.by_key.entry(intent.key) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {

@@ -9,6 +9,8 @@
 //!   have no room. To others that is the same as an addition that aborts.
 //! - A write that makes a job ready appends to its group. Until it is decided, no later job of that group
 //!   is claimed, since the write may have committed before that job.
+//! - A strict group takes one undecided new job at a time, as a queue takes one push. Timestamps alone cannot
+//!   order it, since a failover may give a commit a later one than its caller was told.
 //!
 //! The accesses depend only on the records that the part's own intents keep as they are.
 
@@ -141,9 +143,11 @@ impl Preview<'_> {
                 let added = transition.may_offer().into();
                 accesses.push(KeyAccess::adding(head, Access::CHANGE, added));
             }
-            let ready = transition.new.filter(|job| job.stage == Stage::Ready);
-            let joined = ready.and_then(|job| job.group_index());
-            accesses.extend(joined.map(|group| KeyAccess::new(var.at(group), Access::APPEND)));
+            let joined = transition.new.and_then(|job| job.group_access());
+            accesses.extend(joined.map(|(group, access)| {
+                let is_ordered = rules::StrictGroupsAwaitDecisions.kept();
+                KeyAccess::new(var.at(group), if is_ordered { access } else { Access::APPEND })
+            }));
             let letters = dead_letters_of(var);
             if transition.dies() && self.variable(letters).is_some_and(|it| it.items().is_some()) {
                 accesses.push(KeyAccess::adding(letters.head(), Access::PUSH, 1));

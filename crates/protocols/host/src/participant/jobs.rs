@@ -15,7 +15,7 @@ use tessel_shapes::Jobs;
 use tessel_state::{State, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Format, Key, Timestamp, Value, VarId, Write};
+use tessel_wire::{Access, Content, Format, Key, Timestamp, Value, VarId, Write};
 
 use super::job_access::Transition;
 use super::{Participant, View};
@@ -248,14 +248,8 @@ impl Participant {
     }
 
     /// The writes that end at most `most` of a queue's stages that are over. They leave out the jobs that
-    /// are not `is_free`.
-    pub fn lapses(
-        &self,
-        var: VarId,
-        most: usize,
-        is_free: impl Fn(Key) -> bool,
-        View { state, .. }: View,
-    ) -> Vec<Write> {
+    /// would have to wait for an undecided transaction.
+    pub fn lapses(&self, var: VarId, most: usize, View { state, intents, .. }: View) -> Vec<Write> {
         let Some(jobs) = jobs_of(var, state) else { return Vec::new() };
         let (order, now) = (jobs.order(), self.timer_clocks.readings());
         let letters = state.variable(dead_letters_of(var)).and_then(Variable::items);
@@ -272,9 +266,12 @@ impl Participant {
         for (index, is_over) in due.chain(taken) {
             let job = jobs.job(index).expect("the order follows the records");
             let mut keys = [index].into_iter().chain(job.stage.lease());
+            let is_pushed_to = |group| intents.conflict_with(var.at(group), Access::APPEND);
+            let is_free = !keys.any(|it| intents.any_on(var.at(it)))
+                && !job.group_index().is_some_and(is_pushed_to);
             if writes.len() == most || bytes >= tessel_wire::limits::VALUE_BYTES / 4 {
                 break;
-            } else if keys.all(|it| is_free(var.at(it))) && (is_over || now.are_logged) {
+            } else if is_free && (is_over || now.are_logged) {
                 let new = if is_over { job.lapsed() } else { Some(job) };
                 writes.push(Write::Job(var.at(index), new.map(Job::to_value).unwrap_or_default()));
                 bytes += job.bytes.len();

@@ -6,7 +6,8 @@
 //! - A snapshot's image is settled only once the leader that took it has durably placed each such part.
 //! - The image then applies those parts in the same order, by the same clocks, and after the same versions.
 //!   So it shows them exactly as the live state does.
-//! - A backup does not wait. If any placing is unknown, it commits every transaction at this host's vote.
+//! - A backup waits only if some part has jobs, since their ids and their order outlast a restore. Otherwise, if
+//!   any placing is unknown, it commits every transaction at this host's vote.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -14,11 +15,12 @@ use std::sync::{Arc, OnceLock};
 use tessel_base::Time;
 use tessel_state::{Position, SpeculativeState, State, Variable};
 use tessel_wire::deferred::Returns;
-use tessel_wire::jobs::{TALLY, dead_letters_of};
+use tessel_wire::jobs::{TALLY, bag_of, dead_letters_of};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, HostId, Key, Part, Shape, Term, Timestamp, TxId, Write, expiry};
 
 use super::clock::HostClock;
+use super::jobs::is_work_queue;
 use super::{Participant, Prepared, TimerClocks};
 use crate::{Step, rules};
 
@@ -47,6 +49,8 @@ pub struct CutClocks {
     votes: BTreeMap<TxId, Timestamp>,
     /// Those of the transactions that need a placing.
     placings: BTreeMap<TxId, Placed>,
+    /// Those that write to work queues.
+    with_jobs: Vec<TxId>,
 }
 
 impl Participant {
@@ -59,7 +63,9 @@ impl Participant {
                 placings.insert(proposal.id, placed.get_or_insert_default().clone());
             }
         }
-        CutClocks { timers: self.timer_clocks.clone(), term: self.term, votes, placings }
+        let proposals = self.intents.transactions().map(|it| &it.proposal);
+        let with_jobs = proposals.filter(|it| has_jobs(&it.part, state)).map(|it| it.id).collect();
+        CutClocks { timers: self.timer_clocks.clone(), term: self.term, votes, placings, with_jobs }
     }
 
     /// The placing of a part that is about to be applied at `timestamp`.
@@ -94,11 +100,7 @@ impl Participant {
         }
         participant.timer_clocks = clocks.timers;
         for (id, vote) in clocks.votes.into_iter().filter(|&(id, _)| is_in(id)) {
-            let Some(new_vote) = participant.intents.get(id).and_then(|it| it.vote) else {
-                continue;
-            };
-            let timestamp = if rules::ImagesCommitAtVotes.kept() { vote } else { new_vote };
-            participant.finish(id, timestamp, returns.get(&id).cloned(), step);
+            participant.finish(id, vote, returns.get(&id).cloned(), step);
         }
         speculative.into_state()
     }
@@ -116,6 +118,16 @@ impl Participant {
 }
 
 impl CutClocks {
+    /// The term of the leader that took the image.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Whether any of the transactions that `is_in` selects writes to a work queue.
+    pub fn has_jobs(&self, is_in: impl Fn(TxId) -> bool) -> bool {
+        self.with_jobs.iter().copied().any(is_in)
+    }
+
     /// Whether the transactions that `is_in` selects are placed for good, if the leader of `term` has made
     /// the log `durable` so far.
     pub fn are_placed(
@@ -149,4 +161,14 @@ fn needs_placing(part: &Part, state: &State) -> bool {
         _ => false,
     };
     part.writes.iter().any(depends) || part.creates.iter().any(|it| matches!(it.1, Shape::Timer(_)))
+}
+
+fn has_jobs(part: &Part, state: &State) -> bool {
+    part.writes.iter().any(|write| match *write {
+        Write::Put(var, _) | Write::PutResult(var, _) => {
+            is_work_queue(var, state) || is_work_queue(bag_of(var), state)
+        }
+        Write::Job(..) => true,
+        _ => false,
+    })
 }

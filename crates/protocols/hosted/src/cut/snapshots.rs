@@ -185,16 +185,23 @@ impl HostedReplica {
         }
     }
 
-    /// Whether an order of a snapshot's cut has to wait until the leader has applied more decisions. If the
-    /// leader has changed, it waits until the cut is given up.
-    pub fn must_wait(&self, cut: CutId, order: &Order) -> bool {
+    /// Whether an order of a cut has to wait until the leader has applied more decisions. If the leader has
+    /// changed, a snapshot waits until its cut is given up, and a backup loses its image.
+    pub fn must_wait(&mut self, owner: Owner, order: &Order) -> bool {
         let (Order::Settle(out) | Order::SettleWith(out, _)) = order else { return false };
-        let Some(Stage::Held(_, clocks)) = self.images.stages.get(&Owner::Snapshot(cut)) else {
-            return false;
-        };
+        let Some(Stage::Held(_, clocks)) = self.images.stages.get(&owner) else { return false };
         let (term, durable) =
             (self.leader.as_ref().map(Leader::term), self.replica.speculative().durable());
-        !clocks.are_placed(|id| out.binary_search(&id).is_err(), term, durable)
+        let is_in = |id| out.binary_search(&id).is_err();
+        match owner {
+            _ if clocks.are_placed(is_in, term, durable) => false,
+            Owner::Backup(_) if !clocks.has_jobs(is_in) => false,
+            Owner::Backup(_) if term != Some(clocks.term()) => {
+                self.images.remove(owner);
+                false
+            }
+            _ => true,
+        }
     }
 
     /// Keeps what the images refer to from a collection that has just begun to examine the host.

@@ -56,6 +56,7 @@ pub struct Snapshots {
     covers: Covers,
     /// The orders that [wait for decisions](tessel_hosted::HostedReplica::must_wait).
     settling: Vec<(Asker, CutId, Order)>,
+    pub settling_backups: Vec<(ConnId, FromWorker)>,
     /// The images of replicas that have been discarded, for as long as they have readers.
     detached: Vec<(HostId, Images)>,
 }
@@ -81,6 +82,7 @@ impl Snapshots {
             scans: Scans::new(),
             covers,
             settling,
+            settling_backups: Vec::new(),
             detached,
         }
     }
@@ -98,6 +100,7 @@ impl Snapshots {
     pub fn handle_left(&mut self, conn: ConnId) {
         self.parts.readers.on_left(conn);
         self.parts.reads.on_left(conn);
+        self.settling_backups.retain(|it| it.0 != conn);
     }
 
     pub fn handle_broken_path(&mut self, peer: NodeId, now: Time) {
@@ -196,6 +199,9 @@ impl Node {
 
     /// Carries out the orders whose wait for decisions is over.
     pub(super) fn settle_images(&mut self, now: Time) {
+        for (conn, message) in std::mem::take(&mut self.snapshots.settling_backups) {
+            self.handle_worker(conn, message, now);
+        }
         for (asker, cut, order) in std::mem::take(&mut self.snapshots.settling) {
             if let Some(reply) = self.tell_replica(asker, Message::Order(cut, order), now) {
                 self.snapshot_parts(now).1.reply(asker, reply);
@@ -224,10 +230,11 @@ impl Node {
         match (message, self.replicas.get_mut(&host)) {
             (Message::Pace | Message::Order(..), None) => return Some(lost(host)),
             (Message::Pace, Some(hosted)) => return Some(hosted.pace(now)),
-            (Message::Order(cut, order), Some(hosted)) if hosted.must_wait(cut, &order) => {
-                self.snapshots.settling.push((asker, cut, order))
-            }
             (Message::Order(cut, order), Some(hosted)) => {
+                if hosted.must_wait(Owner::Snapshot(cut), &order) {
+                    self.snapshots.settling.push((asker, cut, order));
+                    return None;
+                }
                 if let Order::Hold | Order::HoldAndTell = order {
                     let Some((leader, mut step)) = hosted.as_leader(now) else {
                         return Some(lost(host));
