@@ -85,6 +85,11 @@ pub enum Mutation {
     /// Sets or drops the record that a host which joined its cluster knows the feed's consumers. All its
     /// readings are above this timestamp. Since format 0.3.
     Born(Option<Timestamp>),
+    /// As `Cell`, for a job's record that keeps its payload, which is left out. Only a log has this and the next,
+    /// since format 0.4.
+    JobStep(Key, Cell),
+    /// As `Item`, for a dead letter that is the payload of the record with this index in its work queue's bag.
+    DeadLetter(Key, u64),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

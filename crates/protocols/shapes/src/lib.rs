@@ -86,6 +86,11 @@ impl Variable {
         if let Self::Items(items) = self { Some(items) } else { None }
     }
 
+    /// The item at `index`, if it is a bag or a queue that has one.
+    pub fn item(&self, index: u64) -> Option<Value> {
+        self.items()?.items.get(&index).cloned()
+    }
+
     /// The variable's elements, if it is a table. A work queue has a table of the jobs with given ids.
     pub fn table(&self) -> Option<&Table> {
         if let Self::Table(table) = self { Some(table) } else { Some(&self.jobs()?.named) }

@@ -11,9 +11,9 @@ use rustc_hash::FxHashMap;
 use tessel_wire::feed::{Acceptance, Change, Consumer, Edit, Entry, Form, Header};
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{Timestamp, frame};
+use tessel_wire::{Cell, Content, Key, Timestamp, Value, frame};
 
-use super::{State, Undo};
+use super::{State, Undo, whole};
 
 /// A snapshot starts another mutation once one has entries of this weight.
 const SLICE_BYTES: usize = 256 << 10;
@@ -34,6 +34,8 @@ pub struct Backlog {
     is_in_part: bool,
     /// See [`Edit::DormantForms`]. It too is never so between two entries.
     has_dormant_forms: bool,
+    /// The dead letters that the part has taken, for the changes to their [bare](whole) records.
+    taken_letters: BTreeMap<Key, Value>,
     accepted: FxHashMap<u64, Acceptance>,
     entries: Vector<Entry>,
     /// The number of the first entry.
@@ -196,7 +198,10 @@ impl State {
                 }
             }
             Edit::DormantForms => self.backlog.has_dormant_forms = true,
-            Edit::End => (self.backlog.is_in_part, self.backlog.has_dormant_forms) = (false, false),
+            Edit::End => {
+                (self.backlog.is_in_part, self.backlog.has_dormant_forms) = (false, false);
+                self.backlog.taken_letters.clear();
+            }
             Edit::Closed(mark) => self.backlog.push(Entry::Closed(mark)),
             Edit::Entries(entries) => entries.into_iter().for_each(|it| self.backlog.push(it)),
             Edit::Trim(first) => {
@@ -240,6 +245,11 @@ impl State {
                 }
             }
         } else if let Some(change) = self.change_by(mutation) {
+            if let Change::Item { key, ref value, is_put: false, .. } = change
+                && self.jobs_behind(key.var).is_some()
+            {
+                self.backlog.taken_letters.insert(key, value.clone());
+            }
             self.backlog.push(Entry::Change(change));
         }
     }
@@ -262,7 +272,15 @@ impl State {
             Mutation::Cell(key, ref new) => {
                 let variable = self.variable(var)?;
                 let old = variable.cell(key.index).filter(|old| old.content != new.content)?;
-                let (old, new) = (old.content.clone(), new.clone());
+                let letter =
+                    |at| self.item(at).or_else(|| self.backlog.taken_letters.get(&at).cloned());
+                let [old, content] = [&old.content, &new.content].map(|content| match content {
+                    Content::Value(value) if variable.jobs().is_some() => {
+                        Content::Value(whole(key, value, letter))
+                    }
+                    other => other.clone(),
+                });
+                let new = Cell { version: new.version, content };
                 Change::Cell { key, form: variable.outline().into(), old, new }
             }
             Mutation::Item(key, ref new) => {
@@ -279,7 +297,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use tessel_wire::feed::Terms;
-    use tessel_wire::{Cell, Content, HostId, Shape, VarId};
+    use tessel_wire::{HostId, Shape, VarId};
 
     use super::*;
     use crate::SpeculativeState;

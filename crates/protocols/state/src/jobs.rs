@@ -143,7 +143,10 @@ impl<'a> QueueView<'a> {
         };
         let items = |(&index, item): (&u64, &Value)| {
             let listed = match jobs.order().dead().get(&index).filter(|_| state == State::Dead) {
-                Some(&at) => return record((Cursor::Item(index), at)),
+                Some(&at) => {
+                    let job = jobs.job(at).expect("the order follows the records");
+                    (Listed::At(at), job.with_payload_of(Job::new(item)))
+                }
                 None if state == State::Ready => (Listed::At(index), Job::of_item(index, item)),
                 None => (Listed::Letter(index), Job::of_letter(index, item)),
             };

@@ -12,6 +12,7 @@ mod heap;
 mod image;
 mod jobs;
 mod living;
+mod payloads;
 mod purged_keys;
 mod recount;
 mod references;
@@ -34,6 +35,7 @@ use imbl::{OrdMap, OrdSet};
 use indexmap::IndexMap;
 pub use jobs::{QueueView, Surroundings};
 use living::Live;
+pub use payloads::whole;
 pub use purged_keys::PurgedKeys;
 pub use references::References;
 pub use replay::Replayer;
@@ -405,6 +407,12 @@ impl State {
             }
             Mutation::Cell(key, mut cell) => {
                 self.variables.swap_cell(key, &mut cell).map(|()| Mutation::Cell(key, cell))
+            }
+            Mutation::JobStep(key, cell) => {
+                return self.step_job(key, cell).unwrap_or(Undo::Nothing);
+            }
+            Mutation::DeadLetter(key, record) => {
+                return self.add_dead_letter(key, record).unwrap_or(Undo::Nothing);
             }
             Mutation::Cells(first, mut cells) => {
                 let swap = |(index, cell)| self.variables.swap_cell(first.var.at(index), cell);

@@ -108,7 +108,7 @@ impl State {
     }
 
     /// The jobs of the work queue whose dead letters `var` is, if it is any's.
-    fn jobs_behind(&self, var: VarId) -> Option<&Jobs> {
+    pub(super) fn jobs_behind(&self, var: VarId) -> Option<&Jobs> {
         self.variable(bag_of(var))?.jobs()
     }
 

@@ -26,6 +26,8 @@ pub struct Position(u64);
 pub enum Changed<'a> {
     /// A cell, with what it was before, or else an item.
     Key(Key, Option<&'a Cell>),
+    /// A job's record that has kept its payload, with what the rest of it was before.
+    JobStep(Key, &'a Cell),
     /// Every key of a new variable.
     Created(VarId),
 }
@@ -115,6 +117,7 @@ impl SpeculativeState {
         undo.filter_map(|(undo, at)| {
             let changed = match undo {
                 Undo::Mutation(Mutation::Cell(key, old)) => Changed::Key(*key, Some(old)),
+                Undo::Mutation(Mutation::JobStep(key, old)) => Changed::JobStep(*key, old),
                 Undo::Mutation(Mutation::Item(key, _)) => Changed::Key(*key, None),
                 Undo::Create(var, _) => Changed::Created(*var),
                 _ => return None,

@@ -77,6 +77,10 @@ impl JobKey {
         (self as u64) << Self::BITS | number & ((1 << Self::BITS) - 1)
     }
 
+    pub fn has_records(self) -> bool {
+        matches!(self, Self::Generated | Self::Named)
+    }
+
     pub fn is_used_once(self) -> bool {
         matches!(self, Self::Generated | Self::Lease)
     }

@@ -276,7 +276,12 @@ impl<'a> Job<'a> {
 
     #[must_use]
     pub fn without_payload(self) -> Self {
-        Self { bytes: &[], refs: &[], ..self }
+        self.with_payload_of(Self::default())
+    }
+
+    #[must_use]
+    pub fn with_payload_of(self, Self { bytes, refs, .. }: Self) -> Self {
+        Self { bytes, refs, ..self }
     }
 
     /// The index of its group, if it has one.

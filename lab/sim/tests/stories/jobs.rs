@@ -106,9 +106,9 @@ fn known_issue_a_lease_runs_out_though_only_its_queues_dead_letters_can_be_reach
 }
 
 #[test]
-#[should_panic(expected = "the extensions logged their jobs again")]
-fn known_issue_extending_leases_logs_little_however_large_their_jobs_are() {
+fn no_step_of_a_lease_logs_or_stores_its_job_again() {
     let ((mut world, queue), large) = (queue_in(Format::NEWEST), 20_000);
+    let queue = WorkQueue { max_tries: 1, ..queue };
     let leases = [(); 4].map(|()| {
         transact(&mut world, async move |tx| {
             queue.put(tx, &Value::from(&vec![1; large][..]))?;
@@ -123,12 +123,46 @@ fn known_issue_extending_leases_logs_little_however_large_their_jobs_are() {
         false
     });
     transact(&mut world, async move |tx| {
-        for lease in leases {
-            lease.extend(tx, HOUR).await?;
-        }
-        Ok(())
+        leases[0].extend(tx, ms(10)).await?;
+        leases[1].put_off(tx, ms(10).into()).await?;
+        leases[2].put_back(tx, ms(10)).await?;
+        leases[3].fail(tx, "jammed", HOUR).await?;
+        tx.write(A.var.at(101), job(1))
     });
-    assert!(largest.get() < large, "the extensions logged their jobs again");
+    world.run_for(ms(1000));
+    assert_eq!(counts(&mut world, queue), [1, 0, 0, 3]);
+    assert!(largest.get() < large, "a job was logged again");
+    let state = world.node(ONE).unwrap().state(B.host()).unwrap().settled_state();
+    let stored: usize = state.into_mutations().map(|it| tessel_wire::frame::encoded_len(&it)).sum();
+    assert_eq!(stored / large, leases.len(), "a job is stored twice");
+}
+
+#[test]
+fn a_rerun_extends_the_leases_of_more_jobs_than_a_transaction_can_hold() {
+    let ((mut world, queue), flag) = (queue_in(Format::NEWEST), A.var.at(101));
+    let leases = [(); 10].map(|()| {
+        transact(&mut world, async move |tx| {
+            queue.put(tx, &Value::from(&vec![1; 900_000][..]))?;
+            Ok(queue.claim(tx, HOUR).await?.lease)
+        })
+    });
+    let outcome = Rc::new(Cell::new(None));
+    let result = outcome.clone();
+    world.spawn(0, async move |context| {
+        let body = async |tx: &Tx, _: &_| {
+            tx.read(flag).await?;
+            context.sleep(ms(50)).await;
+            for lease in leases {
+                lease.extend(tx, HOUR).await?;
+            }
+            Ok(())
+        };
+        result.set(Some(context.call_with_timer_events(body, ms(20_000)).await));
+    });
+    world.run_for(ms(20));
+    transact(&mut world, async move |tx| tx.write(flag, job(1)));
+    world.run_until("the call to end", |_| outcome.get().is_some()).unwrap();
+    assert_eq!(outcome.get(), Some(Some(())));
 }
 
 #[test]

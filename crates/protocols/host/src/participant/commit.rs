@@ -207,7 +207,7 @@ impl Participant {
     ) -> Option<Key> {
         let key = write.cell();
         let variable = step.state().variable(key.var).expect("a valid part's variables exist");
-        let Effect { cell, besides } = match write {
+        let effect = match write {
             Write::Expect(..) => return None,
             Write::Set(_, cell) if variable.timer().is_some() => {
                 variable.effect(&Write::Set(key, self.timer_clocks.start(cell)), timestamp)?
@@ -224,21 +224,31 @@ impl Participant {
             let is_there = variable.version(item.index) != Timestamp::NEVER;
             assert!(is_there || !Rule::all_kept(), "an item is taken at most once");
         }
-        let targets = variable.timer().map(|old| [old.refs(), cell.content.refs()]);
+        let targets = variable.timer().map(|old| [old.refs(), effect.cell.content.refs()]);
         let targets = targets.map(|both| both.map(|refs| refs.first().copied()));
-        if cell.content.is_blank_at(key.index) && variable.table().is_some() {
+        if effect.cell.content.is_blank_at(key.index) && variable.table().is_some() {
             self.purger.on_emptied(key.var);
         }
         targets.into_iter().flatten().flatten().for_each(|target| jobs.note_timer(target, step));
-        let view = View { intents: &self.intents, state: step.state(), now: step.now };
-        self.extremes.note(write, &cell, view);
-        self.clock.raise(cell.version, step);
-        step.speculative.mutation(Mutation::Cell(key, cell));
-        besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));
+        self.log_effect(write, effect, step);
         if key == tessel_wire::Freeze::key(self.host) {
             self.on_freeze_written(step);
         }
         Some(key)
+    }
+
+    #[inline]
+    pub(super) fn log_effect(
+        &mut self,
+        write: &Write,
+        Effect { cell, besides }: Effect,
+        step: &mut Step,
+    ) {
+        let view = View { intents: &self.intents, state: step.state(), now: step.now };
+        self.extremes.note(write, &cell, view);
+        self.clock.raise(cell.version, step);
+        step.speculative.mutation(Mutation::Cell(write.cell(), cell));
+        besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));
     }
 
     /// Sends a vote once everything logged so far is durable.

@@ -1,6 +1,7 @@
 //! Applying writes to [work queues](tessel_wire::jobs), and the writes that a leader makes to them itself.
 //!
-//! The leader turns each write into plain assignments of cells, so followers evaluate nothing.
+//! The leader turns each write into plain assignments of cells, so followers evaluate nothing. Those leave out
+//! [a payload that is stored already](tessel_state::whole).
 //!
 //! - A job's place is the timestamp of its commit, however late the decision reaches this host.
 //! - Jobs die, and are put off, in the order of the part's writes.
@@ -11,11 +12,11 @@
 //! - A stage ends by a commit of the leader's own, as a timer [fires](super::firing). So a lease is either
 //!   finished or lost, and never both.
 
-use tessel_shapes::Jobs;
+use tessel_shapes::{Behaviour, Jobs};
 use tessel_state::{State, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Access, Content, Format, Key, Timestamp, Value, VarId, Write};
+use tessel_wire::{Access, Cell, Content, Format, Key, Timestamp, Value, VarId, Write};
 
 use super::job_access::Transition;
 use super::{Participant, View};
@@ -173,14 +174,19 @@ impl Participant {
         };
         queue.changes_head |= transition.changes_head();
         let (key, leases, mut new) = (transition.key, transition.leases(), transition.new);
-        let (version, letters, mut letter) = (queue.version, dead_letters_of(var), None);
+        let (version, letters) = (queue.version, dead_letters_of(var));
+        let is_0_4 = self.timer_clocks.format() >= Format::V0_4;
+        let keeps_payload = |job: &Job| {
+            is_0_4
+                && transition.old.is_some_and(|old| (old.bytes, old.refs) == (job.bytes, job.refs))
+        };
+        let mut death = None;
         let items = step.state().variable(letters).and_then(Variable::items);
         // The part may have changed a dead job, and popped its letter too.
         let is_taken = |index| items.is_some_and(|it| !it.items.contains_key(&index));
         new.take_if(|job| matches!(job.stage, Stage::Dead { letter: at @ 1.. } if is_taken(at)));
         if let Some(job) = &mut new {
-            let has_ages = self.timer_clocks.format() >= Format::V0_4;
-            job.ready_since = jobs.ready_since(key.index, job).filter(|_| has_ages);
+            job.ready_since = jobs.ready_since(key.index, job).filter(|_| is_0_4);
             if job.place.0 == Timestamp::NEVER {
                 // A worker numbers only the records that it writes itself.
                 job.place.1 =
@@ -191,16 +197,39 @@ impl Participant {
             *job = job.placed_at(if by_timestamp { timestamp } else { version });
             self.timer_clocks.start_stage(&mut job.stage);
             if let Some(items) = items.filter(|_| transition.dies()) {
-                job.stage = Stage::Dead { letter: version.max(items.head.version.next()).0 };
-                letter = Some(Write::Put(letters, job.payload()));
+                let put = Write::Put(letters, job.payload());
+                let mut effect = items.effect(&put, version).expect("a put has an effect");
+                let letter = effect.cell.version.0;
+                if keeps_payload(job) {
+                    effect.besides = Some(Mutation::DeadLetter(letters.at(letter), key.index));
+                }
+                (job.stage, death) = (Stage::Dead { letter }, Some((put, effect)));
             }
         }
-        let record = new.map(Job::to_value).unwrap_or_default();
+        let cell = |job: Option<Job>| {
+            Jobs::cell_for(
+                key.index,
+                Content::Value(job.map(Job::to_value).unwrap_or_default()),
+                version,
+            )
+        };
+        let record = match new {
+            Some(Job { stage: Stage::Dead { letter: 1.. }, .. }) if is_0_4 => {
+                Mutation::Cell(key, cell(new.map(Job::without_payload)))
+            }
+            Some(job) if keeps_payload(&job) => {
+                Mutation::JobStep(key, cell(Some(job.without_payload())))
+            }
+            _ => Mutation::Cell(key, cell(new)),
+        };
         if new.is_none() && JobKey::of(key.index) == JobKey::Named {
             self.purger.on_emptied(var);
         }
-        changed.extend(letter.and_then(|put| self.write(&put, version, writes, step)));
-        set(key, Content::Value(record), version, step);
+        if let Some((put, effect)) = death {
+            self.log_effect(&put, effect, step);
+            changed.push(letters.head());
+        }
+        step.speculative.mutation(record);
         changed.push(key);
         for (lease, index) in leases.into_iter().zip([0, key.index.cast_signed()]) {
             let Some(lease) = lease.map(|it| var.at(it)) else { continue };

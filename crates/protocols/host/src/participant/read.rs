@@ -9,7 +9,7 @@
 
 use std::ops::RangeInclusive;
 
-use tessel_state::{Items, Position, QueueView, Surroundings, Variable};
+use tessel_state::{Items, Position, QueueView, Surroundings, Variable, whole};
 use tessel_wire::host::Reply;
 use tessel_wire::*;
 
@@ -353,6 +353,12 @@ impl Participant {
                 listing.map_or(Found::WrongKind, |it| Found::Listing(it.into()))
             }
             (Want::Jobs(question), _) => self.answer_question(ask.key.var, question, view),
+            (_, Content::Value(value))
+                if jobs::JobKey::of(ask.key.index).has_records()
+                    && view.state.variable(ask.key.var).is_some_and(|it| it.jobs().is_some()) =>
+            {
+                Found::Value(whole(ask.key, value, |letter| view.state.item(letter)))
+            }
             (_, Content::Value(value)) => Found::Value(value.clone()),
             (_, Content::Count(count)) => Found::Count(*count),
         })

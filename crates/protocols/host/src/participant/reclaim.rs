@@ -10,6 +10,7 @@ use std::iter::empty;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::host::Proposal;
+use tessel_wire::jobs::dead_letters_of;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp, VarId, Want};
 
@@ -165,7 +166,15 @@ impl Participant {
 
 /// Loads the dormant variables that `work` names, as [`wake_dormant`] does.
 pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
-    step.state().heap().dormant_count() == 0 || wake_dormant(vars_of(work), step)
+    step.state().heap().dormant_count() == 0
+        || (wake_dormant(vars_of(work), step) && wake_dead_letters(work, step))
+}
+
+/// A work queue's dead letters have the payloads of its dead jobs.
+fn wake_dead_letters(work: &Work, step: &mut Step) -> bool {
+    let bags = vars_of(work)
+        .filter(|&var| step.state().variable(var).is_some_and(|it| it.jobs().is_some()));
+    wake_dormant(Vec::from_iter(bags.map(dead_letters_of)).into_iter(), step)
 }
 
 /// The variables whose content `work` needs.

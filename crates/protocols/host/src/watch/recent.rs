@@ -56,15 +56,17 @@ impl RecentChanges {
             self.stale_at = speculative.head();
         }
         for (at, changed) in speculative.changes_after(self.indexed_to) {
+            let version = |cell: &tessel_wire::Cell| Version {
+                timestamp: cell.version,
+                is_empty: cell.content.weight() == 0,
+            };
+            let mut replace = |key, old: Option<_>| {
+                self.replaced.entry(key).or_default().push((at, old.map(version)))
+            };
             match changed {
                 Changed::Created(var) => _ = self.created.insert(var, at),
-                Changed::Key(key, old) => {
-                    let version = |cell: &tessel_wire::Cell| Version {
-                        timestamp: cell.version,
-                        is_empty: cell.content.weight() == 0,
-                    };
-                    self.replaced.entry(key).or_default().push((at, old.map(version)));
-                }
+                Changed::Key(key, old) => replace(key, old),
+                Changed::JobStep(key, old) => replace(key, Some(old)),
             }
         }
         self.indexed_to = speculative.head();

@@ -1,16 +1,17 @@
 //! A replica's side of a cut. An image shares its memory with the live state. A backup's image lasts
 //! until it has been read or its connection ends, and a snapshot's [while it has readers](super::snapshots).
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_host::{CutClocks, Leader, Owner, Step, TimerClocks};
 use tessel_io::disk::DiskJob;
-use tessel_state::{Image, State};
+use tessel_state::{Image, State, whole};
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::jobs::Job;
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{Cell, Content, HostId, Shape, TxId, frame};
+use tessel_wire::{Cell, Content, HostId, Key, Shape, TxId, frame};
 
 use super::snapshots::Snapshots;
 
@@ -141,10 +142,11 @@ impl Images {
 
 /// Another cluster has other clocks, so a backup has what is left of each delay and lease.
 fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + Send {
+    let (heap, mut letters) = (state.heap().clone(), OnceCell::new());
     let (mut last_bag, mut last_table) = (None, None);
     state.into_mutations().map(move |mutation| match mutation {
         Mutation::Create(var, Shape::Bag, _) => {
-            last_bag = Some(var);
+            (last_bag, letters) = (Some(var), OnceCell::new());
             mutation
         }
         Mutation::Cell(key, Cell { version, content: Content::Value(ref record) })
@@ -152,7 +154,13 @@ fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + 
                 && let Some(mut job) = Job::of(record) =>
         {
             taken.stop_stage(&mut job.stage);
-            Mutation::Cell(key, Cell { version, content: Content::Value(job.to_value()) })
+            let record = whole(key, &job.to_value(), |Key { var, index }| {
+                letters
+                    .get_or_init(|| heap.live(var).cloned().or_else(|| heap.dormant(var)))
+                    .as_ref()?
+                    .item(index)
+            });
+            Mutation::Cell(key, Cell { version, content: Content::Value(record) })
         }
         Mutation::Create(var, Shape::Table | Shape::RecordTable, _) => {
             last_table = Some(var);

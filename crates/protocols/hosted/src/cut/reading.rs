@@ -1,6 +1,7 @@
 //! Answering a read from an image. An answer is small, since commits wait while it is made.
 
-use tessel_state::{Image, QueueView, Surroundings, Variable};
+use tessel_state::{Image, QueueView, Surroundings, Variable, whole};
+use tessel_wire::jobs::{JobKey, dead_letters_of};
 use tessel_wire::pointers::{field_count, with_counts};
 use tessel_wire::snapshot::{Contents, Page, Read, Reply, Scan};
 use tessel_wire::{Content, Found, Key, Seen, Shape, Timestamp, Value, VarId, Want};
@@ -14,7 +15,11 @@ const PAGE_COUNTS: usize = ANSWER_BYTES / size_of::<i64>();
 /// Answers a read, or returns the dormant variables that must be fetched first.
 pub fn answer(image: &Image, read: &Read) -> Result<Reply, Vec<VarId>> {
     let mut on_disk = match read {
-        Read::Keys(wants) => wants.iter().map(|(key, _)| key.var).collect(),
+        Read::Keys(wants) => {
+            let records = wants.iter().filter(|(key, _)| JobKey::of(key.index).has_records());
+            let letters = records.map(|(key, _)| dead_letters_of(key.var));
+            wants.iter().map(|(key, _)| key.var).chain(letters).collect()
+        }
         Read::Scan(it) => vec![it.from.var],
         Read::DelayClock => Vec::new(),
     };
@@ -46,7 +51,7 @@ fn look_up(image: &Image, wants: &[(Key, Want)]) -> Vec<Seen> {
                 let found = queue.map_or(Found::WrongKind, |queue| queue.answer(around));
                 Some(seen(found, variable.version(key.index)))
             }
-            _ => find(&variable, key.index, want),
+            _ => find(image, &variable, *key, want),
         });
         let seen = found.unwrap_or(seen(Found::Missing, Timestamp::NEVER));
         // A listing may pass over many emptied cells, and have little to show for it.
@@ -59,9 +64,11 @@ fn look_up(image: &Image, wants: &[(Key, Want)]) -> Vec<Seen> {
     all
 }
 
-fn find(variable: &Variable, index: u64, want: &Want) -> Option<Seen> {
-    let cell = variable.cell(index)?;
+fn find(image: &Image, variable: &Variable, key: Key, want: &Want) -> Option<Seen> {
+    let cell = variable.cell(key.index)?;
+    let item = |at: Key| image.variable(at.var)?.item(at.index);
     let found = match (want, &cell.content, variable.items()) {
+        (Want::Exact, Content::Value(record), Some(_)) => Found::Value(whole(key, record, item)),
         (Want::Exact, Content::Value(value), _) => Found::Value(value.clone()),
         (Want::Exact | Want::Within(_), &Content::Count(count), _) => Found::Count(count),
         (&Want::Listing(from), ..) => {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tessel_wire::jobs::{Ending, Job, JobKey, REASON_BYTES};
-use tessel_wire::{Due, Key, Schedule, VarId, Want};
+use tessel_wire::{Due, Key, Schedule, VarId, Want, limits};
 
 use super::records::HELD;
 use super::{WorkQueue, timed};
@@ -126,10 +126,14 @@ impl Attempt {
     }
 
     fn end_lease(&mut self, lease: Key, ending: Ending, has_locks: bool) -> Result<(), Halt> {
-        if !has_locks && self.can_leave_to_host(lease) {
+        // Whatever else it has done, an attempt must not become too large by reading jobs that the host has.
+        let is_large =
+            self.changes.written_bytes >= limits::VALUE_BYTES && self.changes.cell(lease).is_none();
+        if is_large || (!has_locks && self.can_leave_to_host(lease)) {
             match self.stored_count(lease)? {
                 None => return Err(Halt::Ask(vec![(lease, Want::Exact)])),
                 Some(0) => {}
+                Some(job) if self.changes.cell(lease.var.at(job.cast_unsigned())).is_some() => {}
                 Some(_) => {
                     self.leave_to_host(lease, ending);
                     return Ok(());

@@ -1,7 +1,7 @@
 //! A [queue of jobs](tessel_wire::jobs) that outlive their workers.
 //!
-//! - A job is in exactly one place: a plain item, a record, or the item of a timer. Only a dead job's record
-//!   has a copy, which is its dead letter.
+//! - A job is in exactly one place: a plain item, a record, or the item of a timer. A dead job has both a
+//!   record and a dead letter.
 //! - A lease's index is never used again, so a lease that is lost stays lost.
 //!
 //! A lease that was granted in format 0.2 [is a timer](timed).
