@@ -1,4 +1,4 @@
-//! How the armed timers of a host's snapshot count as references.
+//! How the armed timers and the dying jobs of a host's snapshot count as references.
 //!
 //! An armed timer is a root, since it will fire even if nothing refers to it. The exception is a
 //! *blocked* timer, which is due but whose target is full. It would keep that target for ever. So its
@@ -6,10 +6,14 @@
 //! neither, no program could ever have received the timer's item.
 //!
 //! A dormant target counts as full, since only the disk knows whether it is.
+//!
+//! Likewise, dead letters count as referring to their work queue's bag while that has a job which will die by
+//! itself. So the job reaches them though no one can reach the queue, and a lease alone keeps nothing.
 
 use tessel_state::{ArmedTimers, Deadline, Heap, Items, Readings, Variable};
 use tessel_wire::VarId;
-use tessel_wire::reclaim::Counts;
+use tessel_wire::jobs::{bag_of, dead_letters_of};
+use tessel_wire::reclaim::{Counts, Residence};
 
 use crate::rules;
 
@@ -31,18 +35,20 @@ impl TimerSnapshot {
         Self { timers, now, bookmarks: Vec::new() }
     }
 
-    /// Adds the reference that `var` has for being an armed timer, if it is one.
+    /// Adds the reference that `var` has for being an armed timer, or a bag with dying jobs.
     pub fn count(&self, var: VarId, heap: &Heap, counts: &mut Counts) {
+        if has_dying(var, heap) {
+            count_reference(dead_letters_of(var), heap, counts);
+        }
         let Some(armed) = self.timers.get(var) else { return };
         if !self.now.is_due(armed.deadline) || !blocks(armed.target, heap) {
             counts.named += u64::from(tessel_base::rules::ArmedTimersAreRoots.kept());
         } else if rules::TargetsKeepBlockedTimers.kept() {
-            let is_dormant = heap.is_dormant(armed.target);
-            *if is_dormant { &mut counts.spilled } else { &mut counts.in_memory } += 1;
+            count_reference(armed.target, heap, counts);
         }
     }
 
-    /// As [`Heap::scan`], but the scan goes on to the timers that `var` blocks. It finds each once.
+    /// As [`Heap::scan`], but it also finds the bag that `var` keeps, and then each timer that it blocks.
     pub fn scan(
         &mut self,
         var: VarId,
@@ -50,6 +56,7 @@ impl TimerSnapshot {
         heap: &Heap,
         refs: &mut Vec<VarId>,
     ) -> Option<u64> {
+        refs.extend(Some(bag_of(var)).filter(|&bag| from == 0 && has_dying(bag, heap)));
         let has_timers = self.timers.of_target(var, None).next().is_some()
             && blocks(var, heap)
             && rules::TargetsKeepBlockedTimers.kept();
@@ -72,4 +79,16 @@ impl TimerSnapshot {
 fn blocks(target: VarId, heap: &Heap) -> bool {
     heap.is_dormant(target)
         || heap.live(target).and_then(Variable::items).is_some_and(Items::is_full)
+}
+
+fn has_dying(bag: VarId, heap: &Heap) -> bool {
+    heap.has_dying(bag) && rules::LettersKeepDyingJobs.kept()
+}
+
+fn count_reference(from: VarId, heap: &Heap, counts: &mut Counts) {
+    match heap.residence(from) {
+        Residence::Live => counts.in_memory += 1,
+        Residence::Dormant => counts.spilled += 1,
+        Residence::Gone => {}
+    }
 }

@@ -85,7 +85,7 @@
 //!
 //! Names, exports and armed timers count as references from outside. A timer's firing is a commit that
 //! moves references within one host, and a batch stores none, so neither adds a case. A timer that
-//! waits for room counts as referred to by its target instead (`blocked.rs`).
+//! waits for room counts as referred to by its target instead, and a bag with dying jobs by its dead letters (`blocked.rs`).
 //!
 //! So no one can reach `G` again, except by a handle that nothing was keeping, such as one from the feed.
 //! `Doom` settles that race (`host/participant/doom.rs`). The deletions need no coordination, and may be repeated, lost

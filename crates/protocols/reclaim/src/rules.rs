@@ -37,6 +37,8 @@ tessel_base::rules! {
     PassedOnIsFollowed,
     /// A full bag or queue counts as referring to the due timers that wait for room in it.
     TargetsKeepBlockedTimers,
+    /// Dead letters count as referring to their work queue's bag while it has a job that will die by itself.
+    LettersKeepDyingJobs,
 
     // Dropping the outcomes of sessions that are gone.
 

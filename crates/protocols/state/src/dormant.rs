@@ -1,9 +1,10 @@
 //! A **bundle**: variables that went dormant (were spilled to disk) together.
 //!
 //! A bundle never changes, and every clone of a state shares it. It starts out in memory, and the
-//! driver moves it to disk in its own time. Only its forms and the references in it stay in memory, so
+//! driver moves it to disk in its own time. Only its forms, alarms and references stay in memory, so
 //! that a collection never reads the disk.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
@@ -11,6 +12,7 @@ use tessel_wire::feed::Form;
 use tessel_wire::log::Mutation;
 use tessel_wire::{VarId, frame};
 
+use super::alarms::Pending;
 use super::{State, Variable};
 
 /// The id under which a bundle encodes each of its variables.
@@ -21,6 +23,8 @@ pub struct Bundle {
     /// A large variable takes long to scan, so this is usually left to the thread that spills it.
     listed: OnceLock<Listed>,
     forms: Box<[Form]>,
+    /// The slots of the variables that are woken for their deadlines.
+    pending: BTreeMap<usize, Pending>,
     weight: usize,
     body: Mutex<Body>,
 }
@@ -47,8 +51,11 @@ impl Bundle {
     pub(super) fn new(variables: Vec<Variable>) -> Arc<Self> {
         let forms = variables.iter().map(|it| it.outline().into()).collect();
         let weight = variables.iter().map(|it| it.weight()).sum();
+        let pending = variables.iter().enumerate();
+        let pending =
+            pending.filter_map(|(slot, it)| Some((slot, Pending::while_dormant(it)?))).collect();
         let body = Mutex::new(Body::Memory(variables.into()));
-        Arc::new(Self { listed: OnceLock::new(), forms, weight, body })
+        Arc::new(Self { listed: OnceLock::new(), forms, pending, weight, body })
     }
 
     /// Hands `write` a record for each variable, and from then on reads them from what it returns.
@@ -106,6 +113,10 @@ impl Bundle {
 
     pub(super) fn form(&self, slot: usize) -> Form {
         self.forms[slot]
+    }
+
+    pub(super) fn pending(&self, slot: usize) -> Pending {
+        self.pending.get(&slot).copied().unwrap_or_default()
     }
 
     fn body(&self) -> MutexGuard<'_, Body> {

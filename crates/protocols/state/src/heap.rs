@@ -9,11 +9,12 @@ use std::iter::{from_fn, once};
 use std::sync::Arc;
 
 use tessel_shapes::SCAN_REFS;
-use tessel_wire::jobs::TALLY;
+use tessel_wire::jobs::bag_of;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{Cell, Content, HostId, Key, Timestamp, Value, VarId, expiry};
+use tessel_wire::{Cell, Content, HostId, Key, Timestamp, Value, VarId};
 
+use super::alarms::{Alarms, Pending};
 use super::living::{Live, Living};
 use super::recount::{Recount, Recounts, SLICE_REFS};
 use super::references::References;
@@ -34,8 +35,7 @@ pub struct Heap {
     live: Living,
     /// This is a B-tree because, under churn, a hash trie took over half as much memory again.
     dormant: imbl::OrdMap<VarId, Sleeper>,
-    /// Each live work queue's or table's first deadline on each clock. It is derived from the variables.
-    alarms: imbl::OrdSet<Deadline>,
+    alarms: Alarms,
     pub(super) references: References,
     recounts: Recounts,
     pub(super) chores: Chores,
@@ -135,24 +135,32 @@ impl Heap {
         self.live.into_entries().map(live).chain(self.dormant.into_iter().map(dormant))
     }
 
-    /// When each work queue in memory next has a job whose stage ends by `clock`, soonest first. A
+    /// When each work queue next has a job whose stage ends by `clock`, soonest first. A
     /// deadline's `timer` is the queue's bag. A table has such a deadline for its next entry to expire.
     pub fn alarms(&self, clock: TimerClock) -> impl Iterator<Item = Deadline> {
-        let rest = self.has_alarm(clock).then(|| self.alarms.range(Deadline::earliest(clock)..));
+        let rest =
+            self.has_alarm(clock).then(|| self.alarms.deadlines.range(Deadline::earliest(clock)..));
         rest.into_iter().flatten().copied().take_while(move |it| it.clock == clock)
     }
 
     /// Whether there is any such deadline.
     pub fn has_alarm(&self, clock: TimerClock) -> bool {
-        self.alarms.get_next(&Deadline::earliest(clock)).is_some_and(|it| it.clock == clock)
+        self.alarms
+            .deadlines
+            .get_next(&Deadline::earliest(clock))
+            .is_some_and(|it| it.clock == clock)
     }
 
-    fn move_alarms(&mut self, timer: VarId, old: Alarms, new: Alarms) {
-        for clock in TimerClock::ALL.into_iter().filter(|&it| old[it as usize] != new[it as usize])
-        {
-            let deadline = |at_us| Deadline { at_us, timer, ..Deadline::earliest(clock) };
-            old[clock as usize].inspect(|&at_us| _ = self.alarms.remove(&deadline(at_us)));
-            self.alarms.extend(new[clock as usize].map(deadline));
+    /// Whether `bag` is a work queue that will add to its dead letters by itself, even if it is dormant.
+    pub fn has_dying(&self, bag: VarId) -> bool {
+        self.alarms.dying.contains(&bag)
+    }
+
+    fn move_alarms(&mut self, var: VarId, old: Pending, new: Pending) {
+        self.alarms.replace(var, old, new);
+        if old.has_dying && !new.has_dying {
+            // Its dead letters no longer keep it.
+            self.references.suspect_cycle(var);
         }
     }
 
@@ -236,9 +244,9 @@ impl Heap {
     pub(super) fn swap_cell(&mut self, key: Key, cell: &mut Cell) -> Option<()> {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
-        let before = may_move_alarm(variable, key.index, cell).then(|| alarms_of(variable));
+        let before = Pending::may_change(variable, key.index, cell).then(|| Pending::of(variable));
         variable.make_mut().swap_cell(key.index, cell)?;
-        let alarms = before.map(|before| (before, alarms_of(variable)));
+        let alarms = before.map(|before| (before, Pending::of(variable)));
         let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
         self.references.replace(key.var, variable.counted(&cell.content), new);
         if let Some(displaced) = &mut self.chores.displaced {
@@ -280,8 +288,9 @@ impl Heap {
         let live = self.live.remove(&var).map(Place::Live);
         let place = live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))?;
         self.count(var, &place, false, allowance);
-        if let Place::Live(live) = &place {
-            self.move_alarms(var, alarms_of(&live.variable), Alarms::default());
+        self.move_alarms(var, place.pending(), Pending::default());
+        if self.has_dying(bag_of(var)) {
+            self.references.suspect_cycle(bag_of(var));
         }
         if let (Some(displaced), Place::Live(live)) = (&mut self.chores.displaced, &place) {
             displaced.push(Displaced::Variable(var, live.variable.weight()));
@@ -295,9 +304,9 @@ impl Heap {
             self.residence(var).ne(&Residence::Gone).then(|| self.take(var, allowance)).flatten();
         self.count(var, &place, true, allowance);
         self.references.suspect(var);
+        self.move_alarms(var, Pending::default(), place.pending());
         match place {
             Place::Live(live) => {
-                self.move_alarms(var, Alarms::default(), alarms_of(&live.variable));
                 self.live.insert(var, live);
             }
             Place::Dormant(sleeper) => {
@@ -384,23 +393,6 @@ impl Heap {
     }
 }
 
-type Alarms = [Option<u64>; TimerClock::ALL.len()];
-
-fn alarms_of(variable: &Variable) -> Alarms {
-    match variable.map() {
-        Some(table) => table.alarms(),
-        None => variable.jobs().map(|jobs| jobs.order().alarms()).unwrap_or_default(),
-    }
-}
-
-fn may_move_alarm(variable: &Variable, index: u64, new: &Cell) -> bool {
-    let Content::Value(value) = &new.content else { return false };
-    match variable.map() {
-        Some(table) => table.has_expiries() || expiry::of(value).is_some(),
-        None => index > TALLY && variable.jobs().is_some(),
-    }
-}
-
 /// The references once every recount is complete.
 fn exact(mut references: References, mut recounts: Recounts) -> References {
     recounts.resume(&mut references, usize::MAX);
@@ -417,6 +409,13 @@ impl PartialEq for Heap {
 }
 
 impl Place {
+    fn pending(&self) -> Pending {
+        match self {
+            Self::Live(live) => Pending::of(&live.variable),
+            Self::Dormant(sleeper) => sleeper.bundle.pending(sleeper.slot),
+        }
+    }
+
     /// A copy to scan. If a dormant variable is still in memory, its bundle may not have listed its
     /// references yet, so the copy is the variable itself.
     pub(super) fn contents(&self) -> Self {

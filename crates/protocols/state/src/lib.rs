@@ -4,6 +4,7 @@
 //! It changes only by [`Mutation`]s and makes no decisions. A clone shares its memory with the
 //! original, so a snapshot is written from a clone while commits go on.
 
+mod alarms;
 mod backlog;
 mod digest;
 mod dormant;

@@ -148,6 +148,11 @@ impl Stage {
         matches!(self, Self::Leased { .. } | Self::Delayed { is_out: true, .. })
     }
 
+    /// Whether the job is dead once this stage has ended by itself.
+    pub fn is_dying(self) -> bool {
+        matches!(self, Self::Leased { is_last_try: true, .. } | Self::Delayed { dies: true, .. })
+    }
+
     pub fn lease(self) -> Option<u64> {
         if let Self::Leased { lease, .. } = self { Some(lease) } else { None }
     }

@@ -88,21 +88,55 @@ fn a_body_whose_finish_has_succeeded_never_sees_the_job_done_already() {
     assert_eq!([sees_both(), rules::PresumedLeasesAreChecked.broken_in(sees_both)], [false, true]);
 }
 
-#[test]
-#[should_panic(expected = "the job never reached the dead letters")]
-fn known_issue_a_lease_runs_out_though_only_its_queues_dead_letters_can_be_reached() {
-    let (mut world, queue) = queue_in(Format::NEWEST);
-    let letters = Items::Queue(queue.dead_letters());
-    transact(&mut world, async move |tx| {
+/// Leaves a name for nothing but the dead letters, and a job on its last try if it `is_dying`.
+fn abandon_with_a_lease(world: &mut World, queue: WorkQueue, length: Duration, is_dying: bool) {
+    let queue = WorkQueue { max_tries: if is_dying { 1 } else { 2 }, ..queue };
+    transact(world, async move |tx| {
         queue.put(tx, &job(1))?;
-        queue.claim(tx, HOUR).await?.lease.put_back(tx, Duration::ZERO).await?;
-        queue.claim(tx, HOUR / 6).await?;
-        tx.write(A.var.at(100), Value::new(b"", vec![letters.var()]))
+        queue.claim(tx, length).await?;
+        tx.write(A.var.at(100), Value::new(b"", vec![queue.dead_letters()]))
     });
-    world.run_for(HOUR / 3);
+}
+
+#[test]
+fn dead_letters_keep_their_queue_until_its_dying_jobs_have_reached_them() {
+    let letters = || {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        abandon_with_a_lease(&mut world, queue, HOUR / 10, true);
+        world.run_for(HOUR / 5);
+        assert_eq!(world.residence(queue.ready()), Residence::Gone);
+        transact(&mut world, async move |tx| tx.len(Items::Queue(queue.dead_letters())).await)
+    };
+    assert_eq!([letters(), rules::LettersKeepDyingJobs.broken_in(letters)], [1, 0]);
+}
+
+#[test]
+fn a_lease_keeps_no_queue_whose_dead_letters_no_one_can_reach() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    abandon_with_a_lease(&mut world, queue, FOR_EVER, true);
+    world.run_for(HOUR / 12);
+    assert_eq!(world.residence(queue.ready()), Residence::Live);
+    transact(&mut world, async |tx| tx.write(A.var.at(100), job(0)));
+    world.run_for(HOUR / 12);
     assert_eq!(world.residence(queue.ready()), Residence::Gone);
-    let dead = transact(&mut world, async move |tx| tx.len(letters).await);
-    assert_eq!(dead, 1, "the job never reached the dead letters");
+}
+
+#[test]
+fn a_lease_runs_while_only_a_paused_worker_has_its_queue() {
+    for (is_dying, meanwhile, expected) in
+        [(false, Residence::Dormant, [1, 0, 0, 0]), (true, Residence::Live, [0, 0, 0, 1])]
+    {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        let _holds = world.adopt(0, &[queue.root]);
+        abandon_with_a_lease(&mut world, queue, HOUR / 6, is_dying);
+        world.inflict(Fault::PauseWorker(0));
+        world.run_for(HOUR / 12);
+        assert_eq!(world.residence(queue.ready()), meanwhile);
+        world.run_for(HOUR / 6);
+        assert_eq!(world.residence(queue.ready()), Residence::Dormant);
+        world.inflict(Fault::ResumeWorker(0));
+        assert_eq!(counts(&mut world, queue), expected);
+    }
 }
 
 #[test]

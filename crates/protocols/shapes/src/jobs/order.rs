@@ -114,6 +114,8 @@ pub struct Order {
     room: u64,
     /// How many jobs are in each state.
     counts: [u64; 5],
+    /// How many go to the dead letters when their stages end.
+    dying: u64,
     ready_since: OrdMap<u64, u64>,
     /// The delayed and leased jobs on each clock.
     due: [Deadlines; TimerClock::ALL.len()],
@@ -176,6 +178,9 @@ impl Order {
         let count = |count: &mut u64| *count = if is_added { *count + 1 } else { *count - 1 };
         let mut stage = job.stage;
         count(&mut self.counts[stage.state() as usize]);
+        if stage.is_dying() {
+            count(&mut self.dying);
+        }
         match stage {
             Stage::Ready => {
                 let span = job.ready_since.map_or(version, |it| it.min(version)).0 / AGE_STEP_US;
@@ -205,6 +210,11 @@ impl Order {
     /// How many of the records can be claimed now.
     pub fn claimable(&self) -> u64 {
         self.room + self.loose.ready.len() as u64
+    }
+
+    /// Whether some job will go to the dead letters, if no one does anything.
+    pub fn has_dying(&self) -> bool {
+        self.dying > 0
     }
 
     /// The counts of the records. Dead jobs are counted by their letters instead.

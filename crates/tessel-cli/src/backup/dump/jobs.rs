@@ -54,10 +54,7 @@ pub fn line_of(key: Key, mut job: Job) -> Json {
         reason: job.reason.into(),
         remember_us: (WallTime(0) + job.remember).0,
         lease: job.stage.lease().map(|it| it.to_string()).unwrap_or_default(),
-        last_try: matches!(
-            job.stage,
-            Stage::Leased { is_last_try: true, .. } | Stage::Delayed { dies: true, .. }
-        ),
+        last_try: job.stage.is_dying(),
         backs_off: matches!(job.stage, Stage::Delayed { is_out: true, .. }),
     };
     let mut line = json!({ "in": key.var.to_string() });
