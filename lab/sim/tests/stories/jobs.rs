@@ -1,6 +1,7 @@
 //! Work queues: the leases that a call presumes, and the jobs and clients of format 0.2.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tessel_sim::check::jobs::{FIRST_JOB, FOR_EVER, JobEvent, replay};
@@ -273,6 +274,35 @@ fn jobs_with_no_record_are_listed_and_changed_by_their_ids() {
         .map(|()| transact(&mut world, async move |tx| queue.claim(tx, HOUR).await))
         .map(|it| (it.job, it.id));
     assert_eq!((&claims[..2], &claims[2].0, &claims[3].0), (&expected[..], &job(1), &job(4)));
+}
+
+#[test]
+fn a_job_keeps_its_id_however_it_leaves_its_timer() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    transact(&mut world, async move |tx| {
+        (0..5).try_for_each(|number| queue.put(tx, &job(number)))?;
+        let (schedule, target) = (Due::After(ms(500)).into(), queue.dead_letters());
+        tx.schedule(&Delivery { schedule, target, item: job(5) })
+    });
+    let leases = [false, true, false, true, false].map(|it| claim_as_0_2(&mut world, queue, it).1);
+    let ids = async move |tx: &Tx| {
+        let mut ids = BTreeMap::new();
+        for state in State::LISTED {
+            let (page, _) = queue.page(tx, state, Cursor::Start, 9, Default::default()).await?;
+            ids.extend(page.into_iter().map(|it| (it.job.bytes()[0], it.id)));
+        }
+        Ok(ids)
+    };
+    let before = transact(&mut world, ids);
+    transact(&mut world, async move |tx| {
+        leases[0].extend(tx, ms(1)).await?;
+        leases[1].extend(tx, ms(1)).await?;
+        leases[2].put_back(tx, ms(1)).await?;
+        leases[3].fail(tx, "jammed", HOUR).await?;
+        leases[4].put_off(tx, HOUR.into()).await
+    });
+    world.run_for(ms(1000));
+    assert_eq!((counts(&mut world, queue), transact(&mut world, ids)), ([2, 1, 0, 3], before));
 }
 
 #[test]

@@ -107,12 +107,11 @@ impl Participant {
             Some(delivery) if restarts => {
                 vec![Write::Set(cell, self.timer_clocks.stop(timer, &delivery.to_cell()))]
             }
-            Some(Delivery { target, item, .. })
-                if state.variable(target).and_then(Variable::items).is_some() =>
+            Some(delivery)
+                if state.variable(delivery.target).and_then(Variable::items).is_some() =>
             {
-                let has_records = self.timer_clocks.format() >= Format::V0_3;
-                let job = has_records.then(|| job_of_timer(timer, target, &item, state)).flatten();
-                vec![empty, job.unwrap_or(Write::Put(target, item))]
+                let job = job_of_timer(timer, &delivery, state);
+                vec![empty, job.unwrap_or(Write::Put(delivery.target, delivery.item))]
             }
             // The target's creation was aborted, or a faulty client has named something that is no
             // bag or queue. The item is dropped.

@@ -16,7 +16,7 @@ use tessel_shapes::{Behaviour, Jobs};
 use tessel_state::{State, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Access, Cell, Content, Format, Key, Timestamp, Value, VarId, Write};
+use tessel_wire::{Access, Content, Delivery, Format, Key, Timestamp, Value, VarId, Write};
 
 use super::job_access::Transition;
 use super::{Participant, View};
@@ -310,13 +310,15 @@ impl Participant {
     }
 }
 
-/// The write that delivers a timer's `item`, if that is a new job for the work queue with this `bag`. As a plain
-/// item, the job would lose the id under which it has been listed.
-pub(super) fn job_of_timer(timer: VarId, bag: VarId, item: &Value, state: &State) -> Option<Write> {
-    let id = is_work_queue(bag, state).then(|| Listed::Timer(timer).id())?;
-    let job = Job { id: &id, ..Job::of_item(Timestamp::NEVER.0, item) };
-    let slot = free_slot(bag, &id, state)?;
-    (job.tries == 0).then(|| Write::Job(slot, job.to_value()))
+/// The write that makes a timer's `delivery`, if that is to a work queue or its dead letters. As a plain item,
+/// the job would lose the id under which it has been listed.
+pub(super) fn job_of_timer(timer: VarId, delivery: &Delivery, state: &State) -> Option<Write> {
+    let bag = [delivery.target, bag_of(delivery.target)]
+        .into_iter()
+        .find(|&it| is_work_queue(it, state))?;
+    let id = Listed::Timer(timer).id();
+    let job = Job { id: &id, ..Job::of_delivery(bag, delivery)?.lapsed()? };
+    Some(Write::Job(free_slot(bag, &id, state)?, job.to_value()))
 }
 
 /// The writes that turn a ready job into a plain item, which is all that a client of format 0.2 can claim.

@@ -4,9 +4,10 @@
 //! held for exactly as long as the timer is armed. Finishing empties the timer in the worker's own
 //! transaction, and so conflicts with the firing. A lease like this works on after the upgrade.
 
-use tessel_wire::jobs::{Ending, Job, JobKey, bag_of};
+use tessel_wire::jobs::{Ending, Job, Listed, bag_of, root_of};
 use tessel_wire::{Delivery, Schedule, Span, VarId};
 
+use super::WorkQueue;
 use crate::{Error, Stop, Tx, rules};
 
 /// Takes a step with the lease that is `timer`.
@@ -21,29 +22,29 @@ pub(super) async fn end(tx: &Tx, timer: VarId, ending: Ending<'_>) -> Result<(),
             let schedule = Schedule::Unstarted(Span::Lease, duration);
             return tx.arm(timer, &Delivery { schedule, ..delivery });
         }
-        Ending::Fail { reason: "", delay, doubles: false } => {
-            tx.schedule(&Delivery {
-                schedule: Schedule::Unstarted(Span::Delay, delay),
-                ..delivery
-            })?;
+        Ending::PutOff(_) | Ending::Fail { .. } => {
+            give_record(tx, timer, &delivery, ending).await?
         }
-        Ending::PutOff(_) | Ending::Fail { .. } => give_record(tx, &delivery, ending).await?,
     }
     tx.cancel(timer).await.map(drop)
 }
 
-/// Gives the job in a lease's timer the record that it has after `ending`.
-async fn give_record(tx: &Tx, delivery: &Delivery, ending: Ending<'_>) -> Result<(), Stop> {
+/// Gives the job in a lease's timer the record that it has after `ending`. It keeps its id.
+async fn give_record(
+    tx: &Tx,
+    timer: VarId,
+    delivery: &Delivery,
+    ending: Ending<'_>,
+) -> Result<(), Stop> {
     // A bag is followed by its queue's root, which is a value. Dead letters are followed by the bag.
     let bag = match tx.read(bag_of(delivery.target).head()).await {
         Err(Stop::Error(Error::WrongKind(_))) => bag_of(delivery.target),
         other => other.map(|_| delivery.target)?,
     };
     tx.record_own_puts(bag)?;
-    let job = Job::of_timed_lease(bag, delivery).and_then(|job| job.after(ending));
-    let key = bag.at(JobKey::Generated.at(tx.draw_job_numbers(1)));
-    tx.with(|state| {
-        job.into_iter().for_each(|job| state.attempt.add_job(key, job));
-        Ok(())
-    })
+    let (queue, id) = (WorkQueue { root: root_of(bag), max_tries: 0 }, Listed::Timer(timer).id());
+    if let Some(job) = Job::of_timed_lease(bag, delivery).and_then(|job| job.after(ending)) {
+        tx.run(|attempt| attempt.add_named_job(queue, Job { id: &id, ..job })).await?;
+    }
+    Ok(())
 }
