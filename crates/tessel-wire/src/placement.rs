@@ -38,6 +38,12 @@ pub enum Suspicion {
     Crashing,
     /// Another node has reported it as silent, but it answers the sender. So only a link is broken.
     Unfounded,
+    /// It answers a leader on the sender, but falls ever further behind. Since format 0.4.
+    Slow,
+    /// It is the sender, and its disk is full or hung. Its neighbours are told too. Since format 0.4.
+    Stuck,
+    /// It can take no replica of a new host just now. This answers [`Message::NewHost`]. Since format 0.4.
+    Away,
 }
 
 /// How loaded a node has been over the last few seconds.

@@ -98,7 +98,7 @@ pub struct ReplicaStatus {
     pub divergent: Vec<NodeId>,
     /// How many checks have found this replica with the majority, since it started.
     pub checks_passed: u64,
-    /// Whether it has had entries to apply for several seconds, and has applied none.
+    /// Whether it has had entries to apply for several seconds, and has applied none, or its disk is stuck.
     pub stalled: bool,
     /// Whether it is a follower that may lack what its leader committed two seconds ago.
     pub lagging: bool,

@@ -1,15 +1,19 @@
-//! Stories of dead nodes that are replaced with no operator.
+//! Stories of nodes that cannot keep up, and are replaced with no operator.
 
+use tessel_io::Fullness;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Fault, World, ms};
-use tessel_wire::{HostId, Key, NodeId, VarId};
+use tessel_sim::{Comeback, Fault, Hardware, Order, World, ms};
+use tessel_wire::placement::Wish;
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const ONE: NodeId = NodeId(1);
 const TWO: NodeId = NodeId(2);
+const THREE: NodeId = NodeId(3);
 
 /// Host 1 is on nodes 1 to 3, and worker 3 is on node 4, which is spare.
 fn tell(story: impl Fn(&mut World) -> Verdict) {
@@ -91,4 +95,159 @@ fn a_node_that_keeps_crashing_is_replaced_once_and_gets_its_host_back_when_it_st
         assert_eq!((world.map().replicas_on(ONE).count(), epochs[9]), (0, epochs[29]));
         world.run_until("its host to go home", |world| world.leader(A.host()) == Some(ONE))
     });
+}
+
+#[test]
+fn a_node_that_crashes_whenever_it_has_a_replica_is_tried_less_and_less_often() {
+    tell(|world| {
+        let mut crashes = Vec::new();
+        for second in 0..380 {
+            if world.map().replicas_on(ONE).next().is_some() {
+                world.inflict(Fault::Kill(ONE));
+                world.inflict_after(ms(100), Fault::Restart(ONE, Comeback::Intact));
+                crashes.push(second);
+            }
+            world.run_for(ms(1000));
+        }
+        assert_eq!(crashes.chunk_by(|a, b| a + 1 == *b).count(), 3, "{crashes:?}");
+        stop(world, ONE)?;
+        world.run_for(ms(10_000));
+        assert_eq!(world.leader(A.host()), Some(ONE), "a clean restart ends the wait");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pair_that_has_restarted_takes_a_spare_in_place_of_its_dead_member() {
+    tell(|world| {
+        world.inflict(Fault::Order(Order::Stand(NodeId(4), Standing::Drained)));
+        world.run_until("the drain", |world| world.map().replicas_on(NodeId(4)).count() == 0)?;
+        world.inflict(Fault::Isolate(NodeId(4)));
+        world.run_for(ms(60_000));
+        world.inflict(Fault::PowerOff(THREE));
+        stop(world, ONE)?;
+        world.inflict(Fault::Heal);
+        world.run_for(ms(15_000));
+        assert_eq!(world.map().replicas_on(THREE).count(), 0);
+        Ok(())
+    });
+}
+
+/// The faults that make the disk of `node` hang for a hundred seconds, and fill it.
+fn stuck_disks(node: NodeId) -> [Fault; 2] {
+    [Fault::StallDisk(node, ms(100_000)), Fault::Fill(node, Fullness::Exhausted)]
+}
+
+/// The cluster is idle, so no commit shows that the disk is stuck.
+#[test]
+fn no_restart_waits_for_a_node_whose_disk_is_stuck() {
+    for (nodes, stuck, restarted) in
+        [(3, ONE, TWO), (3, THREE, ONE), (4, ONE, TWO), (4, THREE, TWO)]
+    {
+        for (fault, is_clean) in stuck_disks(stuck).iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let world = &mut World::ready(nodes, 4, 1).unwrap();
+            world.inflict(fault.clone());
+            if is_clean {
+                stop(world, restarted).unwrap();
+            } else {
+                world.run_for(ms(if nodes == 3 { 45_000 } else { 20_000 }));
+                world.inflict(Fault::Kill(restarted));
+                world.inflict(Fault::Restart(restarted, Comeback::Intact));
+            }
+            world.run_for(ms(3000));
+            let call = world.call(3, [Append(A)]);
+            world.run_for(ms(1000));
+            let is_done = matches!(world.history().calls[call].end, Some((_, End::Done)));
+            assert!(is_done, "{nodes} nodes, {fault:?}, clean: {is_clean}");
+        }
+    }
+}
+
+#[test]
+fn a_node_whose_disk_is_stuck_stays_out_of_service_until_it_can_write() {
+    for fault in stuck_disks(ONE) {
+        tell(|world| {
+            world.inflict(fault.clone());
+            world.run_for(ms(25_000));
+            let epoch = world.map().epoch;
+            world.run_for(ms(74_000));
+            assert_eq!((world.map().replicas_on(ONE).count(), world.map().epoch), (0, epoch));
+            world.inflict(Fault::Fill(ONE, Fullness::Roomy));
+            world.run_until("its host to go home", |world| world.leader(A.host()) == Some(ONE))
+        });
+    }
+}
+
+#[test]
+fn no_node_is_replaced_for_a_hiccup_or_for_a_fault_that_most_disks_share() {
+    let hiccup = vec![Fault::StallDisk(THREE, ms(8000))];
+    let shared = |kind: usize| (1..=4).map(|it| stuck_disks(NodeId(it))[kind].clone()).collect();
+    for faults in [hiccup, shared(0), shared(1)] {
+        let world = &mut World::ready(4, 4, 1).unwrap();
+        faults.iter().for_each(|fault| world.inflict(fault.clone()));
+        world.call(3, [Append(A)]);
+        for second in 0..110 {
+            world.run_for(ms(1000));
+            assert!(world.map().absent.is_empty(), "after {second} s of {faults:?}");
+            assert!(!world.is_paired(ONE), "after {second} s of {faults:?}");
+        }
+    }
+}
+
+/// Four nodes on quick links, of which node 3 receives only 1 Mbit/s.
+fn beside_slow_link() -> World {
+    let hardware = Hardware { mbit_per_second: Some(1000), ..Hardware::plain(4, 1) };
+    let mut world = World::ready_on(hardware, 1).unwrap();
+    world.slow_links_to(THREE, 1);
+    world
+}
+
+/// Writes to host 1 at this rate.
+fn write_for(world: &mut World, seconds: u64, kbit_per_second: usize) {
+    for _ in 0..20 * seconds {
+        world.call(0, [Fill(A, kbit_per_second * 1000 / 8 / 20)]);
+        world.run_for(ms(50));
+    }
+}
+
+#[test]
+fn no_drain_waits_for_a_replica_that_trails() {
+    for drained in [THREE, TWO] {
+        let world = &mut beside_slow_link();
+        write_for(world, 5, 1300);
+        world.inflict(Fault::Order(Order::Stand(drained, Standing::Drained)));
+        write_for(world, 20, 1300);
+        assert_eq!(Vec::from_iter(world.map().replicas_on(drained)), [], "node {drained}");
+    }
+}
+
+#[test]
+fn a_replica_is_replaced_only_if_it_is_far_too_slow() {
+    for (kbit_per_second, is_replaced) in [(1300, false), (4000, true)] {
+        let world = &mut beside_slow_link();
+        write_for(world, 45, kbit_per_second);
+        assert_eq!(!world.map().hosts[&A.host()].contains(&THREE), is_replaced);
+    }
+}
+
+#[test]
+fn a_request_for_spare_hosts_does_not_wait_for_a_node_that_is_away() {
+    let [hang, fill] = stuck_disks(THREE);
+    for (nodes, made) in [(3, 0), (4, 8)] {
+        for fault in [Fault::Retire(THREE), Fault::PowerOff(THREE), hang.clone(), fill.clone()] {
+            let world = &mut World::ready(nodes, 4, 1).unwrap();
+            world.inflict(fault.clone());
+            world.run_for(ms(500));
+            if world.node(THREE).is_none() {
+                world.inflict(Fault::Isolate(THREE));
+            }
+            let began = world.now();
+            while world.ask(3, Request::NewHost(Wish::Spares)).unwrap() == Response::Host(None) {
+                world.run_for(ms(25));
+                assert!(world.now() - began < ms(4500), "{nodes} nodes, {fault:?}");
+            }
+            assert_eq!(world.map().hosts.len(), 1 + nodes + made);
+        }
+    }
 }

@@ -617,10 +617,8 @@ fn a_node_starts_while_others_restart_faster_than_runs_are_saved() {
     assert!(!rules::LaterRunsAreNotAwaited.broken_in(has_started));
 }
 
-/// Each later run that the leader hears of begins the briefing again.
 #[test]
-#[should_panic(expected = "a move waited for nodes that have no part in it")]
-fn known_issue_a_move_ends_while_other_nodes_keep_restarting() {
+fn a_move_ends_while_other_nodes_keep_restarting() {
     let world = &mut beside_crash_loops();
     world.inflict(Fault::Order(drain(FOUR)));
     world.run_for(ms(8000));

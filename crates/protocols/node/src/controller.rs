@@ -21,8 +21,8 @@ use tessel_wire::placement::{Message, Suspicion, Wish};
 use tessel_wire::*;
 
 use crate::balancer::Balancer;
+use crate::reports::Reports;
 use crate::rules;
-use crate::suspects::Reports;
 use crate::timing;
 
 /// A node that another has reported is absent once it has missed this many roll calls. That takes 4.5
@@ -100,6 +100,13 @@ impl PlacementController {
         }
     }
 
+    /// The nodes that have left a roll call unanswered for at least half the usual time between two.
+    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
+        let unheard =
+            self.missed.iter().filter(|(_, it)| 2 * it.length >= timing::ROLL_CALL_INTERVAL);
+        unheard.map(|(&node, _)| node)
+    }
+
     /// Wakes the controller before its next roll call, because something has changed.
     pub fn notify(&mut self, now: Time) {
         self.next_look = self.next_look.min(now + timing::PLACEMENT_INTERVAL);
@@ -163,12 +170,19 @@ impl PlacementController {
     }
 
     /// Returns what the map should become, if it should change.
-    pub fn review(&mut self, map: &ClusterMap, reports: &Reports, now: Time) -> Option<ClusterMap> {
-        let absent = self.absent(map, reports);
+    pub fn review(
+        &mut self,
+        map: &ClusterMap,
+        reports: &Reports,
+        away: &BTreeSet<NodeId>,
+        now: Time,
+    ) -> Option<ClusterMap> {
+        let absent = self.absent(map, reports, now);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
         self.founded.retain(|(host, _)| map.hosting.unborn.contains_key(host));
         let has_news = absent != map.absent
             || !(self.arrivals.is_empty() && self.wishes.is_empty() && self.founded.is_empty())
+            || map.hosting.unborn.values().flatten().any(|node| away.contains(node))
             || self.balancer.is_due(now);
         if self.approved == map.epoch && !has_news && map.unrecorded.is_empty() {
             return None;
@@ -185,8 +199,10 @@ impl PlacementController {
         for node in &map.absent - &next.absent {
             placement::recall(&mut next, node);
         }
-        placement::hosts::deliver(&mut next, |host, node| self.founded.contains(&(host, node)));
-        placement::hosts::conceive(&mut next, std::mem::take(&mut self.wishes));
+        placement::hosts::deliver(&mut next, away, |host, node| {
+            self.founded.contains(&(host, node))
+        });
+        placement::hosts::conceive(&mut next, std::mem::take(&mut self.wishes), away);
         if self.balancer.is_due(now) {
             self.balancer.review(&mut next, now);
         }
@@ -215,9 +231,8 @@ impl PlacementController {
         savers.count() >= holders.len().min(needed)
     }
 
-    fn absent(&mut self, map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
-        self.returned
-            .retain(|&node| map.absent.contains(&node) && !reports.has(node, Suspicion::Crashing));
+    fn absent(&mut self, map: &ClusterMap, reports: &Reports, now: Time) -> BTreeSet<NodeId> {
+        self.returned.retain(|&it| map.absent.contains(&it) && !reports.keeps_out(it, map, now));
         let mut absent = &map.absent - &self.returned;
         // The latest call has only just been sent, so every node counts as having missed it.
         let silent = |calls| self.missed.iter().filter(move |(_, missed)| missed.calls > calls);
@@ -227,31 +242,15 @@ impl PlacementController {
         if !is_cut_off || !rules::MinorityMovesNothing.kept() {
             let is_lost = |&(&node, silence): &(&NodeId, &Silence)| {
                 silence.length >= timing::ABSENT_AFTER
-                    || (reports.has(node, Suspicion::Silent)
-                        && !reports.has(node, Suspicion::Unfounded))
+                    || reports.is_silent(node)
                     || reports.has(node, Suspicion::DelaysStop)
             };
             let lost = silent(MISSED_CALLS).filter(is_lost).map(|(&node, _)| node);
-            let lost = lost.chain(crashing_alone(map, reports));
+            let lost = lost.chain(reports.replaceable(map));
             absent.extend(lost.filter(|node| map.members.contains_key(node)));
         }
         absent
     }
-}
-
-/// The crashing nodes that share no host with another in service. A host that has two could not finish
-/// a move, and its data may be what crashes them, so it must not be copied to further nodes.
-fn crashing_alone(map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
-    let all =
-        BTreeSet::from_iter(reports.of(Suspicion::Crashing).filter(|it| !map.absent.contains(it)));
-    let mut alone = all.clone();
-    alone.retain(|&node| reports.has_stood(node, Suspicion::Crashing));
-    for replicas in map.hosts.values().filter(|_| all.len() > 1) {
-        if replicas.iter().filter(|node| all.contains(node)).count() > 1 {
-            alone.retain(|node| !replicas.contains(node));
-        }
-    }
-    alone
 }
 
 /// The commit that replaces the map with `next`, if the map is still at `version`. `state` is the
@@ -285,6 +284,6 @@ fn a_controller_that_is_cut_off_from_most_of_a_huge_cluster_finds_no_one_absent(
         let called =
             controller.call_roll(&map, &reports, Time(0) + timing::ROLL_CALL_INTERVAL * roll);
         called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, 0, Vec::new(), &map));
-        assert_eq!(controller.absent(&map, &reports).len(), 0, "after {roll} calls");
+        assert_eq!(controller.absent(&map, &reports, Time(0)).len(), 0, "after {roll} calls");
     }
 }

@@ -31,7 +31,7 @@
 //! 4. A question carries the runs of all the host's replicas too, and a replica that hears of a later
 //!    run in any way takes its link with the earlier one down. A leader gives a learner a vote only
 //!    once every replica has been **briefed**: it has answered a question which was drawn since the
-//!    configuration last changed, and since the leader last heard of a later run.
+//!    configuration last changed, and since the leader last heard of a later run of one of the host's nodes.
 //!
 //! When D gets its vote, the entry that made it a learner is committed, and is on the leader's disk. If
 //! the leader answered A2 before that, D has saved A2 and dropped A1. If it answers later, it names D,
@@ -45,7 +45,8 @@
 //! 5. Questions and answers also carry the runs of nodes that have no replica of the host, unless they
 //!    have left the cluster for good.
 //!
-//! So each briefing passes A2 on to the next voter, and every later voter refuses A1.
+//! So each briefing passes A2 on to the next voter, and every later voter refuses A1. A run that starts while its
+//! node has no replica needs no new briefing. It can join only after a change of configuration has named the node.
 //!
 //! `replica/skipping.rs` extends this to a replica that skips one node of five, and `replica/pairing.rs`
 //! to a host whose third member is logged out.
@@ -175,6 +176,15 @@ impl Fence {
     /// The greatest run that is known of `node`.
     pub(super) fn run_of(&self, node: NodeId) -> Option<Run> {
         self.known.get(&node).copied()
+    }
+
+    pub(super) fn is_saving(&self) -> bool {
+        self.saving.is_some()
+    }
+
+    /// Has the next question from `node` wait for a save, as one from its next run will (`stuck_disk.rs`).
+    pub(super) fn doubt_saved(&mut self, node: NodeId) {
+        self.saved.remove(&node);
     }
 
     fn runs_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Runs {
@@ -311,14 +321,18 @@ impl Node {
         {
             self.handle_replica(from, host, message, now);
         } else {
+            self.save_runs();
             let fence = &mut self.fence;
-            if fence.saving.is_none() {
-                fence.saving = Some(fence.known.clone());
-                self.outbox.save_runs(fence.known.clone());
-            }
             let is_covered = fence.saving.iter().any(|it| fence.covers(it, runs, self.id));
             let held = if is_covered { &mut fence.held } else { &mut fence.held_for_next_save };
             held.insert((from, host, matches!(message, Message::Ask { .. })), message);
+        }
+    }
+
+    /// Saves the known runs, unless a save is under way.
+    pub(super) fn save_runs(&mut self) {
+        if !self.fence.is_saving() {
+            self.outbox.save_runs(self.fence.saving.insert(self.fence.known.clone()).clone());
         }
     }
 

@@ -18,10 +18,12 @@ mod membership;
 mod new_hosts;
 mod outbox;
 mod overrides;
+mod reports;
 mod retirement;
 pub mod rules;
 mod shortages;
 mod snapshots;
+mod stuck_disk;
 mod suspects;
 mod timing;
 mod workers;
@@ -57,10 +59,12 @@ pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
+use self::reports::Reports;
 use self::retirement::Retirement;
 use self::shortages::Shortages;
 use self::snapshots::{Snapshots, is_for_snapshots};
-use self::suspects::{Reports, Suspects};
+use self::stuck_disk::DiskWatch;
+use self::suspects::Suspects;
 
 /// A turn takes no further request for its hosts once those that it has served have named this many
 /// keys. The rest wait for the next turn, so that heartbeats and replies go out in between.
@@ -94,6 +98,7 @@ pub struct Node {
     controller: Option<PlacementController>,
     reports: Reports,
     suspects: Suspects,
+    disk_watch: DiskWatch,
     intake: Intake,
     load_meter: LoadMeter,
     retirement: Retirement,
@@ -161,6 +166,7 @@ impl Node {
             controller: None,
             reports: Reports::default(),
             suspects: Suspects::default(),
+            disk_watch: DiskWatch::default(),
             intake: Intake::default(),
             load_meter: LoadMeter::default(),
             retirement: Retirement::NotBegun,
@@ -318,6 +324,7 @@ impl Node {
             self.snapshots.next_timer(),
             if self.requests.is_empty() { Time::NEVER } else { Time(0) },
             self.controller_timer(),
+            self.report_timer(),
             self.intake.next_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
@@ -397,6 +404,7 @@ impl Node {
     }
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
+        self.disk_watch.note(&event);
         match event {
             DiskEvent::MapSaved(map) => {
                 self.saved_epoch = map.epoch;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessel_base::Time;
 use tessel_hosted::Work;
+use tessel_io::Fullness;
 use tessel_wire::HostId;
 use tessel_wire::capacity::{Headroom, Resource};
 use tessel_wire::placement::{HostLoad, NodeLoad};
@@ -75,6 +76,9 @@ impl Node {
             let bytes = hosted.replica.speculative().state().heap().weight() as u64;
             HostLoad { host, leads, commits, commits_per_s, busy, bytes }
         });
+        // A node that is short of disk has no room either, but it is relieved only for want of memory.
+        let is_short = self.shortages.own() != Fullness::Roomy;
+        let room_bytes = room_bytes.into_iter().chain(is_short.then_some(0)).min();
         NodeLoad { busy, room_bytes, hosts: hosts.collect() }
     }
 }

@@ -60,13 +60,13 @@ impl Node {
         for report in self.placement_reports() {
             self.handle_placement(self.id, report, now);
         }
-        let (arrivals, map) = (self.arrivals(), self.gateway.map());
+        let (arrivals, away, map) = (self.arrivals(), self.away(now), self.gateway.map());
         let controller = self.controller.get_or_insert_default();
         controller.hear(self.id, self.saved_epoch, arrivals, map);
         // The directory's commits wait for no second machine, so it may have lost maps that nodes have.
         let is_lost = self.directory_epoch < map.epoch;
         let next = controller
-            .review(map, &self.reports, now)
+            .review(map, &self.reports, &away, now)
             .or_else(|| is_lost.then(|| ClusterMap::clone(map)));
         for node in controller
             .call_roll(map, &self.reports, now)
@@ -158,9 +158,16 @@ impl Node {
             }
             placement::Message::Stopping => {
                 self.suspects.note_stop(from, now);
+                self.reports.end_probation(from);
+                if !self.disk_watch.is_stuck() {
+                    self.fence.doubt_saved(from);
+                }
                 self.answer_roll_call(from);
             }
             report => {
+                if matches!(report, placement::Message::NewHost(_)) {
+                    self.tell_who_is_away(from, now);
+                }
                 if let Some(controller) = &mut self.controller {
                     controller.take_report(from, report, now);
                 }

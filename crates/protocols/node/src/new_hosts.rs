@@ -2,11 +2,15 @@
 //!
 //! The worker repeats its request until the map lists the host, so no node need remember one.
 
+use std::collections::BTreeSet;
+
 use tessel_base::Time;
 use tessel_placement::hosts;
-use tessel_wire::placement::{Message, Wish};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::placement::{Message, Suspicion, Wish};
 use tessel_wire::status::Role;
 use tessel_wire::worker::Response;
+use tessel_wire::{Format, NodeId};
 
 use super::Node;
 
@@ -20,7 +24,7 @@ impl Node {
             Wish::Own(_) if let Err(why) = hosts::check_room(map, 1) => {
                 return Response::Invalid(why);
             }
-            Wish::Spares if hosts::spares_lacking(map) == 0 => {
+            Wish::Spares if hosts::spares_lacking(map, &self.away(now)) == 0 => {
                 let last = map.hosts.keys().last().copied();
                 return Response::Host(last.filter(|_| map.hosting.unborn.is_empty()));
             }
@@ -28,6 +32,22 @@ impl Node {
         }
         self.tell_directory(&Message::NewHost(wish), now);
         Response::Host(None)
+    }
+
+    /// The nodes that can take no replica of a new host now, as far as this one knows.
+    pub(super) fn away(&self, now: Time) -> BTreeSet<NodeId> {
+        let unheard = self.controller.iter().flat_map(|controller| controller.unheard());
+        unheard.chain(self.suspects.stopped(now)).chain(self.reports.away()).collect()
+    }
+
+    /// Tells `asker` which nodes are away, so that it does not wait for spare hosts that will not be made.
+    pub(super) fn tell_who_is_away(&mut self, asker: NodeId, now: Time) {
+        let away = Vec::from_iter(self.away(now).into_iter().map(|it| (it, Suspicion::Away)));
+        if (self.controller.is_some() && asker != self.id && !away.is_empty())
+            && self.map().formats.in_use >= Format::V0_4
+        {
+            self.outbox.send(asker, PeerMessage::Placement(Message::Suspects(away)));
+        }
     }
 
     /// Says which replicas of unborn hosts take part here, if any do.

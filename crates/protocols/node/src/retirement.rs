@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use tessel_base::Time;
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{NodeId, Run, RunState};
+use tessel_wire::{HostId, NodeId, Run, RunState};
 
 use super::Node;
 use crate::timing;
@@ -86,10 +86,11 @@ impl Node {
         }
     }
 
-    /// Tells the other replicas' nodes that this run has ended, and returns whether there are any to tell.
+    /// Tells the nodes that were told of the stop that this run has ended, and returns whether there are any.
     fn announce_end(&mut self) -> bool {
         let (map, news) = (self.map().clone(), PeerMessage::RunState(self.run(), RunState::Ended));
-        let mut peers = BTreeSet::from_iter(self.replicas.keys().flat_map(|&it| map.holders(it)));
+        let hosts = self.replicas.keys().chain([&HostId::DIRECTORY]);
+        let mut peers = BTreeSet::from_iter(hosts.flat_map(|&it| map.holders(it)));
         peers.retain(|&peer| peer != self.id && self.predecessors().is_empty());
         peers.iter().for_each(|&peer| self.outbox.send(peer, news.clone()));
         !peers.is_empty()

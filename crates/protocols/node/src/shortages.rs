@@ -33,6 +33,10 @@ impl Shortages {
         (self.own, self.tell_at) = (fullness, Some(now));
     }
 
+    pub fn own(&self) -> Fullness {
+        self.own
+    }
+
     pub fn hear(&mut self, from: NodeId, resource: Option<Resource>, now: Time) {
         self.heard.remove(&from);
         self.heard.extend(resource.map(|it| (from, (it, now + timing::SHORTAGE_MEMORY))));

@@ -1,13 +1,15 @@
-//! Reporting dead nodes, so that the placement controller replaces them within seconds.
+//! Reporting the nodes that cannot keep up, so that the placement controller replaces them within seconds.
 //!
 //! A restarted replica waits for every other replica of its host. So until a dead node has been
 //! replaced, a restart of any **neighbour**, which is a node that shares a host with it, stops that
-//! host. Three kinds of node are reported:
+//! host. Five kinds of node are reported:
 //!
 //! - A leader reports a follower that is silent. It does not report one that said it was stopping,
 //!   which is likely to be back before its data could be copied.
 //! - A node that is told to stop reports its silent neighbours, and waits until they are replaced.
 //! - Any node reports another that keeps crashing, which may never be silent for long.
+//! - A leader reports a follower that is slow (`replica/keeping_up.rs`).
+//! - A node whose disk is stuck reports itself, and tells its neighbours too (`stuck_disk.rs`).
 //!
 //! The directory's replicas each call a node that is reported as silent, and refute the report if it
 //! answers. A host has only two voters during a repair, which is worse than one broken link.
@@ -28,37 +30,6 @@ use crate::timing;
 /// A node is crashing once it has restarted this often in a row, with only short runs in between.
 const RESTARTS: u32 = 4;
 
-/// The reports that a node has received, each with when it was first and last made.
-#[derive(Default)]
-pub struct Reports(BTreeMap<(NodeId, Suspicion), (Time, Time)>);
-
-impl Reports {
-    pub fn note(&mut self, suspects: Vec<(NodeId, Suspicion)>, now: Time) {
-        for report in suspects {
-            self.0.entry(report).or_insert((now, now)).1 = now;
-        }
-    }
-
-    pub fn expire(&mut self, now: Time) {
-        self.0.retain(|_, (_, last)| now < *last + timing::REPORT_LIFE);
-    }
-
-    pub fn has(&self, node: NodeId, suspicion: Suspicion) -> bool {
-        self.0.contains_key(&(node, suspicion))
-    }
-
-    /// Whether a report has stood for so long that any others with the same cause have come too.
-    pub fn has_stood(&self, node: NodeId, suspicion: Suspicion) -> bool {
-        self.0
-            .get(&(node, suspicion))
-            .is_some_and(|&(first, last)| last - first >= timing::REPORT_LIFE)
-    }
-
-    pub fn of(&self, suspicion: Suspicion) -> impl Iterator<Item = NodeId> {
-        self.0.keys().filter(move |(_, it)| *it == suspicion).map(|&(node, _)| node)
-    }
-}
-
 /// What a node has itself seen of the others' stops and starts.
 #[derive(Default)]
 pub struct Suspects {
@@ -68,6 +39,8 @@ pub struct Suspects {
     restarts: BTreeMap<NodeId, (u32, Time)>,
     /// The neighbours that could be replaced, and have not answered this node's word that it is stopping.
     unanswered: BTreeSet<NodeId>,
+    /// The nodes whose disks are stuck, as the replicas here were last told.
+    stuck_disks: BTreeSet<NodeId>,
     next_report: Time,
 }
 
@@ -84,23 +57,26 @@ impl Suspects {
         self.note_answer(node);
     }
 
+    /// The nodes that have stopped cleanly, and that the map may not show as absent yet.
+    pub fn stopped(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let recent = self.stops.iter().filter(move |(_, at)| now < **at + 2 * timing::ABSENT_AFTER);
+        recent.map(|(&node, _)| node)
+    }
+
     fn note_answer(&mut self, node: NodeId) {
         self.unanswered.remove(&node);
     }
 }
 
 impl Node {
-    /// Tells the neighbours that this node is stopping.
+    /// Tells the neighbours and the directory's replicas that this node is stopping.
     pub(super) fn announce_stop(&mut self, now: Time) {
         let map = self.gateway.map();
-        if map.formats.in_use < Format::V0_3 {
-            return;
-        }
         let Suspects { stops, unanswered, next_report, .. } = &mut self.suspects;
-        let mut neighbours = BTreeSet::new();
+        let mut told = BTreeSet::from_iter(map.holders(HostId::DIRECTORY));
         for &host in self.replicas.keys() {
             for node in map.holders(host).filter(|&node| node != self.id) {
-                neighbours.insert(node);
+                told.insert(node);
                 let stops_too = stops.get(&node).is_some_and(|&at| now < at + timing::JOINT_STOP);
                 if !stops_too && tessel_placement::can_replace(map, host, node) {
                     unanswered.insert(node);
@@ -108,8 +84,8 @@ impl Node {
             }
         }
         *next_report = now + timing::PLACEMENT_INTERVAL;
-        for node in neighbours {
-            self.outbox.send(node, PeerMessage::Placement(Message::Stopping));
+        for node in told.into_iter().filter(|&node| node != self.id) {
+            self.outbox.send_first(node, PeerMessage::Placement(Message::Stopping));
         }
     }
 
@@ -126,9 +102,13 @@ impl Node {
             || self.replicas.keys().any(is_being_repaired)
     }
 
-    /// This needs no timer, since a node that has neighbours is woken by its replicas' ticks.
+    /// A node that has neighbours is woken by its replicas' ticks. One whose disk is stuck may have none left.
+    pub(super) fn report_timer(&self) -> Time {
+        if self.disk_watch.is_stuck() { self.suspects.next_report } else { Time::NEVER }
+    }
+
     pub(super) fn report_suspects(&mut self, now: Time) {
-        let Suspects { stops, restarts, unanswered, next_report } = &mut self.suspects;
+        let Suspects { stops, restarts, unanswered, next_report, .. } = &mut self.suspects;
         if now < *next_report {
             return;
         }
@@ -144,14 +124,33 @@ impl Node {
         for node in self.reports.of(Suspicion::Silent).filter(|&node| node != self.id) {
             self.outbox.send(node, PeerMessage::RollCall);
         }
-        let lost = self.replicas.values().flat_map(|hosted| hosted.replica.lost_followers());
+        let lost = self.replicas.values().flat_map(|hosted| hosted.replica.silent_replicas());
         let silent = lost.filter(|node| !stops.contains_key(node) && !absent.contains(node));
         let crashing = restarts.iter().filter(|(_, (count, _))| *count >= RESTARTS);
         let mut suspects = BTreeSet::from_iter(silent.map(|node| (node, Suspicion::Silent)));
         suspects.extend(unanswered.iter().map(|&node| (node, Suspicion::DelaysStop)));
         suspects.extend(crashing.map(|(&node, _)| (node, Suspicion::Crashing)));
+        if map.formats.in_use >= Format::V0_4 {
+            let slow = self.replicas.values().flat_map(|hosted| hosted.replica.slow_followers());
+            suspects.extend(slow.map(|node| (node, Suspicion::Slow)));
+        }
         if !suspects.is_empty() {
             self.tell_directory(&Message::Suspects(Vec::from_iter(suspects)), now);
+        }
+        self.look_at_disk(now);
+        self.share_stuck_disks(now);
+    }
+
+    /// Reports this node if its disk is stuck, and tells the replicas here whose disks are.
+    fn share_stuck_disks(&mut self, now: Time) {
+        if self.disk_watch.is_stuck() && self.map().formats.in_use >= Format::V0_4 {
+            let hosts = Vec::from_iter(self.replicas.keys().copied().chain([HostId::DIRECTORY]));
+            self.tell_holders(&hosts, &Message::Suspects(vec![(self.id, Suspicion::Stuck)]), now);
+        }
+        let stuck = BTreeSet::from_iter(self.reports.of(Suspicion::Stuck));
+        if !(stuck.is_empty() && self.suspects.stuck_disks.is_empty()) {
+            self.replicas.values_mut().for_each(|hosted| hosted.replica.set_stuck_disks(&stuck));
+            self.suspects.stuck_disks = stuck;
         }
     }
 
@@ -165,8 +164,11 @@ impl Node {
 
     /// Sends `message` to every node that may be running the controller.
     pub(super) fn tell_directory(&mut self, message: &Message, now: Time) {
-        let map = self.map().clone();
-        for node in map.holders(HostId::DIRECTORY).filter(|_| map.formats.in_use >= Format::V0_3) {
+        self.tell_holders(&[HostId::DIRECTORY], message, now);
+    }
+
+    fn tell_holders(&mut self, hosts: &[HostId], message: &Message, now: Time) {
+        for node in BTreeSet::from_iter(hosts.iter().flat_map(|&host| self.map().holders(host))) {
             match node == self.id {
                 true => self.handle_placement(node, message.clone(), now),
                 false => self.outbox.send(node, PeerMessage::Placement(message.clone())),

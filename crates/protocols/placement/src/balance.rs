@@ -72,7 +72,7 @@ pub fn overloaded(reports: &Reports) -> BTreeSet<NodeId> {
 /// The nodes that might have no room for another replica. A node stays one until it has room for two.
 pub fn full(map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
     let sizes = reports.values().flat_map(|load| &load.hosts).map(|host| host.bytes);
-    let largest = sizes.max().unwrap_or(0) as i64;
+    let largest = sizes.fold(1, u64::max) as i64;
     let is_full = |node: &NodeId| {
         let was_full = map.hosting.full.contains(node);
         reports.get(node).map_or(was_full, |it| room(it) >> u8::from(was_full) < largest)

@@ -3,7 +3,8 @@
 //! A host that a program asks for is **unborn** at first. Its nodes found its replicas, and the map
 //! lists it among the hosts only once all of those take part.
 //!
-//! - Nothing is routed to an unborn host, so it has no data. If one of its nodes dies, it is dropped.
+//! - Nothing is routed to an unborn host, so it has no data. It is dropped if one of its nodes is
+//!   **away**: stopped, silent or unable to keep up, though the map may not show that yet.
 //! - An outage delays a new host, rather than leave it with fewer replicas or machines.
 //! - No number is used twice, so a replica of a dropped host can never pass for one of another.
 //! - A node that founds a replica late, by an old map, has only an old disk. Rejoining allows for that.
@@ -12,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tessel_wire::placement::Wish;
-use tessel_wire::{ClusterMap, Format, HostId, NodeId, Numbers, limits};
+use tessel_wire::{ClusterMap, Format, HostId, NodeId, Numbers, Standing, limits};
 
 use super::loads::Loads;
 use super::{REPLICAS, place};
@@ -60,7 +61,7 @@ pub fn add_spares(map: &mut ClusterMap, count: usize) -> Result<(), String> {
         check_room(map, spares)?;
     }
     for &home in nodes.iter().cycle().take(spares) {
-        let host = add_on(map, home);
+        let host = add_on(map, home, &BTreeSet::new());
         map.hosting.heirs.insert(host, home);
     }
     Ok(())
@@ -72,38 +73,51 @@ pub fn made_for(map: &ClusterMap, token: u64) -> Option<HostId> {
 }
 
 /// How many more hosts the cluster should make for a new spread collection, and could make now.
-pub fn spares_lacking(map: &ClusterMap) -> usize {
+pub fn spares_lacking(map: &ClusterMap, away: &BTreeSet<NodeId>) -> usize {
     let nodes = map.staying().count();
     let wanted = (SPREAD_HOSTS_PER_NODE * nodes).min(limits::HOSTS / 2);
     let lacking = (wanted + 1).saturating_sub(map.hosts.len() + map.hosting.unborn.len());
-    if check_room(map, lacking).is_ok() && can_found(map) { lacking } else { 0 }
+    if check_room(map, lacking).is_ok() && can_found(map, away) { lacking } else { 0 }
 }
 
 /// Whether a new host would have as many replicas, on as many machines, as when no node is away.
-fn can_found(map: &ClusterMap) -> bool {
+fn can_found(map: &ClusterMap, away: &BTreeSet<NodeId>) -> bool {
     let reach = |counts: &dyn Fn(NodeId) -> bool| {
-        let members = || map.staying().filter(|(node, _)| counts(**node));
+        let members = || map.members.iter().filter(|(node, it)| it.permanent && counts(**node));
         let machines = BTreeSet::from_iter(members().map(|(_, member)| &member.machine));
         [members().count(), machines.len()].map(|it| it.min(map.replication().count()))
     };
-    reach(&|node| map.is_active(node)) == reach(&|_| true)
+    let has_home = map.staying().any(|(node, _)| map.is_active(*node) && !away.contains(node));
+    has_home && reach(&|node| can_follow(map, node, away)) == reach(&|_| true)
+}
+
+/// A drained node that is running can, as it keeps any replica that has no other machine to go to.
+fn can_follow(map: &ClusterMap, node: NodeId, away: &BTreeSet<NodeId>) -> bool {
+    (map.members.contains_key(&node) && map.standings.get(&node) <= Some(&Standing::Drained))
+        && !(map.absent.contains(&node) || away.contains(&node))
 }
 
 /// Adds the unborn hosts that these wishes lack, each on the node that leads the fewest.
-pub fn conceive(map: &mut ClusterMap, wishes: impl IntoIterator<Item = Wish>) {
+pub fn conceive(
+    map: &mut ClusterMap,
+    wishes: impl IntoIterator<Item = Wish>,
+    away: &BTreeSet<NodeId>,
+) {
     // The unborn hosts are listed with the others meanwhile, so that they count as load.
     let mut unborn = Vec::from_iter(map.hosting.unborn.keys().copied());
     map.hosts.append(&mut map.hosting.unborn);
     for wish in wishes {
         let lacking = match wish {
             Wish::Own(token) => usize::from(
-                made_for(map, token).is_none() && check_room(map, 1).is_ok() && can_found(map),
+                made_for(map, token).is_none()
+                    && check_room(map, 1).is_ok()
+                    && can_found(map, away),
             ),
-            Wish::Spares => spares_lacking(map).min(SPARES_AT_ONCE),
+            Wish::Spares => spares_lacking(map, away).min(SPARES_AT_ONCE),
         };
         for _ in 0..lacking {
-            let Some(home) = Loads::of(map).least_leading() else { break };
-            let host = add_on(map, home);
+            let Some(home) = Loads::of(map).least_leading(away) else { break };
+            let host = add_on(map, home, away);
             if let Wish::Own(token) = wish {
                 map.hosting.requested.insert(host, token);
             }
@@ -114,9 +128,13 @@ pub fn conceive(map: &mut ClusterMap, wishes: impl IntoIterator<Item = Wish>) {
 }
 
 /// Lists the unborn hosts whose replicas all take part, and drops those that have lost a node.
-pub fn deliver(map: &mut ClusterMap, takes_part: impl Fn(HostId, NodeId) -> bool) {
+pub fn deliver(
+    map: &mut ClusterMap,
+    away: &BTreeSet<NodeId>,
+    takes_part: impl Fn(HostId, NodeId) -> bool,
+) {
     for (host, replicas) in std::mem::take(&mut map.hosting.unborn) {
-        if replicas.iter().any(|&node| !map.is_active(node)) {
+        if replicas.iter().any(|&node| !can_follow(map, node, away)) {
             map.hosting.requested.remove(&host);
         } else if replicas.iter().all(|&node| takes_part(host, node)) {
             map.hosting.heirs.insert(host, replicas[0]);
@@ -162,11 +180,11 @@ fn vacant(map: &ClusterMap, silent: &[NodeId]) -> Option<HostId> {
 
 /// Places a new host. The hosts of one node name their followers in different orders, so that different
 /// nodes take over their leads if it fails.
-fn add_on(map: &mut ClusterMap, home: NodeId) -> HostId {
+fn add_on(map: &mut ClusterMap, home: NodeId, away: &BTreeSet<NodeId>) -> HostId {
     let (host, led) = (next_host(map), map.hosts.iter());
     let led = led.filter(|&(&it, replicas)| it != HostId::DIRECTORY && replicas[0] == home);
     let successors = Vec::from_iter(led.filter_map(|(_, replicas)| replicas.get(1).copied()));
-    place(map, host, home, &[]);
+    place(map, host, home, |map, node| can_follow(map, node, away));
     let turns = |node: &NodeId| successors.iter().filter(|it| *it == node).count();
     map.hosts.entry(host).and_modify(|replicas| replicas[1..].sort_by_key(turns));
     host
@@ -180,7 +198,7 @@ fn next_host(map: &mut ClusterMap) -> HostId {
 
 #[cfg(test)]
 mod tests {
-    use tessel_wire::{ClusterId, Member, Standing};
+    use tessel_wire::{ClusterId, Member};
 
     use super::*;
     use crate::tests::settle;
@@ -203,11 +221,45 @@ mod tests {
     fn no_host_is_made_while_it_would_have_only_one_replica() {
         let mut map = three_nodes();
         map.absent.insert(NodeId(2));
-        conceive(&mut map, [Wish::Own(1), Wish::Spares]);
+        conceive(&mut map, [Wish::Own(1), Wish::Spares], &[].into());
         assert!(map.hosting.unborn.is_empty());
         map.absent.clear();
-        (0..2).for_each(|_| conceive(&mut map, [Wish::Own(1), Wish::Spares]));
+        (0..2).for_each(|_| conceive(&mut map, [Wish::Own(1), Wish::Spares], &[].into()));
         assert_eq!(Vec::from_iter(map.hosting.unborn.values().map(Vec::len)), [3; 6]);
+    }
+
+    /// The replicas of the hosts that are made among `nodes`, if `befall` has happened to node 2.
+    fn made_after(nodes: u32, befall: Mishap) -> Vec<Vec<NodeId>> {
+        let mut map = crate::found(ClusterId(1), (1..=nodes).map(member).collect());
+        let mut away = BTreeSet::new();
+        befall(&mut map, &mut away);
+        conceive(&mut map, [Wish::Own(1), Wish::Spares], &away);
+        deliver(&mut map, &away, |_, _| true);
+        map.hosts.split_off(&HostId(nodes + 1)).into_values().collect()
+    }
+
+    type Mishap = fn(&mut ClusterMap, &mut BTreeSet<NodeId>);
+    const STOPPED: Mishap = |_, away| _ = away.insert(NodeId(2));
+    const FULL: Mishap = |map, _| _ = map.hosting.full.insert(NodeId(2));
+    const DRAINED: Mishap = |map, _| _ = map.standings.insert(NodeId(2), Standing::Drained);
+    const GONE: Mishap = |map, _| _ = map.standings.insert(NodeId(2), Standing::Gone);
+
+    #[test]
+    fn new_hosts_avoid_a_node_that_cannot_take_them() {
+        for befall in [STOPPED, FULL, DRAINED, GONE] {
+            let made = made_after(4, befall);
+            assert!(!made.is_empty());
+            assert!(made.iter().all(|it| it.len() == 3 && !it.contains(&NodeId(2))), "{made:?}");
+        }
+    }
+
+    #[test]
+    fn with_no_other_machine_a_running_node_follows_and_one_that_is_down_is_waited_for() {
+        for befall in [FULL, DRAINED] {
+            let made = made_after(3, befall);
+            assert!(!made.is_empty() && made.iter().all(|it| it[1..].contains(&NodeId(2))));
+        }
+        assert_eq!([STOPPED, GONE].map(|befall| made_after(3, befall).len()), [0, 0]);
     }
 
     #[test]

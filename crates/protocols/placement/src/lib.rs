@@ -33,9 +33,9 @@ pub fn found_as(blank: ClusterMap, members: Vec<Member>) -> ClusterMap {
     let name_hosts: Vec<_> = members.keys().map(|node| HostId(node.0)).collect();
     let mut map = ClusterMap { epoch: 1, members, name_hosts, ..blank };
     for host in map.name_hosts.clone() {
-        place(&mut map, host, NodeId(host.0), &[]);
+        place(&mut map, host, NodeId(host.0), ClusterMap::is_active);
     }
-    place(&mut map, HostId::DIRECTORY, NodeId(1), &[]);
+    place(&mut map, HostId::DIRECTORY, NodeId(1), ClusterMap::is_active);
     map
 }
 
@@ -49,7 +49,7 @@ pub fn join_avoiding(map: &mut ClusterMap, member: Member, silent: &[NodeId]) ->
     let (node, new_host) = hosts::admit(map, member.permanent, silent);
     map.members.insert(node, member);
     if let Some(host) = new_host {
-        place(map, host, node, silent);
+        place(map, host, node, |map, it| map.is_active(it) && !silent.contains(&it));
     }
     map.epoch += 1;
     node
@@ -81,8 +81,13 @@ pub fn fallbacks(map: &ClusterMap, node: NodeId) -> Vec<String> {
 }
 
 /// Gives `host` the replicas that it should have, or fewer if there are too few nodes. The number is odd,
-/// since one more would tolerate no more failures.
-fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
+/// since one more would tolerate no more failures. A node that is drained or full is the last choice.
+fn place(
+    map: &mut ClusterMap,
+    host: HostId,
+    home: NodeId,
+    can_follow: impl Fn(&ClusterMap, NodeId) -> bool,
+) {
     let mut load = BTreeMap::<NodeId, usize>::new();
     for &follower in map.hosts.values().flat_map(|replicas| &replicas[1..]) {
         *load.entry(follower).or_default() += 1;
@@ -92,13 +97,13 @@ fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
     for _ in 0..followers {
         let best = (map.members.iter())
             .filter(|(node, member)| {
-                member.permanent && map.is_active(**node) && !replicas.contains(node)
+                member.permanent && can_follow(map, **node) && !replicas.contains(node)
             })
-            .filter(|(node, _)| !avoided.contains(node))
             .min_by_key(|(node, _)| {
+                let (on_machine, in_zone) = crowding(map, **node, &replicas);
                 // Break ties in favour of the next nodes in order, wrapping around.
                 (
-                    crowding(map, **node, &replicas),
+                    (on_machine, !map.is_active(**node), in_zone, map.hosting.full.contains(node)),
                     load.get(node).map_or(0, |n| n / followers),
                     node.0.wrapping_sub(home.0),
                 )

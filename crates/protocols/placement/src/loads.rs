@@ -9,6 +9,8 @@ use super::crowding;
 
 /// Each zone has a group of its own, up to this many. Further zones share them.
 const GROUPS: usize = 8;
+/// A node that is full counts as having this many more replicas, so that any other is chosen first.
+const FULL_LOAD: usize = 1 << 20;
 
 /// The loads of the nodes that may be given replicas. The directory is not counted.
 pub struct Loads<'a> {
@@ -17,7 +19,6 @@ pub struct Loads<'a> {
     groups: Vec<Group<'a>>,
 }
 
-#[derive(Default)]
 struct Load {
     group: usize,
     replicas: usize,
@@ -42,8 +43,9 @@ impl<'a> Loads<'a> {
                 let group = *zones.entry(&member.zone).or_insert(next);
                 groups[group].zones.insert(&member.zone);
                 groups[group].machines.insert(&member.machine);
-                groups[group].by_replicas.insert((0, node));
-                nodes.insert(node, Load { group, ..Load::default() });
+                let replicas = if map.hosting.full.contains(&node) { FULL_LOAD } else { 0 };
+                groups[group].by_replicas.insert((replicas, node));
+                nodes.insert(node, Load { group, replicas, leads: 0 });
             }
         }
         groups.truncate(zones.len());
@@ -66,11 +68,16 @@ impl<'a> Loads<'a> {
         self.nodes.get(&node).map(|load| (load.leads, self.groups[load.group].leads))
     }
 
-    /// The node that is to lead the fewest hosts, and that has memory to spare if any does.
-    pub fn least_leading(&self) -> Option<NodeId> {
+    /// The node that is to lead the fewest hosts, and that has room to spare if any does.
+    pub fn least_leading(&self, away: &BTreeSet<NodeId>) -> Option<NodeId> {
         let cost =
             |(&node, load): (_, &Load)| (self.map.hosting.full.contains(&node), load.leads, node);
-        self.nodes.iter().map(cost).min().map(|(.., node)| node)
+        self.nodes
+            .iter()
+            .filter(|(node, _)| !away.contains(node))
+            .map(cost)
+            .min()
+            .map(|(.., node)| node)
     }
 
     /// Keeps [`Self::least_crowded`] from choosing `node` again.

@@ -3,12 +3,13 @@
 //!
 //! ```text
 //! A B C  ──►  A B C (D)  ──►  A B C D  ──►  A B D       C is well
-//! A B C  ──►  A B C (D)  ──►  A B (D)  ──►  A B D       C is silent
+//! A B C  ──►  A B C (D)  ──►  A B (D)  ──►  A B D       C cannot keep up
 //! ```
 //!
 //! A new replica is first a learner, shown in brackets. It must hear from every replica before it
-//! takes part, so a silent replica is removed first. That loses nothing, since the remaining
-//! replicas were the only possible majority.
+//! takes part, so a lost replica is removed first. That loses nothing, since the remaining
+//! replicas were the only possible majority. A leaver that only trails (`keeping_up`) is removed once the
+//! learner is ready. A voter that trails and stays need only have the last configuration.
 //!
 //! - A configuration is in force as soon as it is in the log, as in Ongaro's thesis.
 //! - Each configuration differs from the last by at most one voter, and is proposed only once the
@@ -232,7 +233,7 @@ impl Replica {
             next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
             // Add only learners that have answered. Every restarted replica would wait for one that
             // never does.
-            let are_there = next.learners.iter().all(|&it| self.peers.is_linked(it));
+            let are_there = next.learners.iter().all(|&it| self.can_take_part(it));
             return (are_there && self.hindrance().is_none()).then_some(next);
         }
         if next.is_pair() && wanted.len() > 2 {
@@ -243,9 +244,11 @@ impl Replica {
             |node: &NodeId| followers.get(node).is_none_or(|follower| follower.is_caught_up());
         let is_leaver = |node: &NodeId| *node != self.me && !wanted.contains(node);
         let leaver = next.voters.iter().copied().filter(is_leaver).min_by_key(is_caught_up);
+        let is_relieved = !next.learners.is_empty() && next.learners.iter().all(is_caught_up);
         let is_spare = |leaver: &NodeId| {
-            next.voters.len() > wanted.len()
-                || (next.voters.len() > 2 && followers[leaver].is_lost())
+            let it = &followers[leaver];
+            let goes_first = it.is_lost() || it.is_slow() || (it.trails() && is_relieved);
+            next.voters.len() > wanted.len() || (next.voters.len() > 2 && goes_first)
         };
         let are_briefed = followers.keys().all(|&node| self.peers.is_briefed(node))
             || !rules::NewcomersAreBriefed.kept();
@@ -257,14 +260,28 @@ impl Replica {
             let is_lost = |node: &&NodeId| had_five && is_leaver(node) && followers[node].is_lost();
             let second = next.voters.iter().find(is_lost);
             let mut others = next.voters.iter().filter(|&it| *it != self.me && Some(it) != second);
-            let are_well = others.all(|it| self.is_ready_to_shrink(*it, is_caught_up(it)));
+            let are_well =
+                others.all(|&it| self.is_ready_to_shrink(it, self.is_in_step(it, &next)));
             (are_well || !rules::OneStepAtATime.kept()).then_some(next)
         } else if next.voters.len() <= wanted.len() && are_ready {
             next.voters.push(next.learners.pop()?);
-            (next.voters.iter().all(is_caught_up) || !rules::OneStepAtATime.kept()).then_some(next)
+            let are_in_step = next.voters.iter().all(|&it| self.is_in_step(it, &next));
+            (are_in_step || !rules::OneStepAtATime.kept()).then_some(next)
         } else {
             None
         }
+    }
+
+    /// Whether the step to `next` need not wait for `node`. It has caught up, or else it has the current
+    /// configuration and most of the next voters have caught up.
+    fn is_in_step(&self, node: NodeId, next: &Configuration) -> bool {
+        let follower = |node: NodeId| self.leader_state.as_ref()?.followers.get(&node);
+        let is_caught_up = |node: NodeId| follower(node).is_none_or(|it| it.is_caught_up());
+        let quick = next.voters.iter().filter(|&&it| is_caught_up(it)).count();
+        is_caught_up(node)
+            || (follower(node).is_some_and(|it| it.trails() && !it.is_lost())
+                && self.consensus.progress(node).matched >= self.configuration().at.index.max(1)
+                && 2 * quick > next.voters.len())
     }
 
     /// Makes Raft and the leader state use the last configuration in the log.

@@ -213,13 +213,13 @@ impl Replica {
         }
     }
 
-    /// Asks again at every tick, until each follower has answered or is lost.
+    /// Asks again at every tick, until each follower has answered or is silent.
     fn ask_for_digests(&mut self) {
         let (Some(round), Some(leader_state)) = (&mut self.checker.round, &self.leader_state)
         else {
             return;
         };
-        let is_present = |node| leader_state.followers.get(&node).is_some_and(|it| !it.is_lost());
+        let is_present = |node| leader_state.followers.get(&node).is_some_and(|it| !it.is_silent());
         round.awaited.retain(|&node| node == self.me || is_present(node));
         let ask = Body::Consistency(Message::Ask { check: round.id.1, index: round.index });
         for node in round.awaited.clone() {

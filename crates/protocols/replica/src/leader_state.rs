@@ -22,6 +22,7 @@ use tessel_wire::{NodeId, Term};
 use super::Replica;
 use super::consensus::Sending;
 use super::fanout::{Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
+use super::keeping_up::Pace;
 use super::leader_transfer::LeaderTransfer;
 use super::slowness::Comparison;
 use super::snapshot_transfer::Outgoing;
@@ -90,7 +91,11 @@ struct Proposed {
 pub struct Follower {
     pub flow: Flow,
     pub comparison: Comparison,
+    pub pace: Pace,
     pub silent_ticks: usize,
+    /// Whether its disk is stuck, and for how long that has been so while the leader's was not.
+    pub has_stuck_disk: bool,
+    pub stuck_disk_ticks: usize,
     pub snapshot_transfer: Option<Outgoing>,
     /// Whether the follower is a voter, and not only a learner.
     pub votes: bool,
@@ -111,10 +116,6 @@ impl Follower {
     /// Whether the follower has the recent entries and the configuration, and is still answering.
     pub fn is_caught_up(&self) -> bool {
         self.kept_up && self.silent_ticks <= IDLE_HEARTBEAT_TICKS + 1
-    }
-
-    pub fn is_lost(&self) -> bool {
-        self.silent_ticks >= timing::LOST_TICKS
     }
 }
 
@@ -315,6 +316,7 @@ impl Replica {
             self.tick_snapshot_transfer(node);
         }
         self.note_who_keeps_up();
+        self.judge_followers();
         self.tell_laggards();
         self.compare_machines();
         self.tick_leader_transfer();
@@ -334,12 +336,6 @@ impl Replica {
                 follower.snapshot_bytes = 0;
             }
         }
-    }
-
-    /// The followers that have stopped answering, if this replica leads.
-    pub fn lost_followers(&self) -> impl Iterator<Item = NodeId> {
-        let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
-        followers.filter(|(_, follower)| follower.is_lost()).map(|(&node, _)| node)
     }
 
     pub(super) fn follower_nodes(&self) -> Vec<NodeId> {

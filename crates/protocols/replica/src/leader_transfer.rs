@@ -1,6 +1,6 @@
 //! Transfers the leadership. An interim leader transfers it back to the home, where the host's own
 //! workers are. A leader transfers it to any other replica when it is about to stop or to be
-//! removed, or when its machine is slow.
+//! removed, or when its machine is slow or its disk is stuck.
 //!
 //! The leader waits until its successor has kept up for a moment, stops taking mutations, lets the last ones
 //! settle, and tells the successor to call an election. No mutation is rolled back, so no transaction is left
@@ -80,11 +80,13 @@ impl Replica {
 
     fn successor(&self) -> Option<NodeId> {
         let (followers, wanted) = (&self.leader_state.as_ref()?.followers, self.wanted());
+        let is_stuck = self.stuck_disks.contains(&self.me);
         let is_fit = |node: &NodeId| {
             followers.get(node).is_some_and(|it| it.votes && it.is_caught_up() && !it.retiring)
                 && !self.checker.is_divergent(*node)
+                && (!self.stuck_disks.contains(node) || self.retiring && is_stuck)
         };
-        if self.retiring || self.is_divergent() || !self.consensus.is_voter() {
+        if self.retiring || is_stuck || self.is_divergent() || !self.consensus.is_voter() {
             wanted.iter().chain(&self.configuration().voters).copied().find(is_fit)
         } else if wanted.contains(&self.me) {
             let quicker = self.much_quicker_followers();

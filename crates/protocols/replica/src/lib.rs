@@ -13,6 +13,7 @@
 //! - `slowness` moves the leadership to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
+//! - `keeping_up` judges which followers are slow or lost;
 //! - `second_machine` has a commit wait for two machines, if one holds a majority of the replicas;
 //! - `lost_terms` keeps what only a lost machine had from counting, if a copy of its folder returns;
 //! - `fanout` decides which follower is sent what, and when;
@@ -35,6 +36,7 @@ mod consensus;
 mod consistency;
 mod election;
 mod fanout;
+mod keeping_up;
 mod lag;
 mod leader_state;
 mod leader_transfer;
@@ -138,6 +140,8 @@ pub struct Replica {
     /// The nodes with a later run that some linked peer may not have been told of.
     unannounced: BTreeSet<NodeId>,
     pairing: Pairing,
+    /// See `keeping_up`.
+    stuck_disks: BTreeSet<NodeId>,
     /// The epoch of the newest map that each node has said is on its disk.
     witness_epochs: BTreeMap<NodeId, u64>,
     /// The epoch of the map on this node's disk.
@@ -201,6 +205,7 @@ impl Replica {
             rejoin: Rejoin::new(me, assignment.known_with(&log)),
             unannounced: BTreeSet::new(),
             pairing: Pairing::default(),
+            stuck_disks: BTreeSet::new(),
             witness_epochs: BTreeMap::new(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
@@ -425,7 +430,7 @@ impl Replica {
             hindrance: self.hindrance(),
             divergent: self.divergent_replicas(),
             checks_passed: self.checker.passed(),
-            stalled: self.stall.is_stalled(),
+            stalled: self.stall.is_stalled() || self.stuck_disks.contains(&self.me),
             lagging: self.leader_state.is_none() && self.lag.is_lagging(),
         }
     }

@@ -120,7 +120,7 @@ impl Replica {
         }
         let (&dead, follower) = followers.iter().find(|(_, follower)| follower.is_lost())?;
         let machines = &self.assignment.machines;
-        let is_due = follower.silent_ticks >= LOG_OUT_TICKS
+        let is_due = follower.lost_ticks() >= LOG_OUT_TICKS
             || self.assignment.gone.contains(&dead)
             || (self.has_retiring_member() && !self.pairing.stopped.contains(&dead));
         if !is_due || !self.may_pair() {
@@ -129,7 +129,7 @@ impl Replica {
         let mut pair = now.clone();
         pair.voters.retain(|&node| node != dead);
         pair.learners.retain(|&node| node != dead);
-        let is_well = |node| followers.get(node).is_none_or(|it| it.is_caught_up());
+        let is_well = |node| followers.get(node).is_none_or(|it| it.is_well());
         // The dead member may be all that a second machine has of the host (`second_machine`).
         let keeps_machines =
             machines.are_apart(&pair.voters) || !machines.are_apart(&self.assignment.visited);
@@ -151,7 +151,7 @@ impl Replica {
         let now = self.configuration();
         let out = self.assignment.replicas.iter().copied().filter(|&node| !now.names(node));
         let learners = Vec::from_iter(out);
-        let are_back = !learners.is_empty() && learners.iter().all(|&it| self.peers.is_linked(it));
+        let are_back = !learners.is_empty() && learners.iter().all(|&it| self.can_take_part(it));
         (are_back && !self.has_retiring_member()).then(|| Configuration { learners, ..now.clone() })
     }
 

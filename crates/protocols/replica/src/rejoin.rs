@@ -311,7 +311,10 @@ impl Replica {
     /// Notes that `node` has a later run, and stops talking to the earlier one.
     pub fn note_later_run(&mut self, node: NodeId) {
         self.forget_answer(node);
-        self.peers.forget_briefings();
+        self.follower(node).into_iter().for_each(|follower| follower.pace.note_restart());
+        if self.configuration().names(node) || self.assignment.visited.contains(&node) {
+            self.peers.forget_briefings();
+        }
         if rules::LaterRunsTakeLinksDown.kept() {
             self.peers.unlink(node);
         }

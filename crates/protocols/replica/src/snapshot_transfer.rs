@@ -151,10 +151,13 @@ impl Replica {
         else {
             return;
         };
-        let mut installed = false;
+        let (mut installed, unanswered) = (false, snapshot_transfer.window.len());
         while let Some(chunk) = snapshot_transfer.window.pop_front_if(|chunk| chunk.number < chunks)
         {
             (snapshot_transfer.stalled_ticks, installed) = (0, chunk.last);
+        }
+        if snapshot_transfer.window.len() < unanswered {
+            self.follower(from).into_iter().for_each(|follower| follower.pace.excuse());
         }
         if installed {
             self.consensus.end_snapshot(from);

@@ -135,6 +135,19 @@ impl Replica {
         }
     }
 
+    /// Whether the disk has yet to finish an append.
+    pub fn awaits_flush(&self) -> bool {
+        !self.writer.unflushed.is_empty()
+    }
+
+    /// Logs the ballot again, which shows whether the disk works, if other replicas count on this one.
+    /// Returns whether it did.
+    pub fn probe_disk(&mut self) -> bool {
+        let is_counted_on = self.is_rebuilt() && self.has_peers();
+        self.writer.records.extend(is_counted_on.then_some(Record::Ballot(self.writer.ballot)));
+        is_counted_on
+    }
+
     /// Whether the disk has all that Raft has.
     pub(super) fn is_flushed(&self) -> bool {
         self.writer.unflushed.is_empty()

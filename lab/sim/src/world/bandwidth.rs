@@ -21,6 +21,8 @@ pub struct Ends {
     starts: BTreeMap<NodeId, u32>,
     /// How many times the link between each pair of nodes has broken, by the lower node first.
     breaks: BTreeMap<(NodeId, NodeId), u32>,
+    /// The speeds, in Mbit/s, of the nodes that receive more slowly than the hardware allows.
+    slowed: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Default)]
@@ -64,6 +66,11 @@ impl Ends {
 }
 
 impl World {
+    /// Slows every link towards `node`. The hardware must give links a speed.
+    pub fn slow_links_to(&mut self, node: NodeId, mbit_per_second: u64) {
+        self.ends.slowed.insert(node, mbit_per_second);
+    }
+
     /// Sends a message over its link, at the link's speed if it has one.
     pub(super) fn transmit(&mut self, from: NodeId, to: NodeId, message: PeerMessage) {
         if self.hardware.mbit_per_second.is_none() {
@@ -91,7 +98,8 @@ impl World {
     /// Writes `bytes`, and whatever else the link has room for.
     fn write_frames(&mut self, from: NodeId, to: NodeId, mut bytes: Vec<u8>) {
         let (now, link) = (self.now(), self.ends.link(from, to));
-        let bits_per_us = self.hardware.mbit_per_second.expect("only such a link has frames");
+        let speed = self.ends.slowed.get(&to).copied().or(self.hardware.mbit_per_second);
+        let bits_per_us = speed.expect("only such a link has frames");
         let end = self.ends.of(from, to);
         end.pieces.poll(usize::MAX, now, &mut bytes);
         let mut rest = &bytes[..];

@@ -1,7 +1,9 @@
 //! Disks and memories that fill up.
 //!
 //! A node is told of its fullness whenever that changes, and as it starts. An exhausted disk saves no
-//! snapshot.
+//! snapshot, and its runs wait for room. Its log goes on, as a real one does to the end of its segment.
+
+use std::time::Duration;
 
 use tessel_io::disk::DiskEvent;
 use tessel_io::{Fullness, Input};
@@ -9,7 +11,14 @@ use tessel_wire::NodeId;
 
 use super::World;
 
+/// The pause before a write that found the disk full is tried again.
+pub const RETRY_AFTER: Duration = Duration::from_millis(100);
+
 impl World {
+    pub(super) fn is_exhausted(&mut self, node: NodeId) -> bool {
+        self.machine(node).fullness == Fullness::Exhausted
+    }
+
     pub(super) fn fill(&mut self, node: NodeId, fullness: Fullness) {
         if std::mem::replace(&mut self.machine(node).fullness, fullness) != fullness {
             self.history.borrow_mut().filled.insert(node);
@@ -26,7 +35,7 @@ impl World {
 
     /// Ends the saving of the node's oldest snapshot, in one way or the other.
     pub(super) fn save_if_room(&mut self, node: NodeId) -> Option<DiskEvent> {
-        if self.machine(node).fullness != Fullness::Exhausted {
+        if !self.is_exhausted(node) {
             return self.machine(node).disk.finish_save();
         }
         self.probes.hit("snapshot did not fit");

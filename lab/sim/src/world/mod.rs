@@ -309,6 +309,11 @@ impl World {
             Event::Chores(node, life) if self.machine(node).life == life => {
                 self.finish_chores(node)
             }
+            Event::Fetched(node, life, runs @ DiskEvent::RunsSaved(_))
+                if self.is_exhausted(node) =>
+            {
+                self.agenda.after(filling::RETRY_AFTER, Event::Fetched(node, life, runs))
+            }
             Event::Fetched(node, life, event) if self.machine(node).life == life => {
                 if let DiskEvent::RunsSaved(runs) = &event {
                     self.machine(node).disk.durable_state.runs = runs.clone();

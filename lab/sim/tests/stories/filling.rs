@@ -87,8 +87,7 @@ fn known_issue_a_consumer_stores_its_result_on_another_host_that_is_short() {
 }
 
 #[test]
-#[should_panic(expected = "the short node was given a replica")]
-fn known_issue_a_dead_nodes_replica_is_rebuilt_where_there_is_room() {
+fn a_dead_nodes_replica_is_rebuilt_where_there_is_room() {
     for short in [4, 5].map(NodeId) {
         let world = &mut World::ready(5, 1, 0).unwrap();
         let holds = |world: &World, node| world.map().hosts[&A.host()].contains(&node);

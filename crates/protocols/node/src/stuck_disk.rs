@@ -1,0 +1,68 @@
+//! Noticing that this node's disk is **stuck**: it is full, or it has stopped finishing writes.
+//!
+//! Such a node still answers heartbeats, and on an idle host it lacks no entry. But it cannot answer a
+//! replica that restarts, since it must first save that replica's run (`fencing.rs`). So it reports itself
+//! (`suspects.rs`), and its neighbours then treat it as they do a silent node.
+//!
+//! Only a write shows that a disk hangs. So an idle node logs a few bytes every [`timing::DISK_PROBE_INTERVAL`],
+//! and saves its runs before it answers a neighbour that is about to stop.
+
+use tessel_base::Time;
+use tessel_io::Fullness;
+use tessel_io::disk::DiskEvent;
+
+use super::Node;
+use crate::timing;
+
+/// A disk is stuck once it has had work, and has finished none, at this many looks in a row. That takes
+/// two seconds. Looks are counted so that the node's own pause is not put down to its disk.
+const STUCK_LOOKS: u32 = 7;
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct DiskWatch {
+    /// The looks since the log was last flushed, and since the runs were last saved, while more was to come.
+    log_looks: u32,
+    runs_looks: u32,
+    next_probe: Option<Time>,
+    is_stuck: bool,
+}
+
+impl DiskWatch {
+    pub fn note(&mut self, event: &DiskEvent) {
+        match event {
+            DiskEvent::Flushed(..) => (self.log_looks, self.next_probe) = (0, None),
+            DiskEvent::RunsSaved(_) => self.runs_looks = 0,
+            _ => {}
+        }
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
+    }
+}
+
+impl Node {
+    /// Call this once in each [`timing::REPORT_INTERVAL`].
+    pub(super) fn look_at_disk(&mut self, now: Time) {
+        let watch = &mut self.disk_watch;
+        let is_logging = self.replicas.values().any(|hosted| hosted.replica.awaits_flush());
+        watch.log_looks = if is_logging { watch.log_looks + 1 } else { 0 };
+        watch.runs_looks = if self.fence.is_saving() { watch.runs_looks + 1 } else { 0 };
+        if watch.next_probe.take_if(|at| *at <= now).is_some() && !is_logging {
+            self.replicas.values_mut().any(|hosted| hosted.replica.probe_disk());
+        }
+        watch.next_probe.get_or_insert(now + timing::DISK_PROBE_INTERVAL);
+        let is_hung = watch.log_looks.max(watch.runs_looks) >= STUCK_LOOKS;
+        let is_stuck = is_hung || self.shortages.own() == Fullness::Exhausted;
+        match (std::mem::replace(&mut watch.is_stuck, is_stuck), is_stuck) {
+            (false, true) if is_hung => tracing::warn!("the disk has stopped finishing writes"),
+            (true, false) => tracing::info!("the disk takes writes again"),
+            _ => {}
+        }
+        if watch.log_looks == STUCK_LOOKS {
+            // This write stays unfinished after the node has lost its replicas, and has nothing to log.
+            self.save_runs();
+        }
+    }
+}
