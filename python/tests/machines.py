@@ -1,10 +1,14 @@
 """Clusters whose nodes count as separate machines, for tests that stop nodes and fill disks."""
 
+import ctypes
+import os
 import random
+import shutil
 import signal
 import subprocess
 import time
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from conftest import BUILD, Cluster, eventually
@@ -17,16 +21,35 @@ needs_small_disks = pytest.mark.skipif(
 )
 
 
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_THREADS_TOO = 0x40000000
+
+
+def ptrace(request, thread):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread, None, None):
+        raise OSError(ctypes.get_errno(), "ptrace failed")
+
+
 class Node:
     def __init__(self, folder, address, flags, disk_mib):
         self.folder = folder
         self.command = [BUILD / "tessel", "node", "--dir", folder / "data", "--listen", address]
         self.command += ["--machine", folder.name, *flags]
-        if disk_mib:
-            mount = f'mount -t tmpfs -o size={disk_mib}M tmpfs "$0" && exec "$@"'
-            self.command[:0] = [*PRIVATE_MOUNTS, "sh", "-c", mount, folder]
+        self.disk = None
         folder.mkdir()
+        if disk_mib:
+            self._mount(disk_mib)
         self.start()
+
+    def _mount(self, disk_mib):
+        """A process of its own keeps the small disk mounted, so that it outlasts the node."""
+        mount = f'mount -t tmpfs -o size={disk_mib}M tmpfs "$0" && echo && exec cat'
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self.disk = subprocess.Popen([*PRIVATE_MOUNTS, "sh", "-c", mount, self.folder], **pipes)
+        assert self.disk.stdout.readline()
+        enter = ["nsenter", f"--target={self.disk.pid}", "--user", "--mount"]
+        self.command[:0] = [*enter, "--preserve-credentials"]
+        self.folder = Path(f"/proc/{self.disk.pid}/root{self.folder}")
 
     def start(self):
         self.process = subprocess.Popen(self.command)
@@ -35,13 +58,42 @@ class Node:
         self.process.send_signal(how)
         self.process.wait()
 
-    def fill_disk(self):
+    def close(self):
+        self.stop()
+        if self.disk:
+            self.disk.kill()
+            self.disk.communicate()
+
+    def wipe(self):
+        shutil.rmtree(self.folder / "data")
+
+    def fill_disk(self, but_mib=0):
         """The node must have a small disk."""
-        assert self.command[0] == "unshare"
-        path = f"/proc/{self.process.pid}/root{self.folder}/ballast"
-        with suppress(OSError), open(path, "wb", buffering=0) as ballast:
-            while True:
+        assert self.disk
+        with open(self.folder / "ballast", "wb", buffering=0) as ballast, suppress(OSError):
+            while not but_mib or shutil.disk_usage(self.folder).free > but_mib << 20:
                 ballast.write(bytes(1 << 20))
+
+    def free_disk(self):
+        (self.folder / "ballast").unlink()
+
+    @contextmanager
+    def hung_disk(self):
+        """Stops only the thread that writes the log, as a flush that never returns does."""
+        threads = Path(f"/proc/{self.process.pid}/task").iterdir()
+        log = int(next(it for it in threads if name_of(it) == "tessel-log").name)
+        ptrace(PTRACE_SEIZE, log)
+        ptrace(PTRACE_INTERRUPT, log)
+        os.waitpid(log, WAIT_FOR_THREADS_TOO)
+        try:
+            yield
+        finally:
+            ptrace(PTRACE_DETACH, log)
+
+
+def name_of(thread):
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return (thread / "comm").read_text().strip()
 
 
 class Machines(Cluster):
@@ -70,7 +122,7 @@ def machines(count, folder, *flags, disks_mib=None):
         yield cluster
     finally:
         for node in cluster.nodes:
-            node.stop()
+            node.close()
 
 
 class StillBroken(Exception):

@@ -1,10 +1,11 @@
-"""Open bugs that stop a cluster or a node. docs/known-issues.md describes them."""
+"""Faults that could stop a cluster or a node. docs/known-issues.md describes the open bugs."""
 
 import signal
 import socket
 import time
 from contextlib import suppress
 
+from conftest import eventually
 from machines import StillBroken, expect_within, known_issue, machines, needs_small_disks
 from test_interpreter import output_of
 
@@ -39,9 +40,8 @@ def test_known_issue_one_of_five_restarts_long_after_two_have_died(tmp_path):
         expect_within(10, "it is served", lambda: cluster.says("served"))
 
 
-@known_issue
 @needs_small_disks
-def test_known_issue_a_node_whose_disk_is_full_can_be_drained(tmp_path):
+def test_a_node_whose_disk_is_full_can_be_drained(tmp_path):
     def is_drained():
         hosts = cluster.ask("status")["hosts"]
         return all(replica["node"] != 3 for host in hosts for replica in host["copies"])
@@ -55,7 +55,7 @@ def test_known_issue_a_node_whose_disk_is_full_can_be_drained(tmp_path):
         for turn in range(2000):
             t.atomically(page.write, bytes([turn % 2]) * 20_000)
         cluster.ask("drain", "3", "--no-wait")
-        expect_within(30, "it has no replicas", is_drained)
+        eventually(is_drained)
 
 
 @known_issue
@@ -105,7 +105,22 @@ os._exit(0)
 """
 
 
-@known_issue
-def test_known_issue_a_programs_node_outlasts_a_lack_of_file_descriptors(tmp_path):
-    if output_of(OUT_OF_FILES, tmp_path) != "served\n":
-        raise StillBroken("the node has stopped")
+def test_a_programs_node_outlasts_a_lack_of_file_descriptors(tmp_path):
+    assert output_of(OUT_OF_FILES, tmp_path) == "served\n"
+
+
+LOSES_ITS_FOLDER = """
+import contextlib, os, sys, tessel
+t = tessel.open(sys.argv[1] + "/data")
+page = t.var(b"")
+os.dup2(1, 2)
+os.rename(sys.argv[1] + "/data", sys.argv[1] + "/moved")
+with contextlib.suppress(tessel.Error, tessel.InDoubt):
+    while True:
+        t.atomically(page.write, os.urandom(500_000), timeout=10)
+os._exit(0)
+"""
+
+
+def test_a_programs_node_says_why_it_has_stopped(tmp_path):
+    assert "node has stopped: could not" in output_of(LOSES_ITS_FOLDER, tmp_path)

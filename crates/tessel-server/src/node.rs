@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::convert::Infallible;
+use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, OnceLock};
@@ -73,6 +74,15 @@ impl Node {
                 let Err(why) = panic::catch_unwind(run).unwrap_or_else(|panic| Err(bug(&*panic)));
                 if !matches!(why, NodeError::Stopped) {
                     tracing::error!("the node has stopped: {why}");
+                    // A program that keeps no log would only see that its calls reach no node.
+                    if !tracing::enabled!(tracing::Level::ERROR)
+                        && lifecycle.serving.get().is_some()
+                    {
+                        _ = writeln!(
+                            io::stderr(),
+                            "tessel: this program's node has stopped: {why}"
+                        );
+                    }
                 }
                 mailbox.close();
                 lifecycle.serving.get_or_init(|| Err(why.clone()));

@@ -11,6 +11,7 @@ use std::thread;
 
 use tessel_state::{Bundle, Spilled};
 
+use crate::descriptors::with_descriptor;
 use crate::error::{Doing, Result};
 use crate::file::{self, STEP_BYTES, UNFINISHED};
 
@@ -74,7 +75,8 @@ impl SpillWriter {
         if let Some(file) = self.file.upgrade().filter(|_| self.written < FILE_BYTES) {
             return Ok(file);
         }
-        let file = file::private().read(true).open(&self.path).doing("create", &self.path)?;
+        let file = with_descriptor(|| file::private().read(true).open(&self.path))
+            .doing("create", &self.path)?;
         fs::remove_file(&self.path).doing("unlink", &self.path)?;
         let file = Arc::new(SpillFile(Some(file)));
         (self.file, self.written) = (Arc::downgrade(&file), 0);

@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::next;
 use tessel_wire::{ClusterId, Format, NodeId, frame};
 
+use crate::descriptors::with_descriptor;
 use crate::error::{Doing, Result, StoreError, reading};
 
 /// Every build reads every file from this format on, however old a cluster it will run in. A backup
@@ -70,12 +71,16 @@ impl OwnedDir {
         self.waits_for_room.store(waits, Ordering::SeqCst);
     }
 
+    pub fn waits_for_room(&self) -> bool {
+        self.waits_for_room.load(Ordering::SeqCst)
+    }
+
     /// Repeats `write` for as long as it finds the disk full and the store is running.
     pub fn with_room(&self, mut write: impl FnMut() -> Result<()>) -> Result<()> {
         let mut has_warned = false;
         loop {
             match write() {
-                Err(error) if error.is_full() && self.waits_for_room.load(Ordering::SeqCst) => {
+                Err(error) if error.is_full() && self.waits_for_room() => {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!("{error}; waiting for room");
                     }
@@ -98,7 +103,8 @@ impl OwnedDir {
     pub fn replace(&self, name: &str, fill: impl FnOnce(&mut Writer) -> Result<()>) -> Result<u64> {
         let path = self.path.join(name);
         let temporary = path.with_extension(UNFINISHED);
-        let file = private().truncate(true).open(&temporary).doing("create", &temporary)?;
+        let file = with_descriptor(|| private().truncate(true).open(&temporary))
+            .doing("create", &temporary)?;
         let writer = Writer::start(&file, &temporary, self.owner, self.format())
             .and_then(|mut writer| fill(&mut writer).map(|()| writer))
             .inspect_err(|_| _ = fs::remove_file(&temporary))?;
@@ -195,7 +201,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn open(path: &Path) -> Result<Self> {
-        let file = match File::open(path) {
+        let file = match with_descriptor(|| File::open(path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Err(StoreError::damaged(path, "it is missing"));
             }
@@ -315,7 +321,7 @@ pub fn free(file: File) {
 
 /// Removes a folder and its contents, if it exists.
 pub fn remove_folder(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
+    match with_descriptor(|| fs::remove_dir_all(path)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.doing("remove", path),
     }
@@ -323,7 +329,7 @@ pub fn remove_folder(path: &Path) -> Result<()> {
 
 /// Makes a folder's list of names durable.
 pub fn sync_folder(path: &Path) -> Result<()> {
-    flush(&File::open(path).doing("open", path)?, path, File::sync_all)
+    flush(&with_descriptor(|| File::open(path)).doing("open", path)?, path, File::sync_all)
 }
 
 /// Every flush goes through here, so that the unit tests can fail each one, or cut the power there.
@@ -343,7 +349,7 @@ pub use crate::tests::disk::{flush, write_at};
 
 /// The names in a folder, in order. A missing folder has none.
 pub fn names(path: &Path) -> Result<Vec<String>> {
-    let entries = match fs::read_dir(path) {
+    let entries = match with_descriptor(|| fs::read_dir(path)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         entries => entries.doing("list", path)?,
     };

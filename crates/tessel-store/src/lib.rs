@@ -20,6 +20,7 @@
 
 pub mod archive;
 pub mod changes;
+mod descriptors;
 mod dormant;
 mod error;
 mod file;

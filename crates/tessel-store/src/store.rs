@@ -210,6 +210,7 @@ impl Shared {
     ) -> Result<Joined> {
         let shared = self.clone();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            crate::descriptors::wait_on_this_thread(&shared.dir);
             if let Err(error) = work(&shared)
                 && let Some(notify) = shared.notify.lock().expect("notify does not panic").take()
             {

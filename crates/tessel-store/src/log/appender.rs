@@ -12,6 +12,7 @@ use super::ledger::SharedLedger;
 use super::manifest::{FIRST_OFFSET, Manifest, SMALLEST_SEGMENT, Segment};
 use super::replay::Replay;
 use super::seal::Seal;
+use crate::descriptors::with_descriptor;
 use crate::error::{Doing, Result};
 use crate::file::{self, OwnedDir};
 
@@ -106,7 +107,8 @@ struct Tail {
 impl Tail {
     fn open(dir: &OwnedDir, segment: Segment, end: u64) -> Result<Self> {
         let path = dir.path.join(segment.name());
-        let file = File::options().read(true).write(true).open(&path).doing("open", &path)?;
+        let file = with_descriptor(|| File::options().read(true).write(true).open(&path))
+            .doing("open", &path)?;
         Ok(Self { segment, path, file, end })
     }
 

@@ -11,6 +11,7 @@ use tessel_wire::HostId;
 use super::ledger::{Ledger, SharedLedger};
 use super::manifest::{FIRST_OFFSET, SMALLEST_SEGMENT};
 use super::packing::{self, Run};
+use crate::descriptors::with_descriptor;
 use crate::error::{Doing, Result, if_room, survivable};
 use crate::file::{self, OwnedDir};
 use crate::snapshot::{self, Saved};
@@ -165,7 +166,7 @@ impl Maintainer {
         let unlisted = manifest.unlisted(&self.dir)?;
         for (surplus, _) in unlisted.iter().filter(|(_, slot)| *slot >= Some(slots)) {
             let path = self.dir.path.join(surplus);
-            let file = file::private().open(&path).doing("open", &path)?;
+            let file = with_descriptor(|| file::private().open(&path)).doing("open", &path)?;
             fs::remove_file(&path).doing("remove", &path)?;
             file::free(file);
         }

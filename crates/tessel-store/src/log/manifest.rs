@@ -14,6 +14,7 @@ use tessel_wire::{HostId, frame};
 
 use super::batch::{BLOCK_BYTES, HEADER_BYTES, Header};
 use super::seal;
+use crate::descriptors::with_descriptor;
 use crate::error::{Doing, Result, StoreError, reading};
 use crate::file::{self, OwnedDir, STEP_BYTES, Writer};
 
@@ -115,7 +116,7 @@ impl Segment {
 
     fn write_file(self, dir: &OwnedDir, batches: &[u8]) -> Result<()> {
         let path = dir.path.join(self.name());
-        let file = file::private().open(&path).doing("create", &path)?;
+        let file = with_descriptor(|| file::private().open(&path)).doing("create", &path)?;
         for (offset, step) in (FIRST_OFFSET..).step_by(STEP_BYTES).zip(batches.chunks(STEP_BYTES)) {
             file.write_all_at(step, offset).doing("write", &path)?;
             file::flush(&file, &path, File::sync_data)?;

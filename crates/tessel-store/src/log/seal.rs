@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use super::batch::Header;
 use super::manifest::Segment;
+use crate::descriptors::with_descriptor;
 use crate::error::{Doing, Result};
 use crate::file::{self, OwnedDir};
 
@@ -24,7 +25,8 @@ impl Seal {
     /// Starts an empty one, since the disk may be unable to read a block that a power cut ruined.
     pub fn create(dir: &OwnedDir) -> Result<Self> {
         let path = dir.path.join(NAME);
-        let file = file::private().truncate(true).open(&path).doing("create", &path)?;
+        let file = with_descriptor(|| file::private().truncate(true).open(&path))
+            .doing("create", &path)?;
         Ok(Self { path, file })
     }
 
