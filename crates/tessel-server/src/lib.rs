@@ -33,6 +33,7 @@ mod seeds;
 mod stalls;
 mod succession;
 mod system;
+mod tcp_info;
 mod unjoined;
 
 pub use acceptor::is_reserved;
@@ -45,6 +46,7 @@ pub use node::{Config, Node};
 pub use probe::{Line, Probe, in_plain_words};
 pub use restoring::Restoring;
 pub use system::{check_core, raise_file_limit};
+pub use tcp_info::time_in_backlog;
 pub use tessel_base::Pace;
 pub use tessel_process::{given_machine_identity, machine_identity};
 pub use tessel_reclaim::Retention;

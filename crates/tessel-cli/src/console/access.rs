@@ -22,6 +22,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
+use rustix::net::RecvFlags;
 use tessel_wire::Role;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -47,6 +48,8 @@ const _: () = assert!((BACKLOG as usize / MAX_VISITORS) as u128 * LOCAL_GRACE.as
 /// that search the cluster take their turns apart from the rest, and so delay no health check.
 static SEARCHES: Semaphore = Semaphore::const_new(2);
 static OTHER_ANSWERS: Semaphore = Semaphore::const_new(4);
+/// The first byte of a connection that uses TLS.
+const TLS_HANDSHAKE: u8 = 22;
 /// The time limit for a connection, which carries one request.
 const VISIT: Duration = Duration::from_secs(10);
 /// The page can load nothing from elsewhere, whatever a variable is named.
@@ -118,11 +121,29 @@ async fn accept(listener: tokio::net::TcpListener, access: Access, console: Arc<
         let from = from.ip().to_canonical();
         let is_local = from.is_loopback()
             || socket.local_addr().is_ok_and(|own| own.ip().to_canonical() == from);
-        let spared_until = Instant::now() + if is_local { LOCAL_GRACE } else { Duration::ZERO };
+        let spared_until =
+            Instant::now() + if is_local { local_grace(&socket) } else { Duration::ZERO };
         let is_awaiting = Arc::<AtomicBool>::default();
         let visit = visit(socket, access.clone(), console.clone(), is_awaiting.clone());
         let task = tokio::spawn(async move { _ = timeout(VISIT, visit).await });
         visitors.push(Visitor { from, spared_until, is_awaiting, task });
+    }
+}
+
+/// For how much longer a new visitor from this machine is spared. One that has not sent its whole request,
+/// or its whole first record of TLS, has used up its time while it waited to be accepted.
+fn local_grace(socket: &TcpStream) -> Duration {
+    let mut sent = [0; 4096];
+    let peeked = rustix::net::recv(socket, &mut sent, RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    let has_asked = match &sent[..peeked.map_or(0, |(length, _)| length)] {
+        [TLS_HANDSHAKE, _, _, high, low, record @ ..] => {
+            record.len() >= u16::from_be_bytes([*high, *low]).into()
+        }
+        text => text.windows(4).any(|it| it == b"\r\n\r\n"),
+    };
+    match has_asked {
+        true => LOCAL_GRACE,
+        false => LOCAL_GRACE.saturating_sub(tessel_server::time_in_backlog(socket)),
     }
 }
 
@@ -237,4 +258,19 @@ async fn a_visitor_that_does_not_read_its_answer_may_be_turned_away() {
         first = near.read_u8() => assert_eq!(first.unwrap(), b'H'),
     }
     assert!(!is_awaiting.load(Relaxed));
+}
+
+#[tokio::test]
+async fn a_stranger_that_has_idled_in_the_backlog_holds_up_no_one_behind_it() {
+    use std::io::Write;
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let idle = [&b""[..], b"G", b"\x16\x03\x01\x00\x02a"].map(|it| (it, Duration::ZERO));
+    let honest = [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\x16\x03\x01\x00\x02ab"];
+    for (sent, grace) in idle.into_iter().chain(honest.map(|it| (it, LOCAL_GRACE))) {
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        caller.write_all(sent).unwrap();
+        sleep(2 * LOCAL_GRACE).await;
+        assert_eq!(local_grace(&listener.accept().await.unwrap().0), grace, "{sent:?}");
+    }
 }

@@ -252,22 +252,6 @@ fn idle_strangers_do_not_keep_a_health_check_out() {
     assert!(began.elapsed() < Duration::from_secs(29), "the check waited for the strangers");
 }
 
-/// Each 256 strangers on the node's machine are spared for 100 ms, however fast the machine is. A
-/// larger flood than this one overflows the kernel's backlog, and then a check can time out.
-#[test]
-#[should_panic(expected = "the check waited for the strangers")]
-fn known_issue_a_health_check_does_not_wait_for_strangers_on_the_nodes_machine() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = Plan { pages: true, timeout: PATIENCE, ..Plan::new(BINARY, dir.path(), 1) };
-    let cluster = cluster.start().unwrap();
-    let page = http_address(cluster.node(0));
-    get(cluster.node(0), "/health");
-    let began = Instant::now();
-    let _strangers = [(); 520].map(|()| TcpStream::connect(&page).unwrap());
-    get(cluster.node(0), "/health");
-    assert!(began.elapsed() < Duration::from_millis(200), "the check waited for the strangers");
-}
-
 #[test]
 fn strangers_on_both_ports_leave_the_disk_its_files() {
     const FILES: usize = 200;

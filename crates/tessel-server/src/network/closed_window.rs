@@ -4,17 +4,18 @@
 //! Such a peer is only busy, and breaking its link would have every request repeated. So links that
 //! have been written to are reviewed, and one with a closed window gets a long timeout meanwhile.
 
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::Socket;
+
+use crate::tcp_info::TcpInfo;
 
 /// The kernel starts to count at its first probe, 200 ms or more after the window has closed.
 pub const REVIEW_EVERY: Duration = Duration::from_millis(200);
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Where `tcpi_probes`, `tcpi_unacked`, `tcpi_notsent_bytes` and `tcpi_snd_wnd` are in Linux's
-/// `tcp_info`. The C library's own definition stops short of the last two.
+/// `tcp_info`.
 const PROBES: usize = 3;
 const UNACKED: usize = 24;
 const UNSENT_BYTES: usize = 144;
@@ -29,27 +30,32 @@ pub enum Delivery {
     WindowClosed,
 }
 
-#[allow(unsafe_code)]
 pub fn delivery(socket: &Socket) -> Delivery {
-    let mut info = [0_u8; WINDOW_BYTES + size_of::<u32>()];
-    let (fd, mut length) = (socket.as_raw_fd(), info.len() as libc::socklen_t);
-    // SAFETY: the kernel writes at most `length` bytes. If it fails, the zeros say that nothing waits.
-    unsafe {
-        libc::getsockopt(
-            fd,
-            libc::IPPROTO_TCP,
-            libc::TCP_INFO,
-            info.as_mut_ptr().cast(),
-            &mut length,
-        )
-    };
-    let field = |at: usize| u32::from_ne_bytes(std::array::from_fn(|byte| info[at + byte]));
-    let is_blocked = field(WINDOW_BYTES) == 0 || field(UNACKED) == 0;
-    if is_blocked && field(UNSENT_BYTES) > field(WINDOW_BYTES) && info[PROBES] < 2 {
+    judge(&TcpInfo::of(socket))
+}
+
+/// Before Linux 5.4 the kernel leaves out the window. Only a socket with nothing in flight is then known to
+/// be blocked by it.
+fn judge(info: &TcpInfo) -> Delivery {
+    let field = |at| info.field(at);
+    let is_blocked =
+        (info.length > WINDOW_BYTES && field(WINDOW_BYTES) == 0) || field(UNACKED) == 0;
+    if is_blocked && field(UNSENT_BYTES) > field(WINDOW_BYTES) && info.bytes[PROBES] < 2 {
         Delivery::WindowClosed
     } else if field(UNSENT_BYTES) > 0 {
         Delivery::UnderWay
     } else {
         Delivery::Done
     }
+}
+
+#[test]
+fn a_kernel_that_reports_no_window_does_not_make_lost_packets_look_like_a_closed_one() {
+    let mut info = TcpInfo { bytes: [0; _], length: WINDOW_BYTES };
+    info.bytes[UNSENT_BYTES] = 1;
+    assert!(judge(&info) == Delivery::WindowClosed);
+    info.bytes[UNACKED] = 1;
+    assert!(judge(&info) == Delivery::UnderWay);
+    info.length = info.bytes.len();
+    assert!(judge(&info) == Delivery::WindowClosed);
 }
