@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::client::Client;
 use crate::json::to_json;
 use crate::moment;
-use crate::output::{note, say, table};
+use crate::output::{note, one_line, say, table};
 
 /// How soon a command that follows the feed notices a signal, even in an outage.
 pub const SIGNAL_CHECK: Duration = Duration::from_millis(100);
@@ -84,7 +84,7 @@ impl Follow {
                 return self.print_list(self.in_time(tessel.feeds()).await?);
             } else if let Some(name) = &self.drop {
                 self.in_time(tessel.drop_feed(name)).await?;
-                note(format_args!("Nothing is kept for {name} now."));
+                note(format_args!("Nothing is kept for {} now.", one_line(name)));
                 return Ok(());
             }
             let chosen = self.in_time(self.chosen(tessel)).await?;

@@ -6,7 +6,7 @@ use tessel::binding::{self, Respread};
 use tessel::{HostId, Id, Tessel};
 
 use crate::client::Client;
-use crate::output::{listed, say};
+use crate::output::{listed, one_line, say};
 use crate::place::Place;
 use crate::variables::Target;
 
@@ -25,7 +25,7 @@ impl Spread {
     pub fn run(self) -> Result<()> {
         let (id, hosts, done) =
             self.client.with_cluster(async |tessel| self.spread(tessel).await)?;
-        let (name, over) = (&self.target.name, listed("host", hosts.iter().copied()));
+        let (name, over) = (one_line(&self.target.name), listed("host", hosts.iter().copied()));
         Ok(match done {
             _ if self.client.json => {
                 let (copied, frozen_ms) = done.map(|it| (it.copied, it.frozen.as_millis())).unzip();
@@ -44,7 +44,7 @@ impl Spread {
     async fn spread(&self, tessel: &Tessel) -> Result<(Id, Vec<HostId>, Option<Respread>)> {
         let found = tessel.atomically(async |tx| self.target.find(tessel, tx).await).await?;
         let Place::Variable(collection) = found else {
-            bail!("{} is a part of a value, and not a collection", self.target.name);
+            bail!("{} is a part of a value, and not a collection", one_line(&self.target.name));
         };
         let (id, parts) = (collection.id(), binding::parts_of_spread(tessel, &collection).await?);
         let hosts = match self.hosts.is_empty() {

@@ -87,12 +87,18 @@ fn save(folder: &Path, files: &[(&str, &str)]) -> Step<()> {
     if folder.exists() {
         return Err("it exists already, and is left as it is".into());
     }
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let folder = std::path::absolute(folder)?;
+    let created = folder.ancestors().take_while(|it| !it.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
     for (name, text) in files {
         let mut file =
             OpenOptions::new().write(true).create_new(true).mode(0o600).open(folder.join(name))?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
+    }
+    // A new name outlasts a power cut only once the folder that lists it has been flushed.
+    for changed in folder.ancestors().take(created + 1) {
+        fs::File::open(changed)?.sync_all()?;
     }
     Ok(())
 }

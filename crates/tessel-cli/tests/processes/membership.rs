@@ -301,6 +301,7 @@ async fn an_array_is_spread_anew_though_a_handle_on_an_element_is_stored() {
         let element = stock.at(tx, 7).await?;
         element.add(tx, 41)?;
         tx.register("stock", &stock).await?;
+        tx.register("two\nlines", &stock).await?;
         tx.register("tea", &element).await
     };
     tessel.atomically(create).await.unwrap();
@@ -310,6 +311,7 @@ async fn an_array_is_spread_anew_though_a_handle_on_an_element_is_stored() {
     rig.tessel(&["set", &format!("var:{whole}"), "3"]).fails_with("is of another kind");
     assert_eq!(rig.tessel(&["spread", "stock", "--json"]).json()["copied"], 1);
     assert!(rig.tessel(&["spread", "stock"]).ok().contains("already"));
+    assert_eq!(rig.tessel(&["spread", "two\nlines"]).ok().lines().count(), 1);
     assert_eq!(rig.tessel(&["get", "stock[7]"]).ok().trim(), "42");
     assert_eq!(rig.tessel(&["get", "tea"]).ok().trim(), "42");
 }
