@@ -3,6 +3,7 @@
 //! Each is one transaction on the map, and is safe to repeat. The cluster does the moving, so the
 //! command only watches, and interrupting it undoes nothing.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -272,7 +273,7 @@ impl Subject {
 /// Returns the map once no replica or leader will move any more, unless a node returns or joins.
 /// Fails if the cluster does not say how far it has come, or does not plan the moves.
 pub fn watch(client: &Client, mut map: ClusterMap) -> Result<ClusterMap> {
-    let (mut said, mut progress) = (Vec::new(), Progress { last_seen: Instant::now() });
+    let (mut said, mut progress) = (Vec::new(), Progress::new(Instant::now()));
     loop {
         thread::sleep(LOOK_EVERY);
         // The node that we were pointed at may be the one that is leaving.
@@ -302,9 +303,29 @@ pub fn watch(client: &Client, mut map: ClusterMap) -> Result<ClusterMap> {
 struct Progress {
     /// When some move was last under way, and not held up.
     last_seen: Instant,
+    /// The fewest entries that each replica of a moving host has lacked while it was behind.
+    backlogs: BTreeMap<(HostId, NodeId), u64>,
 }
 
 impl Progress {
+    fn new(now: Instant) -> Self {
+        Self { last_seen: now, backlogs: BTreeMap::new() }
+    }
+
+    /// Whether some replica that is behind has come closer to its leader than it has been before.
+    fn has_gained(&mut self, survey: &Survey) -> bool {
+        let mut has_gained = false;
+        for (&host, order) in &survey.map.moves {
+            for &node in &order.to {
+                let Some(backlog) = under_way::backlog(survey, host, node) else { continue };
+                let least = self.backlogs.entry((host, node)).or_insert(backlog);
+                has_gained |= backlog < *least;
+                *least = backlog.min(*least);
+            }
+        }
+        has_gained
+    }
+
     /// There is no `survey` if no node answered with a current map.
     fn has_ended(&mut self, survey: Option<&Survey>, now: Instant) -> bool {
         let is_overdue = now - self.last_seen > PATIENCE;
@@ -312,7 +333,10 @@ impl Progress {
         let map = &survey.map;
         let all = |test: fn(&Survey, HostId) -> bool| map.moves.keys().all(|&it| test(survey, it));
         let is_planned = is_planned(map);
-        if !all(is_held_up) || !(is_planned || is_held_up(survey, HostId::DIRECTORY)) {
+        if self.has_gained(survey)
+            || !all(is_held_up)
+            || !(is_planned || is_held_up(survey, HostId::DIRECTORY))
+        {
             self.last_seen = now;
             return false;
         }
@@ -332,10 +356,17 @@ fn is_planned(map: &ClusterMap) -> bool {
     planned == *map
 }
 
-/// Whether the move of `host` waits for a leader, for a node that is down, or for the operator.
+/// Whether the move of `host` waits for a leader, for a node that is down, behind or out of its peers'
+/// reach, or for the operator.
 fn is_held_up(survey: &Survey, host: HostId) -> bool {
+    let holds_up = |&node: &NodeId| {
+        let role = survey.replica(host, node).map(|hosted| &hosted.replica.role);
+        is_down(survey, node)
+            || matches!(role, Some(Role::Waiting(_)))
+            || under_way::backlog(survey, host, node).is_some()
+    };
     survey.elected(host).is_none_or(|(_, hosted)| hosted.replica.hindrance.is_some())
-        || survey.map.wanted(host).iter().any(|&node| is_down(survey, node))
+        || survey.map.wanted(host).iter().any(holds_up)
 }
 
 /// Whether the move of `host` needs a node on which the cluster has given up. Voters change only while
@@ -414,7 +445,7 @@ mod tests {
     /// Whether a command has ended at once, after 89 seconds, and after 91.
     fn endings<'a>(survey: impl Into<Option<&'a Survey>>) -> [bool; 3] {
         let (survey, start) = (survey.into(), Instant::now());
-        let mut progress = Progress { last_seen: start };
+        let mut progress = Progress::new(start);
         [0, 89, 91].map(|it| progress.has_ended(survey, start + Duration::from_secs(it)))
     }
 
@@ -425,6 +456,25 @@ mod tests {
         assert_eq!(endings(&survey(&map, &[], staying)), [false; 3]);
         // Every host that moves is to be on all of nodes 1 to 3.
         assert_eq!(endings(&survey(&map, &[1], staying)), [false, false, true]);
+    }
+
+    #[test]
+    fn a_command_waits_for_a_replica_that_is_behind_only_while_it_gains() {
+        let map = draining(4, 4);
+        let with_backlog = |backlog: u64| {
+            let mut survey = survey(&map, &[], |host| *map.hosts[&host].iter().min().unwrap());
+            for hosted in survey.nodes.values_mut().flatten().flat_map(|it| &mut it.copies) {
+                (hosted.replica.last_index, hosted.replica.applied_index) = (100, 100 - backlog);
+                hosted.replica.lagging = hosted.leader.is_none();
+            }
+            survey
+        };
+        for (later, gives_up) in [(40, false), (50, true), (60, true)] {
+            let start = Instant::now();
+            let (mut progress, end) = (Progress::new(start), start + Duration::from_secs(91));
+            assert!(!progress.has_ended(Some(&with_backlog(50)), start));
+            assert_eq!(progress.has_ended(Some(&with_backlog(later)), end), gives_up);
+        }
     }
 
     #[test]

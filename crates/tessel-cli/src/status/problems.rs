@@ -24,7 +24,8 @@ pub fn find(survey: &Survey) -> Vec<String> {
     });
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
-    let nodes = silent.chain(headroom::shortages(survey)).chain(returning).chain(lone);
+    let unfit = survey.map.absent.iter().filter_map(|&node| unfit_node(survey, node));
+    let nodes = silent.chain(unfit).chain(headroom::shortages(survey)).chain(returning).chain(lone);
     divergent.chain(nodes).chain(machines::waits(survey)).chain(hosts).chain(stalled).collect()
 }
 
@@ -75,6 +76,24 @@ fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
     )
 }
 
+/// A node that the cluster does without, although it answers.
+fn unfit_node(survey: &Survey, node: NodeId) -> Option<String> {
+    survey.report(node).filter(|_| !is_excused(survey, node))?;
+    Some(match has_stopped_writing(survey, node) {
+        true => format!("Node {node} is out of service until its disk takes writes again."),
+        false => format!(
+            "Node {node} answers, but is out of service: it was silent, kept crashing or fell far \
+             behind, or its disk was full or hung. It comes back by itself, but after a relapse that \
+             takes minutes. A clean restart ends the wait."
+        ),
+    })
+}
+
+fn has_stopped_writing(survey: &Survey, node: NodeId) -> bool {
+    let replicas = survey.report(node).map_or(&[][..], |report| &report.copies);
+    !replicas.is_empty() && replicas.iter().all(|hosted| hosted.replica.stalled)
+}
+
 /// One sentence for all of a node's replicas that are in the same position.
 fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
     let mut waiting = BTreeMap::<NodeId, Vec<HostId>>::new();
@@ -113,6 +132,9 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
         }
         let machine = |node| survey.map.members.get(&node).map(|member| &member.machine);
         let advice = match survey.report(other) {
+            Some(_) if has_stopped_writing(survey, other) => {
+                format!("Node {other} can answer only once its disk takes writes again.")
+            }
             Some(_) if machine(node) == machine(other) => format!(
                 "They share a machine, whose disk may be old, so node {other} may first need an \
                  answer from each of its --peers."

@@ -48,6 +48,14 @@ pub fn ask_for_peers(map: &ClusterMap, node: NodeId) -> String {
     )
 }
 
+/// How many of its leader's entries the replica of `host` on `node` lacks, if its log has stopped or is
+/// seconds behind. A replica that is receiving its first snapshot is neither.
+pub fn backlog(survey: &Survey, host: HostId, node: NodeId) -> Option<u64> {
+    let (replica, (_, leader)) = (&survey.replica(host, node)?.replica, survey.elected(host)?);
+    let is_behind = replica.stalled || (replica.lagging && replica.last_index > 0);
+    is_behind.then(|| leader.replica.last_index.saturating_sub(replica.applied_index))
+}
+
 fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> String {
     let leader = survey.elected(host).map(|(_, hosted)| hosted);
     let voters = leader.map(|hosted| &hosted.replica.voters);
@@ -55,6 +63,7 @@ fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> Strin
     let (filling, silent): (Vec<NodeId>, Vec<_>) =
         newcomers.partition(|&&node| survey.report(node).is_some());
     let hindrance = leader.map(|hosted| &hosted.replica.hindrance);
+    let behind = Vec::from_iter(to.iter().filter(|&&node| backlog(survey, host, node).is_some()));
     let step = match (hindrance, &silent[..], &filling[..]) {
         (None, ..) => "it waits for a leader".to_owned(),
         (Some(Some(Hindrance::NoSeeds)), ..) => {
@@ -65,6 +74,9 @@ fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> Strin
             listed("node", behind)
         ),
         (_, [_, ..], _) => format!("it waits for {} to answer", listed("node", silent)),
+        _ if !behind.is_empty() => {
+            format!("it waits for the disk or the link of {}", listed("node", behind))
+        }
         (.., [_, ..]) => format!("it is being copied to {}", listed("node", filling)),
         _ => "it is nearly done".to_owned(),
     };
