@@ -195,7 +195,7 @@ impl Folder {
                 .create(&temporary.path)
                 .doing("create", &temporary.path)?;
             for (host, founding) in founded {
-                snapshot::save(&temporary, host, founding)?;
+                snapshot::save(&temporary, host, founding, drop)?;
             }
             log::create(&temporary)?;
             write_membership(&temporary, identity, map)?;

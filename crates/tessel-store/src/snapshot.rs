@@ -28,7 +28,13 @@ pub fn host_of(name: &str) -> Option<HostId> {
     name.strip_prefix(PREFIX)?.parse().ok().map(HostId)
 }
 
-pub fn save(dir: &OwnedDir, host: HostId, Snapshot { point, state }: Snapshot) -> Result<Saved> {
+/// `on_chunk` is told the size of each chunk that has been written.
+pub fn save(
+    dir: &OwnedDir,
+    host: HostId,
+    Snapshot { point, state }: Snapshot,
+    on_chunk: impl Fn(usize),
+) -> Result<Saved> {
     let bytes = dir.replace(&name(host), |writer| {
         writer.put(&frame::encode(&(host, point)))?;
         let mut mutations = state.into_mutations().fuse();
@@ -40,6 +46,7 @@ pub fn save(dir: &OwnedDir, host: HostId, Snapshot { point, state }: Snapshot) -
                 frame::encode_into(&mutation, &mut chunk);
             }
             writer.put(&chunk)?;
+            on_chunk(chunk.len());
             if chunk.is_empty() {
                 return Ok(());
             }

@@ -3,7 +3,8 @@
 //! A snapshot is written beside the one that it replaces, and all that is in the log may be new data
 //! that the next snapshots will hold. So the *reserve* is the largest snapshot, the log once for the
 //! snapshots that will grow, and the log again for the one that is being written. The log's limit is
-//! kept to a small share of the room, so that most of a small disk is left for data too.
+//! kept to a small share of the room, so that most of a small disk is left for data too. The
+//! [pacer](crate::log::Pacer) keeps the log within the reserve.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -39,36 +40,11 @@ pub struct DiskGauge {
     /// When the round of snapshots that is under way was asked for.
     asked: Option<Instant>,
     next_round: Instant,
-    borrowed: Borrowed,
-}
-
-/// Tracks how much of the reserve a snapshot is using, so that writing one causes no shortage.
-#[derive(Default)]
-struct Borrowed {
-    /// The size of the snapshots and the free room, as last measured before this snapshot.
-    before: (u64, u64),
-}
-
-impl Borrowed {
-    fn bytes(&mut self, is_saving: bool, snapshot_bytes: u64, free_bytes: u64) -> u64 {
-        // One snapshot may follow another at once, and what the first has added is not borrowed.
-        if !is_saving || self.before.0 != snapshot_bytes {
-            self.before = (snapshot_bytes, free_bytes);
-        }
-        self.before.1.saturating_sub(free_bytes)
-    }
 }
 
 impl DiskGauge {
     pub(crate) fn new(path: PathBuf, ledger: SharedLedger, limit: Limit) -> Self {
-        Self {
-            path,
-            ledger,
-            limit,
-            asked: None,
-            next_round: Instant::now(),
-            borrowed: Borrowed::default(),
-        }
+        Self { path, ledger, limit, asked: None, next_round: Instant::now() }
     }
 
     /// The size of the snapshots and the log.
@@ -86,7 +62,9 @@ impl DiskGauge {
         ledger.ceiling_bytes = (room / LOG_SHARE).max(1).next_multiple_of(1 << 20);
         // The log goes on growing while snapshots are written.
         let log = ledger.closed_bytes().max(2 * self.limit.bytes(&ledger));
-        let borrowed = self.borrowed.bytes(ledger.is_saving(), ledger.snapshot_bytes(), free_bytes);
+        let borrowed = ledger
+            .room_bytes(free_bytes)
+            .saturating_sub(free_bytes.saturating_add(ledger.log_bytes()));
         let snapshot = ledger.largest_snapshot_bytes().saturating_sub(borrowed);
         let reserve_bytes = snapshot + 2 * log + MARGIN_BYTES;
         Some(Headroom { resource: Resource::Disk, free_bytes, reserve_bytes })
@@ -105,12 +83,4 @@ impl DiskGauge {
         self.asked = Some(now);
         ledger.changed_hosts().into_iter().collect()
     }
-}
-
-#[test]
-fn only_the_room_of_an_unfinished_snapshot_counts_as_borrowed() {
-    let mut borrowed = Borrowed::default();
-    let looks = [(false, 30, 100), (true, 30, 70), (true, 40, 90), (true, 40, 85), (false, 40, 80)];
-    let found = looks.map(|(is_saving, stored, free)| borrowed.bytes(is_saving, stored, free));
-    assert_eq!(found, [0, 30, 0, 5, 0]);
 }

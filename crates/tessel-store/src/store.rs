@@ -25,13 +25,15 @@ use crate::dormant::SpillWriter;
 use crate::error::{Doing, Result, StoreError, if_room};
 use crate::file::OwnedDir;
 use crate::folder::{Lock, PREDECESSORS, RUNS, save_map};
-use crate::log::{Appender, Limit, Maintainer, SharedLedger};
-use crate::{DiskGauge, snapshot};
+use crate::log::{Appender, Batch, Limit, Maintainer, Pacer, SharedLedger};
+use crate::{DiskGauge, snapshot, space};
 
 /// How long the log must be quiet before its seal is worth a flush of its own.
 const IDLE: Duration = Duration::from_millis(200);
 /// How soon a request for a snapshot is repeated.
 const REMIND: Duration = Duration::from_millis(200);
+/// How often a batch that waits for snapshots looks again.
+const PACE_REST: Duration = Duration::from_millis(2);
 /// The pause after a snapshot that did not fit, in which the log has the room to itself.
 const UNSAVED_REST: Duration = Duration::from_millis(500);
 
@@ -100,6 +102,7 @@ impl Store {
     ) -> Result<Self> {
         let ledger = log.ledger().clone();
         let maintainer = Maintainer::new(dir.clone(), ledger.clone(), limit);
+        let pacer = Pacer::new(dir.path.clone(), ledger.clone(), limit);
         let (flush_ns, flushes) = (Arc::<AtomicU64>::default(), Arc::<Mutex<_>>::default());
         let shared = Arc::new(Shared {
             dir: dir.clone(),
@@ -118,7 +121,7 @@ impl Store {
         let appends = Arc::new(appends);
         let (to_log, discards) = (Arc::downgrade(&appends), snapshots.clone());
         appending = shared.spawn("tessel-log", |shared| {
-            shared.append(log, append_queue, discards, after_append)
+            shared.append(log, pacer, append_queue, discards, after_append)
         })?;
         saving =
             shared.spawn("tessel-snapshot", |shared| shared.save(snapshot_queue, after_save))?;
@@ -233,6 +236,7 @@ impl Shared {
     fn append(
         &self,
         mut log: Appender,
+        mut pacer: Pacer,
         queue: Receiver<Vec<Append>>,
         bulk: Sender<Bulk>,
         chores: Sender<Chore>,
@@ -264,6 +268,7 @@ impl Shared {
             if batch.is_empty() {
                 continue;
             }
+            self.await_snapshots(&batch, &mut pacer, &mut log, &chores)?;
             let began = Instant::now();
             let needs_maintenance = log.append(&batch)?;
             let took = began.elapsed();
@@ -276,6 +281,31 @@ impl Shared {
                 _ = chores.send(Chore::Look);
             }
         }
+    }
+
+    /// Waits until the pacer admits a batch, and meanwhile asks for all that would shorten the log.
+    fn await_snapshots(
+        &self,
+        batch: &Batch,
+        pacer: &mut Pacer,
+        log: &mut Appender,
+        chores: &Sender<Chore>,
+    ) -> Result<()> {
+        let began = Instant::now();
+        let mut ask_at = began;
+        while !pacer.admits(batch, began.elapsed())
+            && self.dir.waits_for_room()
+            && !self.has_failed()
+        {
+            if log.leave_full_segment(batch[0].0)? || Instant::now() >= ask_at {
+                ask_at = Instant::now() + REMIND / 10;
+                let laggards = Vec::from_iter(self.ledger.lock().laggards());
+                self.report(laggards.into_iter().map(DiskEvent::WantSnapshot));
+                _ = chores.send(Chore::Look);
+            }
+            thread::sleep(PACE_REST);
+        }
+        Ok(())
     }
 
     fn save(&self, queue: Receiver<Bulk>, chores: Sender<Chore>) -> Result<()> {
@@ -303,7 +333,12 @@ impl Shared {
                 }
             };
             let point = snapshot.point;
-            let saved = self.reading_dormant(|| snapshot::save(&self.dir, host, snapshot))?;
+            let free_bytes = space::free_bytes(&self.dir.path).unwrap_or(0);
+            self.ledger.lock().begin_writing(host, free_bytes);
+            let on_chunk = |bytes| self.ledger.lock().note_written(bytes);
+            let saved =
+                self.reading_dormant(|| snapshot::save(&self.dir, host, snapshot, on_chunk))?;
+            self.ledger.lock().end_writing();
             let Some(saved) = if_room(saved)? else {
                 tracing::warn!(%host, "the disk has no room for a snapshot");
                 thread::sleep(UNSAVED_REST);

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use rustix::fs::{Advice, fadvise};
+use tessel_wire::HostId;
 
 use super::batch::{self, BLOCK_BYTES, Batch, HEADER_BYTES, Header};
 use super::ledger::SharedLedger;
@@ -78,6 +79,14 @@ impl Appender {
         let mut ledger = self.ledger.lock();
         ledger.note_batch(batch, self.tail.end);
         Ok(rolled || ledger.wants_segment())
+    }
+
+    /// Moves on from a segment that has outgrown its size, so that snapshots can free it. Returns whether it
+    /// did. It logs no records for `host`, since the seal must name a segment that stays in the log.
+    pub fn leave_full_segment(&mut self, host: HostId) -> Result<bool> {
+        let is_due =
+            self.tail.end > self.tail.segment.size && self.ledger.lock().ready().count() > 0;
+        if is_due { self.append(&vec![(host, Vec::new())]) } else { Ok(false) }
     }
 
     /// Makes the seal durable.

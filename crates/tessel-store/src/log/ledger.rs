@@ -37,6 +37,16 @@ pub struct Ledger {
     hosts: BTreeMap<HostId, Account>,
     /// The most that the log's limit may be, for the size of the node's disk and memory.
     pub ceiling_bytes: u64,
+    writing: Option<Writing>,
+}
+
+/// The snapshot that is being written.
+#[derive(Clone, Copy)]
+struct Writing {
+    host: HostId,
+    written_bytes: u64,
+    /// What [`Ledger::room_bytes`] was when it began.
+    room_bytes: u64,
 }
 
 struct Used {
@@ -84,6 +94,7 @@ impl Ledger {
             next_batch: manifest.first_batch,
             hosts: manifest.ballots.iter().map(account).collect(),
             ceiling_bytes: u64::MAX,
+            writing: None,
         }
     }
 
@@ -170,6 +181,37 @@ impl Ledger {
         self.account(host).saving += 1;
     }
 
+    pub fn begin_writing(&mut self, host: HostId, free_bytes: u64) {
+        let room_bytes = self.room_bytes(free_bytes);
+        self.writing = Some(Writing { host, written_bytes: 0, room_bytes });
+    }
+
+    pub fn note_written(&mut self, bytes: usize) {
+        self.writing.iter_mut().for_each(|it| it.written_bytes += bytes as u64);
+    }
+
+    pub fn end_writing(&mut self) {
+        self.writing = None;
+    }
+
+    /// The room that the log and the next snapshot share, including what they have taken of it.
+    pub fn room_bytes(&self, free_bytes: u64) -> u64 {
+        let room = free_bytes.saturating_add(self.log_bytes());
+        // What a snapshot has written comes back as free room while the old one is being deleted.
+        let taken = |it: Writing| it.written_bytes.min(it.room_bytes.saturating_sub(room));
+        room + self.writing.map_or(0, taken)
+    }
+
+    /// What part of all the snapshots need not be written, or has been, before the oldest segment can go.
+    pub fn progress(&self) -> f64 {
+        let left = |host| {
+            let written = self.writing.filter(|it| it.host == host).map(|it| it.written_bytes);
+            Some(self.hosts.get(&host)?.saved.bytes.saturating_sub(written.unwrap_or(0)))
+        };
+        let left: u64 = self.pinning(&self.used[0]).filter_map(left).sum();
+        1.0 - left as f64 / self.snapshot_bytes().max(1) as f64
+    }
+
     pub fn give_up_saving(&mut self, host: HostId) {
         self.account(host).saving -= 1;
     }
@@ -230,6 +272,11 @@ impl Ledger {
     /// The size of the segments that snapshots could free.
     pub fn closed_bytes(&self) -> u64 {
         self.used.iter().rev().skip(1).map(Used::bytes).sum()
+    }
+
+    /// The size of the whole log.
+    pub fn log_bytes(&self) -> u64 {
+        self.closed_bytes() + self.tail().1
     }
 
     pub fn packed_bytes(&self) -> u64 {

@@ -156,15 +156,20 @@ impl Maintainer {
 
     /// Saves the manifest, and deletes the files that it no longer lists unless they will be reused.
     fn unlist(&self) -> Result<()> {
-        let (manifest, slots) = {
+        let (manifest, slots, full) = {
             let ledger = self.ledger.lock();
             let room = self.limit.bytes(&ledger).saturating_sub(ledger.packed_bytes());
-            let slots = room / self.limit.full_segment(&ledger) + SPARE_SLOTS;
-            (ledger.manifest(), slots.min(packing::FIRST_SLOT))
+            let full = self.limit.full_segment(&ledger);
+            (ledger.manifest(), (room / full + SPARE_SLOTS).min(packing::FIRST_SLOT), full)
         };
         manifest.save(&self.dir)?;
+        // A segment grows while no other is ready, and its file would keep that room from the snapshots.
+        let is_overgrown = |name| {
+            fs::metadata(self.dir.path.join(name)).is_ok_and(|it| it.len() > full + full / 2)
+        };
         let unlisted = manifest.unlisted(&self.dir)?;
-        for (surplus, _) in unlisted.iter().filter(|(_, slot)| *slot >= Some(slots)) {
+        for (surplus, _) in unlisted.iter().filter(|it| it.1 >= Some(slots) || is_overgrown(&it.0))
+        {
             let path = self.dir.path.join(surplus);
             let file = with_descriptor(|| file::private().open(&path)).doing("open", &path)?;
             fs::remove_file(&path).doing("remove", &path)?;

@@ -22,14 +22,17 @@ mod batch;
 mod ledger;
 mod maintainer;
 mod manifest;
+mod pacer;
 mod packing;
 mod replay;
 mod seal;
 
 pub use appender::Appender;
+pub use batch::Batch;
 pub use ledger::SharedLedger;
 pub use maintainer::{Limit, Maintainer};
 pub use manifest::{create, owns};
+pub use pacer::Pacer;
 pub use replay::{History, Replay, read};
 
 #[cfg(test)]
