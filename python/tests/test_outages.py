@@ -3,7 +3,6 @@
 import signal
 import socket
 import time
-from contextlib import suppress
 
 from conftest import eventually
 from machines import StillBroken, expect_within, known_issue, machines, needs_small_disks
@@ -56,24 +55,6 @@ def test_a_node_whose_disk_is_full_can_be_drained(tmp_path):
             t.atomically(page.write, bytes([turn % 2]) * 20_000)
         cluster.ask("drain", "3", "--no-wait")
         eventually(is_drained)
-
-
-@known_issue
-@needs_small_disks
-def test_known_issue_a_failures_reason_counts_as_growth(tmp_path):
-    with (
-        machines(3, tmp_path, disks_mib={2: 200}) as cluster,
-        tessel.connect(cluster.address) as t,
-    ):
-        jobs, ballast = t.work_queue(5), t.bag()
-        t.atomically(lambda tx: [jobs.put(tx, it) for it in range(100)])
-        leases = [t.atomically(jobs.claim, 600).lease for _ in range(100)]
-        with suppress(tessel.Full):
-            while True:
-                t.atomically(ballast.put, bytes(500_000))
-        with suppress(tessel.Full):
-            t.atomically(lambda tx: [it.fail(tx, "x" * 3000, 600) for it in leases])
-            raise StillBroken("a full host has stored the reasons")
 
 
 @known_issue

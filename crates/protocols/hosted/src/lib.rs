@@ -118,7 +118,7 @@ impl HostedReplica {
     /// Has the leader here, and any later one, refuse growth for as long as there is a `shortage`.
     pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
         self.shortage = shortage;
-        self.leader.iter_mut().for_each(|leader| leader.participant().shortage = shortage);
+        self.leader.iter_mut().for_each(|it| it.participant().room.set_shortage(shortage));
     }
 
     pub fn has_leader(&self) -> bool {

@@ -13,7 +13,7 @@ use tessel_wire::log::Mutation;
 use tessel_wire::*;
 
 use crate::behaviour::added;
-use crate::jobs::{Jobs, NO_JOBS};
+use crate::jobs::{Jobs, NO_JOBS, UNWRITTEN};
 use crate::paging::{PAGE, Refers, page, scan_page};
 use crate::{Behaviour, Effect, KeyAccess, Mutations};
 
@@ -177,6 +177,10 @@ impl Behaviour for Items {
         let item = move |(index, value)| Mutation::Item(var.at(index), Some(value));
         let jobs = jobs.into_iter().flat_map(move |jobs| jobs.mutations(var));
         Box::new(start.into_iter().chain(jobs).chain(items.into_iter().map(item)))
+    }
+
+    fn is_stored(&self, index: u64) -> bool {
+        index == 0 || self.cell(index).is_none_or(|cell| cell.version != UNWRITTEN)
     }
 
     fn weight(&self) -> usize {

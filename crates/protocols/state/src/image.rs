@@ -15,6 +15,22 @@ pub enum Displaced {
     Part(VarId),
 }
 
+impl State {
+    /// A clone of the variables and their clocks alone, which is as quick to make on a busy host as on an idle one.
+    #[must_use]
+    pub fn clone_variables(&self) -> Self {
+        let Self { variables, timers, time, timestamp_bound, .. } = self;
+        let (variables, timers) = (variables.clone(), timers.clone());
+        Self {
+            variables,
+            timers,
+            time: *time,
+            timestamp_bound: *timestamp_bound,
+            ..Self::default()
+        }
+    }
+}
+
 /// A host's variables as they were at a cut.
 #[derive(Debug)]
 pub struct Image {

@@ -289,7 +289,7 @@ impl Leader {
         let seek = || last.map_or(backlog.end(), |(_, it)| backlog.seek(it.done));
         let (needed_from, bytes) =
             (*self.feed.needed_from.get_or_insert_with(seek), backlog.bytes());
-        let room = self.participant.shortage.map_or(u64::MAX, |_| KEPT_IN_SHORTAGE_BYTES);
+        let room = self.participant.room.shortage().map_or(u64::MAX, |_| KEPT_IN_SHORTAGE_BYTES);
         if backlog.first() < needed_from {
             step.edit_backlog(Edit::Trim(needed_from.min(backlog.first() + TRIM_SLICE)));
             let trimmed = bytes - step.state().backlog().bytes();

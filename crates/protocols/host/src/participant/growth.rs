@@ -1,136 +1,165 @@
-//! Refusing the parts that would make a host larger, while one of its nodes is nearly full.
+//! Refusing the parts that would make a host larger, while its nodes are nearly full.
 //!
-//! A part *grows* if what it stores is larger than what it replaces or takes. Sizes are counted so
-//! that all that drains a host goes on:
+//! A part's [`Growth`] is measured by applying it to a clone of the variables, and comparing each key that
+//! changed. So the measure knows nothing of writes, and includes all that the host stores because of them.
 //!
-//! - A timer or a job's record counts as the item that it holds, so claiming a job, extending its lease, putting it
-//!   back and firing the timer change nothing.
-//! - All small values count the same, so a number or a status may be rewritten with a longer one.
-//! - Lowering a count is never growth.
+//! - During a shortage, no part adds to the host's **data**, which is what programs have stored. A job is the
+//!   same data as an item, a timer, a record or a dead letter, and all small values count the same. So claims go
+//!   on, and a number or a status may be rewritten with a longer one.
+//! - Such steps still take some bytes. The host's **overdraft** is their sum, less what has been freed since. It
+//!   has a limit, which the reserve covers.
+//! - The leader's own commits are never refused. Each ends something that a worker's commit began.
 //!
 //! A refusal is like any other, so no safety rule rests on this.
 
-use rustc_hash::FxHashMap;
-use tessel_state::{State, Variable};
+use std::collections::BTreeSet;
+
+use tessel_state::{Changed, Position, SpeculativeState, State, Variable};
+use tessel_wire::capacity::Shortage;
+use tessel_wire::deferred::{RESULT_BYTES, Returned};
+use tessel_wire::host::Proposal;
 use tessel_wire::jobs::{Job, Stage, TRIES_BYTES};
-use tessel_wire::{Delivery, Format, HostId, Key, Part, Refusal, Shape, Write};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Content, Delivery, HostId, Key, Refusal, Value, Write, frame};
 
-use super::Participant;
-use super::job_access::Transition;
+use super::{Participant, firing};
+use crate::Step;
 
-/// The least that anything stored counts for, which is about what it costs to keep.
-const LEAST_BYTES: usize = 64;
+/// The least data that a value counts for. A failure's reason may be this long for nothing.
+const SMALL_BYTES: usize = 64;
+/// The overdraft may be this large, or one part in [`OVERDRAFT_SHARE`] of the host if that is more.
+const OVERDRAFT_BYTES: usize = 4 << 20;
+const OVERDRAFT_SHARE: usize = 5;
+
+/// How much larger a part makes its host. Both numbers may be negative.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Growth {
+    /// The bytes that it adds to the variables in a snapshot.
+    pub(super) bytes: isize,
+    pub(super) data: isize,
+}
+
+impl Growth {
+    fn add(&mut self, sign: isize, (bytes, data): (usize, usize)) {
+        self.bytes += sign * bytes.cast_signed();
+        self.data += sign * data.cast_signed();
+    }
+}
+
+/// What a leader knows of the room that its host has.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Room {
+    shortage: Option<Shortage>,
+    overdraft_bytes: usize,
+}
+
+impl Room {
+    pub fn shortage(&self) -> Option<Shortage> {
+        self.shortage
+    }
+
+    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+        *self = Self { shortage, overdraft_bytes: shortage.map_or(0, |_| self.overdraft_bytes) };
+    }
+
+    pub(super) fn note_accepted(&mut self, growth: Growth) {
+        self.overdraft_bytes = self.overdraft_bytes.saturating_add_signed(growth.bytes);
+    }
+
+    fn allows(&self, growth: Growth, state: &State) -> bool {
+        let overdraft = self.overdraft_bytes.saturating_add_signed(growth.bytes);
+        growth.data <= 0
+            && (overdraft <= self.overdraft_bytes.max(OVERDRAFT_BYTES)
+                || overdraft <= state.heap().weight() / OVERDRAFT_SHARE)
+    }
+}
 
 impl Participant {
-    /// Refuses a valid part if it grows during a shortage. The directory may always grow, since an
-    /// operator needs it to add nodes.
-    pub(super) fn check_growth(&self, part: &Part, state: &State) -> Result<(), Refusal> {
-        match self.shortage.filter(|_| self.host != HostId::DIRECTORY && grows(part, state)) {
-            None => Ok(()),
-            Some(_) if self.timer_clocks.format() < Format::V0_3 => Err(Refusal::Malformed),
-            Some(shortage) => Err(Refusal::Full(shortage)),
-        }
+    /// Measures an otherwise valid part during a shortage, and refuses it if there is no room. The directory
+    /// may always grow, since an operator needs it to add nodes.
+    pub(super) fn check_growth(&self, proposal: &Proposal, step: &Step) -> Result<Growth, Refusal> {
+        let Some(shortage) = self.room.shortage.filter(|_| self.host != HostId::DIRECTORY) else {
+            return Ok(Growth::default());
+        };
+        let growth = self.measure(proposal, step);
+        let fits = proposal.id.session == firing::LEADER || self.room.allows(growth, step.state());
+        if fits { Ok(growth) } else { Err(Refusal::Full(shortage)) }
     }
-}
 
-fn grows(part: &Part, state: &State) -> bool {
-    let created = |shape: &Shape| size(shape.weight(), matches!(shape, Shape::Timer(_)));
-    let mut added: usize = part.creates.iter().map(|(_, shape)| created(shape)).sum();
-    let mut freed = 0;
-    // Each member of a batch may write the same cell, and only the last write stays.
-    let mut cells = FxHashMap::default();
-    for write in &part.writes {
-        match *write {
-            Write::Put(_, ref item) => added += size(item.weight(), false),
-            Write::Take(key) => freed += item_size(key, state),
-            Write::Job(key, _) if write.taken().is_some() => freed += item_size(key, state),
-            Write::Job(key, ref value) => {
-                let bag = state.variable(key.var).and_then(Variable::items);
-                let step = bag.and_then(|it| Transition::of(key, value, it.jobs()).ok());
-                let job_size = |job: Option<Job>| {
-                    let job = job.filter(|it| !matches!(it.stage, Stage::Ended { .. }));
-                    let weight = |it: Job| it.bytes.len() + size_of_val(it.refs) + TRIES_BYTES;
-                    job.map_or(0, |it| size(weight(it), false))
-                };
-                freed += job_size(step.as_ref().and_then(|it| it.old));
-                added += job_size(step.and_then(|it| it.new));
+    fn measure(&self, proposal: &Proposal, step: &Step) -> Growth {
+        let (before, after) = (step.state(), self.rehearse(proposal, step));
+        let (mut created, mut keys, mut growth) =
+            (BTreeSet::new(), BTreeSet::new(), Growth::default());
+        for (_, changed) in after.changes_after(Position::default()) {
+            match changed {
+                Changed::Created(var) => created.insert(var),
+                Changed::Key(key, _) | Changed::JobStep(key, _) => keys.insert(key),
+            };
+        }
+        for &var in &created {
+            match after.state().variable(var) {
+                Some(Variable::One(_) | Variable::Timer(_)) => _ = keys.insert(var.head()),
+                Some(collection) => {
+                    let bytes = collection.mutations(var).map(|it| frame::encoded_len(&it)).sum();
+                    growth.add(1, (bytes, SMALL_BYTES.max(bytes)));
+                    keys.extract_if(var.head()..=var.at(u64::MAX), |_| true).for_each(drop);
+                }
+                None => {}
             }
-            Write::Set(key, ref value) => _ = cells.insert(key, value.weight()),
-            Write::Add(key, delta @ 1..) => _ = cells.insert(key, size_of_val(&delta)),
-            // The size of a result that another host has yet to give is unknown.
-            Write::PutResult(..) => added += LEAST_BYTES,
-            Write::SetResult(key, _) => _ = cells.insert(key, LEAST_BYTES),
-            Write::Add(..) | Write::TakeFirst(_) | Write::Update(_) | Write::Expect(..) => {}
         }
+        for key in keys {
+            growth.add(-1, size(key, before).unwrap_or_default());
+            growth.add(1, size(key, after.state()).unwrap_or_default());
+        }
+        growth
     }
-    for (key, weight) in cells {
-        let variable = state.variable(key.var);
-        let is_timer = matches!(variable, Some(Variable::Timer(_)));
-        let cell_size = |weight| if weight == 0 { 0 } else { size(weight, is_timer) };
-        let old = variable.filter(|it| it.is_stored(key.index)).and_then(|it| it.cell(key.index));
-        freed += old.map_or(0, |cell| cell_size(cell.content.weight()));
-        added += cell_size(weight);
+
+    /// Applies a part to a clone of the variables.
+    fn rehearse(&self, proposal: &Proposal, step: &Step) -> SpeculativeState {
+        let mut clone = SpeculativeState::new(step.state().clone_variables());
+        let step = &mut Step { speculative: &mut clone, now: step.now };
+        let mut participant = Self::with_intents(self.host, self.term, 0, step);
+        participant.timer_clocks = self.timer_clocks.clone();
+        // A result that another host has yet to give may be of the largest size.
+        let last = proposal.part.writes.iter().filter_map(Write::stored_result).max();
+        let results = last.map_or(Vec::new(), |last| {
+            let value = Value::from(&vec![0; RESULT_BYTES][..]);
+            vec![Returned { value, ..Returned::default() }; usize::from(last) + 1]
+        });
+        let timestamp = self.clock.next(proposal.id.born, step.now);
+        participant.clock.raise(timestamp, step);
+        participant.apply_part(proposal, timestamp, &results, step);
+        clone
     }
-    added > freed
 }
 
-fn item_size(key: Key, state: &State) -> usize {
-    let item = state.variable(key.var).and_then(|variable| variable.items()?.items.get(&key.index));
-    item.map_or(0, |item| size(item.weight(), false))
+/// The bytes that `key` takes in a snapshot, and its data. It is `None` if the key takes no room.
+fn size(key: Key, state: &State) -> Option<(usize, usize)> {
+    let variable = state.variable(key.var).filter(|it| it.is_stored(key.index))?;
+    let Some(cell) = variable.cell(key.index) else {
+        let item = variable.items()?.items.get(&key.index)?;
+        let bytes = frame::encoded_len(&Mutation::Item(key, Some(item.clone())));
+        return Some((bytes, item.weight().max(SMALL_BYTES)));
+    };
+    let data = match (variable, &cell.content) {
+        (_, content) if content.weight() == 0 => 0,
+        (Variable::Items(_), Content::Count(_)) => 0,
+        (Variable::Items(_), Content::Value(record)) if let Some(job) = Job::of(record) => {
+            data_of_job(job)
+        }
+        (Variable::Timer(_), content) => {
+            content.weight().saturating_sub(Delivery::OVERHEAD_BYTES).max(SMALL_BYTES)
+        }
+        (_, content) => content.weight().max(SMALL_BYTES),
+    };
+    Some((frame::encoded_len(&Mutation::Cell(key, cell.clone())), data))
 }
 
-fn size(weight: usize, is_timer: bool) -> usize {
-    let overhead = if is_timer { Delivery::OVERHEAD_BYTES } else { 0 };
-    weight.saturating_sub(overhead).max(LEAST_BYTES)
-}
-
-#[test]
-fn a_part_grows_only_if_it_stores_more_than_it_frees() {
-    use Write::*;
-    use tessel_wire::log::Mutation;
-    use tessel_wire::{Content, Schedule, Timestamp, Value, VarId, WallTime};
-
-    let [bag, small, large, timer, values, counts, table, new] =
-        std::array::from_fn(|n| VarId { host: HostId(1), maker: 1, serial: n as _ });
-    let bytes = |len| Value::from(&vec![7; len][..]);
-    let schedule = Schedule::At(WallTime(1));
-    let armed = |len| Delivery { schedule, target: bag, item: bytes(len) }.to_cell();
-    let mut state = State::default();
-    for (var, shape) in [
-        (bag, Shape::Bag),
-        (small, Shape::One(Content::Value(bytes(1)))),
-        (large, Shape::One(Content::Value(bytes(500)))),
-        (timer, Shape::Timer(armed(500))),
-        (values, Shape::Array { len: 9, fill: Content::Value(bytes(500)) }),
-        (counts, Shape::Array { len: 9, fill: Content::Count(5) }),
-        (table, Shape::Table),
-    ] {
-        state.apply(Mutation::Create(var, shape, Timestamp(1)));
-    }
-    state.apply(Mutation::Item(bag.at(2), Some(bytes(500))));
-    let (take, finish) = (|| Take(bag.at(2)), || Set(timer.head(), bytes(0)));
-    let lease = || Some(Shape::Timer(armed(500)));
-    let shrink = || Set(large.head(), bytes(200));
-    for (what, is_growth, create, writes) in [
-        ("a put", true, None, vec![Put(bag, bytes(0))]),
-        ("a new variable", true, Some(Shape::Bag), vec![]),
-        ("a longer value", true, None, vec![Set(large.head(), bytes(501))]),
-        ("a new entry", true, None, vec![Set(table.at(99), bytes(1))]),
-        ("a first write of an element", true, None, vec![Set(values.at(3), bytes(400))]),
-        ("a first add to an element", true, None, vec![Add(counts.at(3), 1)]),
-        ("a larger item for a smaller", true, None, vec![take(), Put(bag, bytes(501))]),
-        ("one saving used twice", true, None, vec![shrink(), shrink(), Put(bag, bytes(400))]),
-        ("a take", false, None, vec![take()]),
-        ("a claim", false, lease(), vec![take()]),
-        ("an extension", false, None, vec![Set(timer.head(), armed(500))]),
-        ("a job put back", false, lease(), vec![finish()]),
-        ("a firing", false, None, vec![finish(), Put(bag, bytes(500))]),
-        ("a finish with a result", false, None, vec![finish(), Set(table.at(99), bytes(100))]),
-        ("a longer small value", false, None, vec![Set(small.head(), bytes(9))]),
-        ("a take from an element", false, None, vec![Add(counts.at(3), -1)]),
-    ] {
-        let creates = Vec::from_iter(create.map(|shape| (new, shape)));
-        let part = Part { creates, writes, ..Part::default() };
-        assert_eq!(grows(&part, &state), is_growth, "{what}");
-    }
+fn data_of_job(job: Job) -> usize {
+    let payload = match job.bytes.len() + size_of_val(job.refs) {
+        // Its letter stands for the job.
+        0 if matches!(job.stage, Stage::Dead { .. }) => 0,
+        weight => (weight + TRIES_BYTES).max(SMALL_BYTES),
+    };
+    payload + job.id.len() + job.group.len() + job.reason.len().saturating_sub(SMALL_BYTES)
 }

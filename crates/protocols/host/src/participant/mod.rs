@@ -30,6 +30,8 @@ mod extremes;
 mod firing;
 mod freezing;
 mod growth;
+#[cfg(test)]
+mod growth_tests;
 mod intents;
 mod job_access;
 mod jobs;
@@ -52,7 +54,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tessel_base::Time;
 use tessel_state::{Position, State};
-use tessel_wire::capacity::Shortage;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
 use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
@@ -68,6 +69,7 @@ pub use self::evaluate::{AsOf, CANDIDATES, evaluate};
 use self::extremes::Extremes;
 pub use self::firing::Unfired;
 pub use self::freezing::Frozen;
+use self::growth::Room;
 pub use self::intents::{Intents, Prepared};
 pub use self::job_access::awaits_earlier_job;
 pub use self::jobs::as_plain_item;
@@ -112,8 +114,7 @@ pub struct Participant {
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
     pause: Pause,
-    /// Set while a node with a replica of the host is nearly full.
-    pub shortage: Option<Shortage>,
+    pub room: Room,
     barrier: Barrier,
     dooms: Dooms,
     enrolments: Enrolments,
@@ -153,7 +154,7 @@ impl Participant {
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
-            shortage: None,
+            room: Room::default(),
             barrier: Barrier::default(),
             dooms: Dooms::default(),
             enrolments: Enrolments::default(),

@@ -14,6 +14,7 @@ use tessel_wire::{Access, Bounds, ReadCondition, Refusal, Timestamp, TxId, VarId
 
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
+use super::growth::Growth;
 use super::{Participant, firing};
 use crate::Step;
 use crate::request::{Asker, Commit, Wait};
@@ -63,6 +64,8 @@ impl From<Objection> for Obstacle {
 pub struct Valid<'a> {
     pub(super) proposal: &'a Arc<Proposal>,
     pub(super) accesses: Vec<KeyAccess>,
+    /// It is measured only during a shortage.
+    pub(super) growth: Growth,
     /// See [`Commit::votes`].
     pub(super) votes: Option<Timestamp>,
     /// See [`Commit::as_of`].
@@ -108,7 +111,6 @@ impl Participant {
         {
             return Err(Refusal::Missing(target.head()).into());
         }
-        self.check_growth(part, state)?;
         if !access::keeps_queue_order(state, &accesses) || policy.refuses(&accesses) {
             return Err(Refusal::Conflict.into());
         }
@@ -118,7 +120,8 @@ impl Participant {
                 self.check_intents(access, &preview)?;
             }
         }
-        Ok(Valid { proposal, accesses, votes: commit.votes, as_of: commit.as_of })
+        let growth = self.check_growth(proposal, step)?;
+        Ok(Valid { proposal, accesses, growth, votes: commit.votes, as_of: commit.as_of })
     }
 
     /// Whether a proposal is new, and what it has read still seems to hold.

@@ -30,7 +30,7 @@ use crate::paging::scan_page;
 use crate::{Behaviour, Mutations, Table};
 
 /// The version of a cell that takes no room.
-const UNWRITTEN: Timestamp = Timestamp(1);
+pub(crate) const UNWRITTEN: Timestamp = Timestamp(1);
 static ZERO: Cell = Cell { version: UNWRITTEN, content: Content::Count(0) };
 static EMPTY: LazyLock<Cell> =
     LazyLock::new(|| Cell { version: UNWRITTEN, content: Content::Value(Value::default()) });
