@@ -303,6 +303,49 @@ fn items_are_promised() {
     });
 }
 
+#[test]
+fn consumers_that_pass_items_to_another_hosts_queue_do_not_stall_each_other() {
+    let slow_moves = |consumers: usize, is_mutual: bool| {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        let both = queues(world, [1, 2]).unwrap();
+        both.iter().for_each(|&it| transact(world, 0, vec![Put(it); 2000]).unwrap());
+        for nth in 0..consumers {
+            let from = nth % 2 * usize::from(is_mutual);
+            world.repeat(
+                nth % 3,
+                [claim_into(&[both[from]], Store::Items(both[1 - from], None))],
+                ms(1000),
+            );
+        }
+        world.run_for(ms(3000));
+        world.history().calls.iter().filter(|it| it.ended() - it.began > ms(90)).count()
+    };
+    let cases = [(2, false), (3, false), (8, false), (2, true), (8, true)];
+    assert_eq!(cases.map(|(consumers, is_mutual)| slow_moves(consumers, is_mutual)), [0; 5]);
+    assert!(
+        rules::DecidersAwaitNoLock.broken_in(|| slow_moves(2, false) + slow_moves(3, false)) > 0
+    );
+}
+
+/// The claim's commit stands while its host looks at the preferred queue, and the request that went before it comes again.
+#[test]
+fn a_late_repeat_of_an_await_leaves_no_commit_unanswered() {
+    holds(|world| {
+        let [rush, jobs] = queues(world, [2, 1])?;
+        transact(world, 0, [Put(jobs)])?;
+        world.hold(|it| matches!(it.request(), Some(Request::Await(_) | Request::Look(_))));
+        let call = begin(world, 1, [Set(C), claim(&[rush, jobs])]);
+        let awaiting = world.held().remove(0);
+        world.pass(awaiting.clone());
+        world.run_for(ms(10));
+        assert!(matches!(world.held()[0].request(), Some(Request::Look(_))));
+        world.pass(awaiting);
+        world.run_for(ms(1));
+        world.release();
+        world.run_until("the claim to end", |it| is_done(it, call))
+    });
+}
+
 /// The item comes a moment after the claim has been given up, and long before its patience would end.
 #[test]
 fn a_claim_that_no_one_waits_for_takes_no_item() {

@@ -227,8 +227,8 @@ impl Leader {
         if !wake_dormant(sources.clone(), step) {
             return self.reply(asker, Reply::Busy);
         }
-        // The request is repeated after a broken link.
-        self.claims.withdraw(id);
+        // The request is repeated after a broken link, and the repeat may come after the commit itself.
+        self.withdraw_claim(id, asker);
         if self.frees_own_job(&commit, step) {
             return self.reply(asker, Reply::Ready);
         }

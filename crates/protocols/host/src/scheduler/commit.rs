@@ -14,7 +14,7 @@ use tessel_wire::{Access, Priority};
 use super::Scheduler;
 use crate::participant::{CommitPolicy, KeyAccess, Objection, View};
 use crate::request::{Commit, Wait};
-use crate::timing;
+use crate::{rules, timing};
 
 /// The policy for one attempt at a commit.
 pub struct CommitAttempt<'a> {
@@ -29,12 +29,18 @@ impl Scheduler {
 }
 
 impl CommitAttempt<'_> {
-    /// Whether the commit waits for whatever is in its way, rather than being refused. A decider
-    /// that runs operations does too. Its worker would otherwise soon be holding the same busy key.
+    /// Whether the commit waits for whatever is in its way, rather than being refused. A decider that
+    /// runs operations waits for intents, since its worker would otherwise soon be holding the same busy
+    /// key. But it never waits for a lock, whose holder may be waiting for its intents on other hosts.
     pub fn may_wait(&self, wait: Wait, arrived: Time, view: View) -> bool {
+        let (locks, priority) = (&self.scheduler.locks, self.commit.proposal.priority);
+        let awaits_lock = || {
+            matches!(wait, Wait::Queued(key, access) if locks.has_older(key, access, priority))
+                && rules::DecidersAwaitNoLock.kept()
+        };
         view.now < arrived + timing::COMMIT_WAIT_TIMEOUT
             && (self.commit.is_alone()
-                || self.commit.proposal.part.has_operations()
+                || (self.commit.proposal.part.has_operations() && !awaits_lock())
                 || awaits_only_bounds(wait, view))
     }
 }
