@@ -6,10 +6,10 @@ use std::rc::Rc;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Fault, FeedAudit, Order, World, ms, rules};
-use tessel_wire::feed::{Position, Terms};
+use tessel_sim::{Comeback, Fault, FeedAudit, Hardware, Order, World, ms, rules};
+use tessel_wire::feed::{Lapse, Position, Terms};
 use tessel_wire::host::Request;
-use tessel_wire::{HostId, Key, NodeId, Query, VarId};
+use tessel_wire::{Format, HostId, Key, NodeId, Query, VarId};
 use tessel_worker::Error;
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -63,6 +63,28 @@ fn a_new_host_commits_nothing_until_it_knows_the_consumers() {
 }
 
 #[test]
+fn a_host_that_joins_during_a_subscription_gives_its_start() {
+    let (mut world, audit) = (World::ready(3, 3, 0).unwrap(), FeedAudit::default());
+    world.hold(|packet| {
+        let Some(Request::Query(_, query)) = packet.request() else { return false };
+        packet.to == NodeId(3) && matches!(**query, Query::Feed(_))
+    });
+    audit.keep_running(&mut world, 0, 0);
+    world.run_for(ms(10));
+    world.inflict(Fault::Order(Order::Join));
+    let is_born = |it: &World| it.node(NodeId(4))?.state(HostId(4))?.state().born();
+    world
+        .run_until("the new host", |it| it.map().hosts.len() == 5 && is_born(it).is_some())
+        .unwrap();
+    assert!(!audit.has_begun());
+    world.inflict(Fault::Skew(NodeId(3), ms(60_000), 1000));
+    world.complete(2, [Set(VarId::root(HostId(3)).at(0))]).unwrap();
+    world.release();
+    world.settle().unwrap();
+    audit.judge(&mut world).unwrap();
+}
+
+#[test]
 fn a_consumer_that_is_left_behind_delays_no_writer_and_soon_costs_nothing() {
     for (keep_bytes, is_temporary) in [(20_000, false), (u64::MAX, true)] {
         let mut world = World::ready(3, 3, 0).unwrap();
@@ -93,4 +115,42 @@ fn a_consumer_outlasts_its_worker_but_not_an_override() {
     world.inflict(Fault::Override(NodeId(1), NodeId(3)));
     world.run_for(ms(2000));
     assert_eq!(kept(&world), (0, 0));
+}
+
+/// The consumer reads once before the upgrade is finalised, and then not until the node's folder has been copied.
+#[test]
+fn a_consumer_from_before_finalising_does_not_go_on_from_a_lost_history() {
+    let hardware = Hardware { format: Format::OLDEST, ..Hardware::plain(1, 1) };
+    let mut world = World::ready_on(hardware, 0).unwrap();
+    let start = subscribe(&mut world, Terms { keep_bytes: u64::MAX, is_temporary: false }).unwrap();
+    let (is_reading, last) = (Rc::new(RefCell::new(false)), Rc::new(RefCell::new(Ok(()))));
+    let (may_read, told) = (is_reading.clone(), last.clone());
+    world.spawn(0, async move |context| {
+        let mut follower = context.worker.follow("it", None, start);
+        loop {
+            if *may_read.borrow() {
+                _ = told.replace(follower.poll(start).await.map(drop));
+            }
+            context.sleep(ms(20)).await;
+        }
+    });
+    let write_and_read = |world: &mut World| {
+        world.complete(0, [Set(A)]).unwrap();
+        is_reading.replace(true);
+        world.run_for(ms(200));
+        is_reading.replace(false);
+        last.borrow().clone()
+    };
+    write_and_read(&mut world).unwrap();
+    while world.map().formats.in_use < Format::NEWEST {
+        world.inflict(Fault::Order(Order::Finalise));
+        world.run_for(ms(500));
+    }
+    world.inflict(Fault::BackUp(NodeId(1)));
+    write_and_read(&mut world).unwrap();
+    world.inflict(Fault::Kill(NodeId(1)));
+    world.inflict(Fault::Restart(NodeId(1), Comeback::OldAnyway));
+    world.run_for(ms(5000));
+    let read = write_and_read(&mut world);
+    assert!(matches!(read, Err(Error::Feed(Lapse::NeverGiven(_)))), "{read:?}");
 }

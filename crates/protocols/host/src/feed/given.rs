@@ -24,7 +24,7 @@ impl Leader {
             return true;
         };
         let highest = match backlog.given().get(name) {
-            // The consumer has read nothing since the cluster had format 0.3.
+            // This host has yet to hear that the upgrade is finalised.
             None => self.participant.last_timestamp(),
             // A history forks only where a term begins, so the others' positions are good for it too.
             Some(&own) if own >= self.participant.first_of_term() => {
@@ -44,6 +44,15 @@ impl Leader {
             && backlog.given().get(name) != Some(&clock)
         {
             step.edit_backlog(Edit::Given((name.into(), clock).into()));
+        }
+    }
+
+    /// Starts the record of each consumer from before the upgrade was finalised, which may be slow to read again.
+    pub(super) fn give_to_old_consumers(&mut self, step: &mut Step) {
+        let backlog = step.state().backlog();
+        let old = backlog.consumers().keys().filter(|&it| !backlog.given().contains_key(it));
+        for name in Vec::from_iter(old.cloned()) {
+            self.give(&name, Format::OLDEST, step);
         }
     }
 

@@ -260,6 +260,7 @@ impl Leader {
         let backlog = step.state().backlog();
         if backlog.bytes() > 0 || !backlog.consumers().is_empty() {
             self.expire_consumers(step);
+            self.give_to_old_consumers(step);
             self.record_timer_clocks(step);
             self.bound_backlog(step);
         }

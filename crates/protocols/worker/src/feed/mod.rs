@@ -43,7 +43,7 @@ pub struct Follower {
     /// The variables whose changes are wanted, or `None` for all.
     vars: Option<BTreeSet<VarId>>,
     sources: BTreeMap<HostId, Source>,
-    /// The format that the cluster used at the first poll.
+    /// The latest format that the cluster is known to use.
     format: Format,
     joiner: Joiner,
     position: Position,
@@ -76,12 +76,11 @@ impl Worker {
     /// Has every host keep its changes for a consumer. Returns the position from which that can follow,
     /// which is before every transaction that begins after this call. It is safe to repeat.
     pub async fn subscribe(&self, name: &str, terms: Terms) -> Result<Position, Error> {
-        let ((mut hosts, format), want) =
+        let ((hosts, format), want) =
             (self.feed_hosts().await?, Want::Subscribe(name.into(), terms));
-        hosts.extend(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want.clone()).await?.hosts);
-        let replies = self.ask_all(&hosts, Timestamp::NEVER, want).await?;
+        let replies = self.ask_all_listed(&hosts, Timestamp::NEVER, want).await?;
         let start = replies.iter().map(|reply| reply.clock).max().unwrap_or_default();
-        self.ask_all(&hosts, start, giving(Some(name.into()), format)).await?;
+        self.ask_all_listed(&hosts, start, giving(Some(name.into()), format)).await?;
         Ok(Position::after(start))
     }
 
@@ -108,9 +107,8 @@ impl Worker {
 
     /// Has every host forget a consumer, if it knows it.
     pub async fn unsubscribe(&self, name: &str) -> Result<(), Error> {
-        let (mut hosts, want) = (self.feed_hosts().await?.0, Want::Unsubscribe(name.into()));
-        hosts.extend(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want.clone()).await?.hosts);
-        self.ask_all(&hosts, Timestamp::NEVER, want).await.map(drop)
+        let (hosts, want) = (self.feed_hosts().await?.0, Want::Unsubscribe(name.into()));
+        self.ask_all_listed(&hosts, Timestamp::NEVER, want).await.map(drop)
     }
 
     /// The consumers, as the directory knows them.
@@ -222,6 +220,18 @@ impl Worker {
         Ok((map.hosts.keys().copied().collect(), map.formats.in_use))
     }
 
+    /// Asks the directory first, and then these hosts and all that it lists. A host that joins later
+    /// gets the directory's consumers, and starts above `at`.
+    async fn ask_all_listed(
+        &self,
+        known: &BTreeSet<HostId>,
+        at: Timestamp,
+        want: Want,
+    ) -> Result<Vec<Reply>, Error> {
+        let listed = self.ask_feed(HostId::DIRECTORY, at, want.clone()).await?.hosts;
+        self.ask_all(&known.iter().copied().chain(listed).collect(), at, want).await
+    }
+
     async fn ask_all(
         &self,
         hosts: &BTreeSet<HostId>,
@@ -280,6 +290,8 @@ impl Follower {
             let hosts;
             (hosts, self.format) = self.worker.feed_hosts().await?;
             self.sources.extend(hosts.into_iter().map(|host| (host, Source::default())));
+        } else if self.format < Format::V0_4 {
+            self.format = self.worker.feed_hosts().await?.1;
         }
         let (done, mark) = (saved.min(self.position).done(), self.mark());
         let hosts = Vec::from_iter(self.sources.keys().copied());
