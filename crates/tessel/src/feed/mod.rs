@@ -34,6 +34,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use tessel_wire::feed::{self as wire, Terms};
 use tessel_wire::limits;
 use tessel_worker::Follower;
@@ -89,6 +91,8 @@ struct Reader {
     selection: Selection,
     /// Whether the selection and the follower have the parts that were in use at the follower's position.
     is_placed: bool,
+    /// The search for those parts. It is kept here, so that calls which time out still get on with it.
+    placing: Option<BoxFuture<'static, Result<Selection>>>,
     follower: Follower,
     ready: VecDeque<wire::Transaction>,
     /// The last transaction that was returned, or else the saved position that reading began with.
@@ -107,6 +111,7 @@ impl Reader {
         Self {
             selection,
             is_placed: false,
+            placing: None,
             follower,
             ready,
             returned,
@@ -310,7 +315,11 @@ impl Feed {
         }
         if !reader.is_placed {
             let (Shared { tessel, name, .. }, position) = (&*self.0, reader.follower.position());
-            reader.selection = reader.selection.at(tessel, name, [reader.saved, position]).await?;
+            let (worker, range) = (tessel.link().worker.clone(), [reader.saved, position]);
+            let place = || reader.selection.clone().at(worker, name.clone(), range).boxed();
+            let placed = reader.placing.get_or_insert_with(place).await;
+            reader.placing = None;
+            reader.selection = placed?;
             reader.follower = tessel.link().worker.follow(name, reader.selection.vars(), position);
             reader.is_placed = true;
         }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel_wire::forward::Moved;
 use tessel_wire::{Key, VarId, feed as wire, frame};
@@ -13,6 +14,9 @@ use twox_hash::XxHash64;
 
 use crate::kinds::respread::{can_be_respread, layout_in, read_layout};
 use crate::{AnyHandle, Attempt, Error, Id, Kind, Result, Tessel, Tx};
+
+/// How many chosen variables have their parts looked up side by side.
+const SOUGHT_AT_ONCE: usize = 64;
 
 /// How a stored variable belongs to a chosen one.
 #[derive(Clone, Copy, Debug)]
@@ -60,17 +64,21 @@ impl Selection {
     /// The same selection, with the parts that were in use at the second of these positions. The first is the
     /// consumer's saved position.
     pub async fn at(
-        &self,
-        tessel: &Tessel,
-        name: &str,
+        self,
+        worker: Worker,
+        name: String,
         range: [wire::Position; 2],
     ) -> Result<Self> {
-        let (mut placed, mut roles) = (self.clone(), BTreeMap::new());
-        for &id in self.handles.keys() {
-            let found = spread_in(&tessel.link().worker, id, name, range).await;
-            if let Some((list, parts)) = found.map_err(Error::from_core)? {
-                placed.lists.insert(list);
-                roles.insert(id, parts);
+        let (ids, mut placed, mut roles) =
+            (Vec::from_iter(self.handles.keys().copied()), self, BTreeMap::new());
+        for ids in ids.chunks(SOUGHT_AT_ONCE) {
+            let found =
+                try_join_all(ids.iter().map(|&id| spread_in(&worker, id, &name, range))).await;
+            for (&id, found) in ids.iter().zip(found.map_err(Error::from_core)?) {
+                if let Some((list, parts)) = found {
+                    placed.lists.insert(list);
+                    roles.insert(id, parts);
+                }
             }
         }
         placed.roles.retain(|_, old| {

@@ -225,6 +225,25 @@ async fn a_consumer_outlasts_spreads_whether_it_is_open_or_not() {
     assert_eq!(values(&open("late").await, 6).await, [1, 1, 2, 2, 3, 3]);
 }
 
+/// Each call is dropped before a second answer can come, and finding the parts takes many rounds.
+#[tokio::test]
+async fn a_feed_of_many_variables_gets_on_though_each_call_is_dropped() {
+    let cluster = Cluster::start();
+    let tessel = cluster.worker(0).await;
+    let create = async |tx: &Tx| (0..2000).map(|_| tx.var(0_i64)).collect();
+    let vars: Vec<_> = tessel.atomically(create).await.unwrap();
+    let feed = tessel.feed("it", vars.iter().map(|it| it.erase())).await.unwrap();
+    tessel.atomically(async |tx| vars[0].write(tx, 7)).await.unwrap();
+    let hurried = async {
+        loop {
+            if let Ok(next) = tokio::time::timeout(Duration::from_millis(5), feed.next()).await {
+                return next.unwrap();
+            }
+        }
+    };
+    assert_eq!(in_time(hurried).await[0].changes[0].value.as_i64(), Some(7));
+}
+
 /// The opening is stopped after each number of its steps in turn, while the map is spread.
 #[tokio::test]
 async fn a_feed_that_is_opened_across_a_spread_follows_the_new_parts() {
