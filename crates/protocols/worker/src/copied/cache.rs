@@ -47,7 +47,9 @@ impl Stamped {
 
 #[derive(Default)]
 struct Entry {
+    /// The copies to use, and all that the root had when it was last read.
     copies: Option<Copies>,
+    listed: Option<Copies>,
     latest: Option<Stamped>,
     /// Whether the value last had references. Only a read in an attempt's view protects those.
     has_refs: bool,
@@ -76,13 +78,14 @@ impl Cache {
         self.entry(var).copies = None;
     }
 
-    /// Leaves the copy on `host` out of the list, if that has it and another. Returns whether it did.
-    pub(super) fn forget_copy(&mut self, var: Copied, host: HostId) -> bool {
-        let is_spare = |it: &&mut Copies| it.on(host).is_some() && it.all().len() > 1;
-        let Some(copies) = self.entry(var).copies.as_mut().filter(is_spare) else { return false };
-        *copies =
-            Copies(copies.all().iter().copied().filter(|it| it.stamp.host() != host).collect());
-        true
+    /// Leaves just the copies on these `hosts` out of the list. Returns whether there may be another.
+    pub(super) fn avoid_copies(&mut self, var: Copied, hosts: &BTreeSet<HostId>) -> bool {
+        let Entry { copies, listed, .. } = self.entry(var);
+        let all = listed.iter().flat_map(Copies::all).copied();
+        let others = Vec::from_iter(all.filter(|it| !hosts.contains(&it.stamp.host())));
+        let has_hope = listed.is_none() || !others.is_empty();
+        *copies = if others.is_empty() { listed.clone() } else { Some(Copies(others.into())) };
+        has_hope
     }
 
     /// Notes a value that was read in a view, which shows whether fetching one is worth while.
@@ -179,7 +182,9 @@ impl Tx {
         // Only the root keeps the copies, and no later call need go to its host.
         self.worker().enrol_hold(var.0).await?;
         let copies = Copies::listed_in(&root);
-        self.worker().copied().entry(var).copies.clone_from(&copies);
+        let mut cache = self.worker().copied();
+        let entry = cache.entry(var);
+        (entry.copies, entry.listed) = (copies.clone(), copies.clone());
         Ok(copies)
     }
 

@@ -21,6 +21,7 @@
 mod assumptions;
 mod cache;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
@@ -140,10 +141,11 @@ impl Copied {
 
     /// Any copy will do, so it tries another if one cannot be reached.
     async fn read_from_hosts(self, tx: &Tx) -> Result<Value, Stop> {
+        let mut tried = BTreeSet::new();
         loop {
             match self.read_nearest(tx).await {
                 Err(Stop::Error(Error::Unreachable(Some(host))))
-                    if tx.worker().copied().forget_copy(self, host) => {}
+                    if tried.insert(host) && tx.worker().copied().avoid_copies(self, &tried) => {}
                 read => return read,
             }
         }
