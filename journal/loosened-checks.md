@@ -14,5 +14,5 @@ The question was whether the check now accepts only what a user was told to expe
 | `79d67e2e` | The model no longer searches a stored take under both a failover and a move. | **A gap, but no excuse.** The search never finished, so it had proved nothing and had found nothing. That pair of faults is left to the simulator's `--deferred --grow` and `--deferred --reshape`, which only sample it. |
 | [run 5117](promises-of-0.3.md) | When `status` says that a pair waits, `twin_keeps_note` kills the original and gives `override --stopped`. | **Not as strict.** Waiting is the safe thing for the cluster to do. But the fault takes the cluster's word that it must wait, so a needless wait would pass too. It then skips its second half, in which the original meets an emptied peer, and that half was its purpose. No report says that it was skipped. |
 
-So three things are left to do: narrow the check of timers, have `twin_keeps_note` reach its second half or report that it did not, and
-either stop presuming room or state it with P2.
+Room [is no longer presumed](bugs/presumed-room.md). So two things are left to do: narrow the check of timers, and have `twin_keeps_note` reach its
+second half or report that it did not.

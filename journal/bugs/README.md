@@ -393,6 +393,17 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 ### Checks and suspicions
 
 - [Some seeds fail after the fixes of 0.4](seeds-of-0.4.md), and are open.
+- [After a spread, a worker found a key missing for good](stale-layout-was-believed.md).
+- [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
+- [A call stayed parked on a part whose deletion had been forgotten](parked-on-a-forgotten-part.md).
+- [A consumer was lost if a host joined as it subscribed](joiner-never-gave-the-start.md).
+- [A deferred take across hosts stayed undecided for good](repeated-await-dropped-a-commit.md).
+- [A first attempt ran past a push onto a full queue](presumed-room.md).
+- [Deferred moves to another host's queue stalled each other](deciders-awaited-locks.md).
+- [After one outage, a worker never used that host's copy again](copies-forgotten-for-good.md).
+- [A feed with a short timeout never gave anything](feed-never-found-its-parts.md).
+- [A consumer that ran through finalising still went on from a lost history](reader-through-finalising.md).
+- [The last release's `tessel spread` changed a finalised cluster](old-mover-on-a-finalised-cluster.md).
 - [The simulator did not count a pop of a body's own item as a read](own-pop-was-no-read.md).
 - [The simulator excused a range's wakeup with no fault](range-wakeup-excused.md).
 - [A commit was released while its session still asked about it](released-while-being-asked-about.md).

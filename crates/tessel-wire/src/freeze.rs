@@ -7,7 +7,7 @@ use crate::{HostId, Key, Value, VarId, frame};
 
 /// No MessagePack value begins with this byte.
 const MARK: &[u8] = b"\xc1freeze";
-/// This begins a record that has a forward. Since format 0.4.
+/// This begins the record of a freeze that is in force. Since format 0.4.
 const FORWARDING_MARK: &[u8] = b"\xc1forward";
 
 /// It is an ordinary cell of the host's root, so one transaction can change it on several hosts.
@@ -21,7 +21,8 @@ pub struct Freeze {
     pub writes: u64,
     /// The latest variables to have been deleted. Moving a frozen one here deletes it.
     pub deleted: Vec<VarId>,
-    /// If this is set, each frozen variable leaves a [forward](crate::forward) with this fill when it is deleted.
+    /// If this has a handle, each frozen variable leaves a [forward](crate::forward) with this fill when it is
+    /// deleted. Only a mover of release 0.3 freezes variables and leaves it unset.
     #[serde(skip)]
     pub forward: Option<Value>,
 }

@@ -214,7 +214,8 @@ impl Shape {
     pub const TABLE_COUNTERS: u64 = 2;
     /// The index of a table's counter of keys that have been added or removed. It is the head.
     pub const TURNOVER: u64 = 0;
-    /// The index of its counter of keys that have been removed.
+    /// The index of its counter of keys that have been removed. If that is above the turnover, the table
+    /// is a new part that a spread is filling, and none of its entries expires.
     pub const REMOVALS: u64 = 1;
     /// Where a [record table](Self::RecordTable) has the counts of its records' fields. Such a count
     /// takes no room while it is zero, like a value that is empty.

@@ -47,7 +47,12 @@ impl SpreadMap {
             return Ok(parts);
         }
         let parts = tx.read(self.whole.head()).await?.refs().to_vec();
-        let Some(key) = key else { return Ok(parts) };
+        let Some(key) = key else {
+            let (session, remembered) = (tx.priority().session, self.remembered.borrow());
+            let own = remembered.range((session, 0)..=(session, u64::MAX));
+            own.filter(|it| *it.1 != parts).for_each(|it| tx.end_layout_generation(it.0.1));
+            return Ok(parts);
+        };
         Ok(self.remembered.borrow_mut().entry(key).or_insert(parts).clone())
     }
 }

@@ -725,13 +725,9 @@ fn commits_wait_for_second_machine() {
 #[test]
 fn deferred_operations_need_their_rules() {
     use rules::*;
-    for rule in [
-        PassedSourcesStayEmpty,
-        GuardsAreLookedAt,
-        GuardedClaimsCommute,
-        ClaimsFollowTheirLook,
-        PresumedRoomIsChecked,
-    ] {
+    for rule in
+        [PassedSourcesStayEmpty, GuardsAreLookedAt, GuardedClaimsCommute, ClaimsFollowTheirLook]
+    {
         seeds_with_options_need(rule, Options { deferred: true, ..Options::default() });
     }
 }

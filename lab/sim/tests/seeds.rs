@@ -100,8 +100,7 @@ fn collections_that_are_spread_anew_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 2521: Saved: a call failed for no reason")]
-fn known_issue_forwards_are_found_whatever_the_schedulers_do() {
+fn forwards_are_found_whatever_the_schedulers_do() {
     check_seeds(
         Options { spreads: true, random_scheduler: true, ..Options::default() },
         &["spread: an array"],
@@ -123,10 +122,7 @@ fn so_do_they_beside_snapshots_and_slow_readers() {
 }
 
 #[test]
-#[should_panic(
-    expected = "failures: 1\nseed 339: Saved: the consumer was lost: host 5 has not given"
-)]
-fn known_issue_so_does_the_feed_while_hosts_fail_join_and_move() {
+fn so_does_the_feed_while_hosts_fail_join_and_move() {
     let (feed, paths) =
         (Options { feed: true, ..Options::default() }, ["feed: a replay gave a later backup"]);
     check_many_seeds(SEEDS / 3, Options { reshapes: true, ..feed }, &paths);

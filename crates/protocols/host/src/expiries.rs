@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tessel_state::TimerClock;
-use tessel_wire::{Key, Priority, VarId};
+use tessel_wire::{Content, Key, Priority, Shape, VarId};
 
 use crate::participant::Obstacle;
 use crate::request::{Firing, Wait, Work};
@@ -33,6 +33,13 @@ impl Leader {
         let Some(entries) = view.state.table(table).filter(|_| now.are_logged) else {
             return false;
         };
+        let count = |index| match view.state.cell(table.at(index)).map(|cell| &cell.content) {
+            Some(&Content::Count(count)) => count,
+            _ => 0,
+        };
+        if count(Shape::REMOVALS) > count(Shape::TURNOVER) {
+            return false;
+        }
         let (mut free, mut busy) = (Vec::new(), Vec::new());
         for clock in TimerClock::ALL {
             let is_due = |it: &(u64, _)| clock == TimerClock::Unassigned || it.0 <= now.of(clock);

@@ -5,8 +5,7 @@
 //!
 //! Everything that the body is told comes from the attempt's view. Only a deduction or a check of a
 //! record's field may be *presumed* without asking. That tells the body nothing, and is left to the
-//! commit. A body that has been told nothing yet may also presume that one bag or queue has room. That is
-//! checked before the body is told anything more.
+//! commit.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -22,7 +21,6 @@ use super::small_map::{SmallMap, emptied};
 use super::view::View;
 use super::work_queue::JobUse;
 use super::{Error, Hold, Items, Later, Stop};
-use crate::rules;
 
 /// Why an operation did not complete.
 pub enum Halt {
@@ -54,8 +52,6 @@ pub struct Attempt {
     /// The bounds are not in the view, and only the commit finds out whether they hold.
     pub may_presume: bool,
     pub presumed: SmallMap<Key, Bounds>,
-    /// The head among those whose bounds are that there is room for a put.
-    pub presumed_room: Option<Key>,
     /// The counter fields among them, each with its record's cell.
     pub presumed_fields: SmallMap<Key, Key>,
     /// What is presumed of the cells of records. The commit checks that, and so does a read of the cell.
@@ -63,8 +59,7 @@ pub struct Attempt {
     /// Whether operations may be [deferred](crate::deferred), and the results of all that could be.
     pub may_defer: bool,
     pub results: Vec<Later>,
-    /// The generation of the remembered [layouts](crate::layouts) that it has used, if it has used any.
-    pub layouts: Option<u64>,
+    pub layouts: crate::layouts::LayoutUse,
     pub forwards: crate::forwards::Forwards,
     /// It is set once the attempt uses a [tree](crate::tree).
     pub trees: Option<Box<crate::tree::Notes>>,
@@ -305,32 +300,16 @@ impl Attempt {
         Ok(self.put(items, value)?)
     }
 
-    /// As [`Self::put_bounded`], but it presumes that there is room if the body knows nothing so far.
-    pub fn put_presuming(
-        &mut self,
-        items: Items,
-        capacity: i64,
-        value: Value,
-    ) -> Result<bool, Error> {
-        let head = items.var().head();
-        let knows_nothing =
-            self.view.is_empty() && !self.has_presumed() && self.changes.deferred.steps.is_empty();
-        if !self.may_presume || !knows_nothing || self.changes.touches(head) || capacity < 1 {
-            return Ok(false);
-        }
-        self.put(items, value)?;
-        self.presumed.insert(head, Bounds { max: capacity - 1, ..Bounds::ANY });
-        self.presumed_room = Some(head);
-        Ok(true)
-    }
-
-    /// Runs `operation` once [`Self::check_room`] has passed. While the view is empty, an operation can tell the
+    /// Runs `operation` once the presumed leases have been checked. While the view is empty, an operation can tell the
     /// body nothing of any host. So it may then complete with no check, or else shares its round with the check.
     pub fn run_checked<T>(
         &mut self,
         operation: impl Fn(&mut Self) -> Result<T, Halt>,
     ) -> Result<T, Halt> {
-        let checks = match self.check_room() {
+        if self.job_use.presumed.is_empty() {
+            return operation(self);
+        }
+        let checks = match self.check_leases() {
             Err(Halt::Ask(checks)) if self.view.is_empty() => checks,
             checked => checked.map(|()| Vec::new())?,
         };
@@ -339,22 +318,6 @@ impl Attempt {
             asks.splice(..0, checks);
         }
         result
-    }
-
-    /// Replaces the presumptions of room, and that leases are held, with a host's word.
-    pub fn check_room(&mut self) -> Result<(), Halt> {
-        if !self.job_use.presumed.is_empty() {
-            self.check_leases()?;
-        }
-        if let Some(head) = self.presumed_room.filter(|_| rules::PresumedRoomIsChecked.kept()) {
-            self.check_presumed(head).map_err(|halt| match halt {
-                Halt::Stop(_) => Halt::Stop(Stop::Conflict),
-                ask => ask,
-            })?;
-            self.presumed.remove(&head);
-            self.presumed_room = None;
-        }
-        Ok(())
     }
 
     pub fn len(&mut self, items: Items) -> Result<i64, Halt> {

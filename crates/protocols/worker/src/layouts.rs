@@ -1,57 +1,70 @@
 //! Noticing that a remembered layout is out of date.
 //!
 //! A **layout** lists a spread collection's parts. The library remembers it, and does not read it in each
-//! transaction. When a collection is spread anew, its old parts are deleted. So if an attempt that has used
-//! a layout finds a variable missing, the session begins a new **generation** and the attempt runs again.
+//! transaction. When a collection is spread anew, its old parts are deleted.
 //!
-//! - An attempt uses the layouts of only one generation.
-//! - A variable begins only one generation. If it is still missing after that, the program is told.
+//! - Any remembered layout may be out of date, even one that has only just been read. So if an attempt that
+//!   has used one finds a variable missing, the call runs again, and from then on reads each layout.
+//! - If it then reads another layout than the remembered one, the session begins a new **generation**.
+//! - An attempt uses the remembered layouts of only one generation.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustc_hash::FxHashMap;
 use tessel_wire::VarId;
 
-use super::attempt::Attempt;
 use super::snapshot::Source;
 use super::tx::State;
-use super::{Stop, Tx, Worker, lock};
+use super::{Stop, Tx, rules};
 
-const MAX_MISSING: usize = 4096;
-
+/// A session's generation.
 #[derive(Default)]
-pub struct Layouts {
-    generation: AtomicU64,
-    /// The generation that each missing variable began.
-    missing: Mutex<FxHashMap<VarId, u64>>,
+pub struct Layouts(AtomicU64);
+
+/// Where an attempt gets its layouts from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LayoutUse {
+    /// It has used none so far.
+    #[default]
+    None,
+    /// It has used those of this generation.
+    Remembered(u64),
+    /// It reads them, or has been cut short so that the next attempt can.
+    Read,
 }
 
-impl Worker {
-    /// Whether `attempt` may have come to the missing `var` by a layout that is out of date.
-    pub(super) fn may_be_misled(&self, attempt: &Attempt, var: VarId) -> bool {
-        let Some(used) = attempt.layouts else { return false };
-        let Layouts { generation, missing } = &self.0.layouts;
-        let mut missing = lock(missing);
-        if missing.len() >= MAX_MISSING {
-            missing.clear();
+impl LayoutUse {
+    /// Notes that a variable is missing. Returns whether a remembered layout may have led to it.
+    pub(super) fn note_missing(&mut self) -> bool {
+        let may_be_misled = matches!(self, Self::Remembered(_));
+        if may_be_misled {
+            *self = Self::Read;
         }
-        used < *missing.entry(var).or_insert_with(|| generation.fetch_add(1, Ordering::SeqCst) + 1)
+        may_be_misled && rules::RememberedLayoutsAreDoubted.kept()
     }
 }
 
 impl Tx {
-    /// The generation whose layouts the attempt may use without reading them. An attempt on a cut has
+    /// The generation whose layouts the attempt may use without reading them, if any. An attempt on a cut has
     /// none, since the cut may be older or newer than they are.
     pub fn layout_generation(&self) -> Result<Option<u64>, Stop> {
-        let current = self.worker().0.layouts.generation.load(Ordering::SeqCst);
-        self.with(|state| match state.source {
-            Source::Leaders if *state.attempt.layouts.get_or_insert(current) != current => {
+        let current = self.worker().0.layouts.0.load(Ordering::SeqCst);
+        self.with(|State { source, attempt, .. }| match (source, attempt.layouts) {
+            (Source::Leaders, LayoutUse::Remembered(used)) if used != current => {
                 Err(Stop::Conflict)
             }
-            Source::Leaders => Ok(Some(current)),
+            (Source::Leaders, LayoutUse::None | LayoutUse::Remembered(_)) => {
+                attempt.layouts = LayoutUse::Remembered(current);
+                Ok(Some(current))
+            }
             _ => Ok(None),
         })
+    }
+
+    /// Ends a generation, one of whose layouts differs from what the attempt has read.
+    pub fn end_layout_generation(&self, generation: u64) {
+        if self.inspect(|state| matches!(state.source, Source::Leaders)) {
+            self.worker().0.layouts.0.fetch_max(generation + 1, Ordering::SeqCst);
+        }
     }
 
     /// Ends the attempt as a conflict would. Return this as the body's error.
@@ -66,7 +79,7 @@ impl Tx {
         let (is_misled, used) = self.with(|state| {
             let is_lost_copy = state.forget_list_with(var, worker);
             let State { attempt, .. } = state;
-            Ok((is_lost_copy || worker.may_be_misled(attempt, var), attempt.forwards.clone()))
+            Ok((attempt.layouts.note_missing() || is_lost_copy, attempt.forwards.clone()))
         })?;
         if worker.is_forwarded(&used, var).await? || is_misled { Err(self.rerun()) } else { Ok(()) }
     }

@@ -106,9 +106,11 @@ tessel_base::rules! {
 
     // Deferred operations.
 
-    /// A body that has presumed room in a queue is told nothing more until that has been checked.
-    PresumedRoomIsChecked,
-    /// Nor is a body that has presumed a lease to be held.
+    /// An attempt that has used a remembered list of parts never reports a variable as missing.
+    RememberedLayoutsAreDoubted,
+    /// A new part's entries do not expire until its collection has been switched to it.
+    CopiesAwaitTheSwitch,
+    /// A body that has presumed a lease to be held is told nothing more until that has been checked.
     PresumedLeasesAreChecked,
     /// A body that reads after it has deferred a step that may retry is run again, with the step in place.
     DeferredStepsComeLast,

@@ -277,12 +277,6 @@ impl Tx {
     /// Adds an item to a bag or queue that was made with this capacity. Retries while it is full.
     pub async fn put_bounded(&self, items: Items, capacity: i64, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());
-        if self.with(|it| {
-            let is_untold = it.rounds_open == 0 && it.copied.is_empty();
-            Ok(is_untold && it.attempt.put_presuming(items, capacity, value.clone())?)
-        })? {
-            return Ok(());
-        }
         self.run(|attempt| attempt.put_bounded(items, capacity, value.clone())).await
     }
 

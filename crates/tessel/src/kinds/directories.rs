@@ -60,10 +60,17 @@ impl<T: ?Sized> Remembered<T> {
         if known.len() >= MAX_DIRECTORIES {
             known.clear();
         }
-        if known.get(&var).is_some_and(|it| it.generation.is_some() && it.generation >= generation)
-        {
-            // Another attempt has read it meanwhile, and this one must go by the same from now on.
-            return Ok(if generation.is_some() { known[&var].content.clone() } else { content });
+        if let Some(memory @ Memory { generation: Some(other), .. }) = known.get(&var) {
+            match generation {
+                // Another attempt has read it meanwhile, and this one must go by the same from now on.
+                Some(own) if own <= *other => return Ok(memory.content.clone()),
+                Some(_) => {}
+                None if memory.stored == stored => return Ok(content),
+                None => {
+                    tx.core.end_layout_generation(*other);
+                    return Ok(content);
+                }
+            }
         }
         known.insert(var, Memory { generation, stored, content: content.clone() });
         Ok(content)

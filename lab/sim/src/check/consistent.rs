@@ -7,9 +7,8 @@
 //!
 //! A cut has no timestamp. Every attempt on one must instead have a place in the [order](super::order).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Timestamp, TxId};
 
 use super::serial::Serial;
@@ -30,10 +29,6 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         let ops = without_reads_of_own_writes(
             &attempt.ops[..hosted.map_or(attempt.ops.len(), |it| it.1)],
         );
-        if attempt.reason == Reason::First && told(&ops) == [&Act::Room(true)] {
-            // That was only presumed, as a deduction may be.
-            continue;
-        }
         let mut writers = attempt.speculative_values.iter().map(|id| &history.commits[id]);
         let was_batch_lost = writers.any(|writer| writer.timestamp().is_none());
         let is_explained = saw_one_state(&ops)
@@ -52,29 +47,6 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         }
     }
     Ok(())
-}
-
-/// What a body has learnt of the state. A take that its own changes still cover says nothing of that.
-fn told(ops: &[Op]) -> Vec<&Act> {
-    let (mut added, mut told) = (BTreeMap::<Key, i128>::new(), Vec::new());
-    for op in ops {
-        match op {
-            Op::On(key, Act::Add(amount)) => *added.entry(*key).or_default() += i128::from(*amount),
-            Op::On(key, Act::Deduct(amount)) => {
-                *added.entry(*key).or_default() -= i128::from(*amount)
-            }
-            Op::On(key, Act::Take(amount))
-                if let Some(own) = added.get_mut(key)
-                    && *own >= i128::from(*amount) =>
-            {
-                *own -= i128::from(*amount)
-            }
-            Op::On(_, act) if act.observes() => told.push(act),
-            Op::Undo => added.clear(),
-            _ => {}
-        }
-    }
-    told
 }
 
 /// A body's operations before and after the first that it deferred, if it then read a key that was new

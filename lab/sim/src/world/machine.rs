@@ -116,6 +116,12 @@ impl Machine {
 }
 
 impl World {
+    /// What a node's wall clock shows.
+    pub fn wall_time(&mut self, node: NodeId) -> WallTime {
+        let now = self.now();
+        self.machine(node).wall_clock(now)
+    }
+
     pub(super) fn machine(&mut self, node: NodeId) -> &mut Machine {
         &mut self.machines[node.0 as usize - 1]
     }

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use rayon::prelude::*;
 use tessel_sim::check::Promise;
-use tessel_sim::{Options, Step, World, list, ms, rules, run};
+use tessel_sim::{Fault, Options, Step, World, list, ms, rules, run};
+use tessel_state::State;
 use tessel_wire::forward::Moved;
 use tessel_wire::host::Request;
 use tessel_wire::snapshot::Message;
@@ -34,28 +35,155 @@ fn seeds_need_the_rules_of_spreading() {
     }
 }
 
-/// The entry has 200 ms to live, and is renewed every 20 ms. The last pass of the copy takes 400 ms.
+const ENTRY: u64 = 1 << 40;
+
+fn parts(var: VarId) -> Parts {
+    Parts { vars: vec![var], list: Value::new(b"", vec![var]) }
+}
+
+/// Makes a map with one entry on host 1. Returns its own variable, its part, and a new part on host 2.
+fn map_of_one(world: &mut World) -> [VarId; 3] {
+    world.expect_spreads();
+    transact(world, async move |tx| {
+        let (old, new) = (tx.create(HostId(1), Shape::Table)?, tx.create(HostId(2), Shape::Table)?);
+        let whole = tx.create(HostId(1), Shape::One(Content::Value(parts(old).list)))?;
+        tx.write(old.at(ENTRY), b"\x91\x92\x01\x01"[..].into())?;
+        let names = VarId::root(HostId(1)).head();
+        let kept = [tx.read(names).await?.refs(), &[whole, new]].concat();
+        tx.write(names, Value::new(b"", kept)).map(|()| [whole, old, new])
+    })
+}
+
+fn start_spread(world: &mut World, [whole, old, new]: [VarId; 3]) -> Rc<Cell<bool>> {
+    let is_done = Rc::new(Cell::new(false));
+    let told = is_done.clone();
+    world.spawn(0, async move |context| {
+        let cells = Cells::Entries { has_counts: false, place: &|_, _| Ok(0) };
+        let plan = Plan { whole, old: parts(old), new: parts(new), cells };
+        plan.run(&context.worker, async |span| context.sleep(span).await).await.unwrap();
+        told.set(true);
+    });
+    is_done
+}
+
+fn spread(world: &mut World, map: [VarId; 3]) {
+    let is_done = start_spread(world, map);
+    world.run_until("the spread", |_| is_done.get()).unwrap();
+}
+
+fn state(world: &World, host: HostId) -> &State {
+    world.node(NodeId(host.0)).unwrap().state(host).unwrap().state()
+}
+
+/// Starts a spread, and holds up the last pass of its copy for 400 ms.
+fn stall_in_freeze(world: &mut World, map: [VarId; 3]) {
+    start_spread(world, map);
+    let freeze = Freeze::key(HostId(1));
+    world
+        .run_until("the freeze", |it| state(it, HostId(1)).version(freeze) > Timestamp(1))
+        .unwrap();
+    world.hold(|it| matches!(it.request(), Some(Request::Snapshot(it)) if **it == Message::Pace));
+    world.run_for(ms(400));
+}
+
+/// A consumer of the feed follows the new part only from the switch on, and would miss an earlier removal.
+#[test]
+fn a_copy_expires_only_after_the_switch() {
+    let is_there_before_and_after = || {
+        let world = &mut World::ready(3, 1, 1).unwrap();
+        let map @ [_, old, new] = map_of_one(world);
+        let due = Due::At(world.wall_time(NodeId(1)) + ms(200));
+        transact(world, async move |tx| {
+            tx.read(old.at(ENTRY)).await?;
+            tx.expire(old.at(ENTRY), due)
+        });
+        let is_there = |world: &World| {
+            state(world, new.host).cell(new.at(ENTRY)).is_some_and(|it| it.content.weight() > 0)
+        };
+        stall_in_freeze(world, map);
+        let before = is_there(world);
+        world.release();
+        world.run_for(ms(3000));
+        [before, is_there(world)]
+    };
+    assert_eq!(is_there_before_and_after(), [true, false]);
+    assert_eq!(rules::CopiesAwaitTheSwitch.broken_in(is_there_before_and_after), [false, false]);
+}
+
+/// Whenever the session does not read the list of parts, it is taken to remember the old one.
+#[test]
+fn no_remembered_list_of_parts_makes_an_entry_missing() {
+    let finds = |writes: bool| {
+        let world = &mut World::ready(3, 1, 1).unwrap();
+        let map @ [whole, old, _] = map_of_one(world);
+        spread(world, map);
+        let has_found = Rc::new(Cell::new(false));
+        let told = has_found.clone();
+        world.spawn(0, async move |context| {
+            let body = async |tx: &Tx, _: &_| {
+                let cell = match tx.layout_generation()? {
+                    Some(_) => old.at(ENTRY),
+                    None => tx.read(whole.head()).await?.refs()[0].at(ENTRY),
+                };
+                if writes {
+                    tx.write(cell, Value::default())
+                } else {
+                    tx.read(cell).await.map(drop)
+                }
+            };
+            told.set(context.call_with_timer_events(body, ms(5000)).await.is_some());
+        });
+        world.run_for(ms(5000));
+        has_found.get()
+    };
+    assert_eq!([false, true].map(finds), [true; 2]);
+    assert_eq!(
+        rules::RememberedLayoutsAreDoubted.broken_in(|| [false, true].map(finds)),
+        [false; 2]
+    );
+}
+
+#[test]
+fn a_parked_call_leaves_a_part_whose_deletion_its_host_has_forgotten() {
+    let world = &mut World::ready(3, 2, 1).unwrap();
+    let map @ [whole, old, _] = map_of_one(world);
+    let has_ended = Rc::new(Cell::new(false));
+    let told = has_ended.clone();
+    world.spawn(1, async move |context| {
+        let body = async |tx: &Tx, _: &_| match tx.layout_generation()? {
+            Some(_) => tx.read(old.at(ENTRY)).await.and_then(|_| Err(tx.retry())),
+            None => tx.read(whole.head()).await,
+        };
+        told.set(context.call_with_timer_events(body, ms(3_600_000)).await.is_some());
+    });
+    world.run_for(ms(100));
+    world.inflict(Fault::PauseWorker(1));
+    world.inflict(Fault::Disconnect(1));
+    spread(world, map);
+    for _ in 0..=Freeze::DELETIONS_KEPT {
+        let other = map_of_one(world);
+        spread(world, other);
+    }
+    world.inflict(Fault::ResumeWorker(1));
+    world.run_until("the call to end", |_| has_ended.get()).unwrap();
+}
+
+/// The entry has 200 ms to live, and is renewed every 20 ms. The first renewal after the freeze is slow.
 #[test]
 fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
-    const ENTRY: u64 = 1 << 40;
     let survives = || {
         let world = &mut World::ready(3, 1, 1).unwrap();
-        world.expect_spreads();
-        let parts = |var| Parts { vars: vec![var], list: Value::new(b"", vec![var]) };
-        let [whole, old, new] = transact(world, async move |tx| {
-            let (old, new) =
-                (tx.create(HostId(1), Shape::Table)?, tx.create(HostId(2), Shape::Table)?);
-            let whole = tx.create(HostId(1), Shape::One(Content::Value(parts(old).list)))?;
-            tx.write(old.at(ENTRY), b"\x91\x92\x01\x01"[..].into())?;
-            tx.write(VarId::root(HostId(1)).head(), Value::new(b"", vec![whole, new]))?;
-            Ok([whole, old, new])
-        });
+        let map @ [whole, old, _] = map_of_one(world);
         let is_there = Rc::new(Cell::new(true));
         let told = is_there.clone();
         world.spawn(0, async move |context| {
+            let has_lingered = Cell::new(false);
             let renew = async |tx: &Tx, _: &_| {
                 tx.layout_generation()?;
                 let cell = tx.read(whole.head()).await?.refs()[0].at(ENTRY);
+                if cell.var != old && !has_lingered.replace(true) {
+                    context.sleep(ms(300)).await;
+                }
                 Ok(tx.read(cell).await?.weight() > 0
                     && tx.expire(cell, Due::After(ms(200))).is_ok())
             };
@@ -64,23 +192,10 @@ fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
             }
             told.set(false);
         });
-        world.spawn(0, async move |context| {
-            let cells = Cells::Entries { has_counts: false, place: &|_, _| Ok(0) };
-            let plan = Plan { whole, old: parts(old), new: parts(new), cells };
-            plan.run(&context.worker, async |span| context.sleep(span).await).await.unwrap();
-        });
-        let state =
-            |world: &World| world.node(NodeId(1)).unwrap().state(old.host).unwrap().state().clone();
-        world
-            .run_until("the freeze", |it| state(it).version(Freeze::key(old.host)) > Timestamp(1))
-            .unwrap();
-        world.hold(
-            |it| matches!(it.request(), Some(Request::Snapshot(it)) if **it == Message::Pace),
-        );
-        world.run_for(ms(400));
+        stall_in_freeze(world, map);
         world.release();
         world.run_for(ms(3000));
-        assert!(state(world).variable(old).is_none());
+        assert!(state(world, old.host).variable(old).is_none());
         is_there.get()
     };
     assert_eq!([survives(), rules::FreezesStopDelays.broken_in(survives)], [true, false]);

@@ -42,7 +42,7 @@ impl Sessions {
         self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
 
         check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
-        check_shapes(&message.request, transport.map.formats.in_use).map_err(Response::Invalid)?;
+        check_format(&message.request, transport.map.formats.in_use).map_err(Response::Invalid)?;
         // The worker has learnt that the upgrade is finalised from another node, which heard of it first.
         if transport.map.formats.in_use < Format::V0_3 && uses_job_records(&message.request) {
             return Err(Response::Again);
@@ -115,19 +115,22 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
 }
 
-/// No host may log a shape or a consumer that one of its replicas might not know.
-fn check_shapes(request: &Request, format: Format) -> Verdict {
+/// No host may log a record of the feed that one of its replicas might not know. And the last release's
+/// mover, which can lose data, freezes nothing once the upgrade is finalised.
+fn check_format(request: &Request, format: Format) -> Verdict {
     if let Request::Query { queries, .. } | Request::Park(Park { prefetch: queries, .. }) = request
     {
         let is_early = |(_, query): &(HostId, Query)| matches!(query, Query::Feed(it) if it.want.format() > format);
         return require(!queries.iter().any(is_early), feed::OLD_FORMAT);
     }
     let Request::Commit { parts, .. } = request else { return Ok(()) };
-    let has_records = |(_, part): &(HostId, Part)| {
-        part.creates_record_table() || part.writes.iter().any(|it| matches!(it, Write::Expect(..)))
+    let is_old_freeze = |write: &Write| {
+        matches!(write, Write::Set(key, value) if *key == Freeze::key(key.host())
+            && Freeze::stored_in(value).is_some_and(|it| !it.frozen.is_empty() && it.forward.is_none()))
     };
-    let is_known = format >= Format::V0_3 || !parts.iter().any(has_records);
-    require(is_known, Shape::NO_RECORD_TABLES)
+    let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
+    let complaint = "the upgrade to release 0.4 is finalised; use that release's `tessel spread`";
+    require(format < Format::V0_4 || !writes.any(is_old_freeze), complaint)
 }
 
 fn uses_job_records(request: &Request) -> bool {
@@ -155,12 +158,16 @@ fn check_directory(request: &Request, cluster: ClusterId) -> Verdict {
 }
 
 #[test]
-fn no_record_table_is_created_until_the_upgrade_is_finalised() {
-    let var = VarId { host: HostId(1), maker: 1, serial: 1 };
-    let part = Part { creates: vec![(var, Shape::RecordTable)], ..Part::default() };
-    let priority = Priority::default();
+fn the_last_release_spreads_nothing_once_the_upgrade_is_finalised() {
+    let (var, priority) = (VarId { host: HostId(1), maker: 1, serial: 1 }, Priority::default());
     let id = TxId { born: Timestamp(1), session: priority.session, seal: 0 };
-    let request = Request::Commit { id, priority, parts: vec![(var.host, part)] };
-    assert!(check_shapes(&request, Format::V0_2).is_err());
-    assert!(check_shapes(&request, Format::V0_3).is_ok());
+    let is_taken = |forward, format| {
+        let record = Freeze { frozen: vec![var], forward, ..Freeze::default() }.to_value();
+        let part =
+            Part { writes: vec![Write::Set(Freeze::key(var.host), record)], ..Part::default() };
+        check_format(&Request::Commit { id, priority, parts: vec![(var.host, part)] }, format)
+            .is_ok()
+    };
+    assert!(is_taken(None, Format::V0_3) && is_taken(Some(Value::default()), Format::V0_4));
+    assert!(!is_taken(None, Format::V0_4));
 }

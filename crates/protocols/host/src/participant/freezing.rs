@@ -53,6 +53,12 @@ impl Frozen {
         self.record.deleted.contains(&var).then_some(self.version)
     }
 
+    /// The same for a variable that is missing, and may be a part that the record has since forgotten.
+    pub fn possible_deletion_of(&self, missing: VarId) -> Option<Timestamp> {
+        let has_forgotten = self.record.deleted.len() > Freeze::DELETIONS_KEPT;
+        self.deletion_of(missing).or(has_forgotten.then_some(self.version))
+    }
+
     fn has_any(&self, vars: impl IntoIterator<Item = VarId>) -> bool {
         self.lapses.is_some() && vars.into_iter().any(|var| self.record.frozen.contains(&var))
     }
@@ -149,7 +155,8 @@ fn delete_part(part: VarId, forward: Option<Value>, version: Timestamp, step: &m
             .for_each(|it| it.push(Displaced::Part(part)));
     }
     step.speculative.mutation(Mutation::Free(vec![part]));
-    if let Some(fill) = forward.filter(|_| residence != Residence::Gone).map(Content::Value) {
+    let forward = forward.filter(|it| !it.refs().is_empty() && residence != Residence::Gone);
+    if let Some(fill) = forward.map(Content::Value) {
         // To the collector, the forward is the same variable as the part.
         step.speculative.mutation(Mutation::Create(part, Shape::Array { len: 0, fill }, version));
         step.speculative.mutation(Mutation::Birth(part, born));

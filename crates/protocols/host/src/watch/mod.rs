@@ -479,7 +479,7 @@ impl Watches {
         if version == Timestamp::NEVER {
             // A call that is parked on a part which has been replaced must look in the new one.
             let frozen = Frozen::of(key.host(), step.state(), step.now);
-            version = frozen.deletion_of(key.var).unwrap_or(version);
+            version = frozen.possible_deletion_of(key.var).unwrap_or(version);
         }
         Change {
             key,

@@ -153,9 +153,9 @@ impl Call {
                 ));
             }
             Refusal::Missing(key) => {
-                if self.worker.is_forwarded(&attempt.forwards, key.var).await?
-                    || self.worker.may_be_misled(attempt, key.var)
-                {
+                let is_misled = { attempt.layouts }.note_missing();
+                self.reads_layouts |= is_misled;
+                if self.worker.is_forwarded(&attempt.forwards, key.var).await? || is_misled {
                     return Ok(Finish::Rerun);
                 }
                 Error::NotFound(key)

@@ -33,6 +33,7 @@ use super::aside::boxed;
 use super::attempt::Attempt;
 use super::copied::Stamps;
 use super::fetch::Asks;
+use super::layouts::LayoutUse;
 use super::locks::Locks;
 use super::pending::Pending;
 use super::prefetch::Prefetch;
@@ -99,6 +100,8 @@ pub struct Call {
     runs_in_place: bool,
     /// Whether the next attempt is to leave nothing [`unchecked`].
     assumes_nothing: bool,
+    /// Whether its attempts are to use no remembered [layout](crate::layouts).
+    reads_layouts: bool,
     /// What the attempt that is being finished has left unchecked.
     unchecked: Unchecked,
     /// See [`Outcome::own_results`].
@@ -183,6 +186,7 @@ impl Worker {
             was_interrupted: false,
             runs_in_place: false,
             assumes_nothing: false,
+            reads_layouts: false,
             unchecked: Unchecked::default(),
             own_results: Vec::new(),
             has_stood: false,
@@ -238,6 +242,9 @@ impl Call {
             }
             _ = tx.with(|state| {
                 state.may_assume &= may_assume;
+                if self.reads_layouts {
+                    state.attempt.layouts = LayoutUse::Read;
+                }
                 Ok(mem::replace(&mut state.last_stamps, mem::take(&mut self.stamps)))
             });
             // A failed prefetch is ignored. If the body still needs those keys, it will ask for
@@ -290,6 +297,7 @@ impl Call {
             return Box::pin(self.finish_on_cut(reader, &attempt, noted)).await;
         }
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
+        self.reads_layouts |= attempt.layouts == LayoutUse::Read;
         let may_pop_again = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
         let presumed = attempt.has_presumed();
         let was_slow_reader = self.was_slow_reader(&attempt, stopwatch);
@@ -300,7 +308,7 @@ impl Call {
             // reruns without presuming.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
-                self.cuts = Cuts::Possible;
+                (self.cuts, self.reads_layouts) = (Cuts::Possible, false);
                 if let Some(notes) = attempt.trees.take() {
                     return Box::pin(self.park_with_ranges(&mut attempt, &notes)).await;
                 }

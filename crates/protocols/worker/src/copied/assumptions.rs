@@ -71,7 +71,6 @@ impl State {
     /// or has gone on as if one had answered.
     fn must_read_copies(&self) -> bool {
         !(self.may_assume && self.asked.asks.is_empty() && self.asked.takes().is_empty())
-            || self.attempt.presumed_room.is_some()
             || self.attempt.job_use.has_asked()
             || self.deferred_hosts().next().is_some()
     }

@@ -195,7 +195,6 @@ impl Attempt {
             && deferred.operations().all(joins)
             && self.results.iter().rev().all(|it| it.provisional().is_none())
             && !self.view.has_speculative_value()
-            && self.presumed_room.is_none()
     }
 }
 

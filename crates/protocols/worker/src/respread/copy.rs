@@ -7,12 +7,13 @@
 //! - Renewals wait while the old parts are frozen. So the delays that are about to end get that time back.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
+use tessel_wire::expiry::count_entries;
 use tessel_wire::forward::element_of;
 use tessel_wire::pointers::pointers_in;
 use tessel_wire::snapshot::Contents;
@@ -83,6 +84,17 @@ impl<'a> Copier<'a> {
             }
         }
         Ok(self.changes.take())
+    }
+
+    /// How many entries each new part has, if the parts are tables.
+    pub fn lengths(&self) -> BTreeMap<VarId, i64> {
+        let mut lengths = BTreeMap::from_iter(self.plan.tables().map(|table| (table, 0)));
+        for (key, Whole { content, .. }) in self.written.borrow().iter() {
+            if let (Some(len), Content::Value(entry)) = (lengths.get_mut(&key.var), content) {
+                *len += count_entries(entry);
+            }
+        }
+        lengths
     }
 
     async fn try_pass(&self, frozen_since: Option<Time>) -> Result<(), Stop> {

@@ -5,19 +5,21 @@
 //! 3. One commit lists the new parts in the collection's own variable, and deletes the old ones. Workers
 //!    then find those missing, and read the list again.
 //!
+//! So at that commit the new parts have exactly the entries of the old ones: no copy expires before it.
 //! Nothing refers to the new parts before that commit, and a freeze lapses by itself. So a mover that
 //! fails leaves only garbage, and a backup has the collection either wholly as before or wholly as after.
 
 mod copy;
 mod write;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tessel_wire::{Content, Freeze, HostId, Key, Value, VarId};
+use tessel_wire::{Content, Freeze, HostId, Key, Shape, Value, VarId};
 
 use self::copy::Copier;
 use crate::{Error, Failure, Stop, Tx, Worker, rules};
@@ -74,10 +76,11 @@ pub struct Respread {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+enum Stage<'a> {
     Freeze,
     Renew,
-    Replace,
+    /// It has the number of entries in each new table.
+    Replace(&'a BTreeMap<VarId, i64>),
 }
 
 impl Plan<'_> {
@@ -89,6 +92,9 @@ impl Plan<'_> {
     ) -> Result<Respread, Error> {
         let copier = Copier::new(worker, self);
         let (mut copied, mut before) = (0, u64::MAX);
+        let hold =
+            |tx: &Tx| self.tables().try_for_each(|it| tx.add(it.at(Shape::REMOVALS), held()));
+        transact(worker, async |tx: &Tx| hold(tx)).await?;
         loop {
             let changes = copier.pass(None).await?;
             copied += changes;
@@ -107,8 +113,13 @@ impl Plan<'_> {
                 Either::Left((changes, _)) => changes?,
                 Either::Right((Err(error), _)) => return Err(error),
             };
-        self.commit(worker, Stage::Replace).await?;
+        self.commit(worker, Stage::Replace(&copier.lengths())).await?;
         Ok(Respread { copied, frozen: worker.0.driver.now() - began })
+    }
+
+    /// The new parts, if they are tables.
+    fn tables(&self) -> impl Iterator<Item = VarId> {
+        self.new.vars.iter().copied().filter(|_| matches!(self.cells, Cells::Entries { .. }))
     }
 
     async fn keep_renewing(
@@ -122,9 +133,9 @@ impl Plan<'_> {
         }
     }
 
-    async fn commit(&self, worker: &Worker, stage: Stage) -> Result<(), Error> {
+    async fn commit(&self, worker: &Worker, stage: Stage<'_>) -> Result<(), Error> {
         // The new parts' hosts learn from this write how long their copies have been true.
-        let new = self.new.vars.iter().filter(|_| stage == Stage::Replace);
+        let new = self.new.vars.iter().filter(|_| matches!(stage, Stage::Replace(_)));
         let mut keys =
             Vec::from_iter(self.old.vars.iter().chain(new).map(|it| Freeze::key(it.host)));
         keys.sort();
@@ -138,7 +149,10 @@ impl Plan<'_> {
             if tx.read(self.whole.head()).await? != self.old.list {
                 return Err(Error::Invalid("it has been spread anew meanwhile".into()).into());
             }
-            if stage == Stage::Replace {
+            if let Stage::Replace(lengths) = stage {
+                for (table, len) in lengths {
+                    tx.add(table.at(Shape::TURNOVER), len + 2 * held())?;
+                }
                 tx.write(self.whole.head(), self.new.list.clone())?;
             }
             Ok(())
@@ -146,7 +160,7 @@ impl Plan<'_> {
         transact(worker, body).await
     }
 
-    fn advance(&self, record: &mut Freeze, host: HostId, stage: Stage) -> Result<(), Error> {
+    fn advance(&self, record: &mut Freeze, host: HostId, stage: Stage<'_>) -> Result<(), Error> {
         let own = Vec::from_iter(self.old.vars.iter().copied().filter(|var| var.host == host));
         let fail = |why| Err(Error::Invalid(format!("{why}, so nothing was changed; try again")));
         // No other spread has the same new parts.
@@ -159,15 +173,20 @@ impl Plan<'_> {
             }
             Stage::Freeze => {
                 (record.frozen, record.token) = (own, token);
-                if let Cells::Elements { forward, .. } = &self.cells {
-                    record.forward = forward.clone().filter(|_| rules::FirstPartsForward.kept());
-                }
+                record.forward = Some(match &self.cells {
+                    Cells::Elements { forward: Some(it), .. }
+                        if rules::FirstPartsForward.kept() =>
+                    {
+                        it.clone()
+                    }
+                    _ => Value::default(),
+                });
             }
             _ if record.frozen != own || record.token != token => {
                 return fail("a host did not hear from this process in time");
             }
             Stage::Renew => {}
-            Stage::Replace => {
+            Stage::Replace(_) => {
                 record.deleted.drain(..record.deleted.len().saturating_sub(Freeze::DELETIONS_KEPT));
                 record.deleted.append(&mut record.frozen);
                 record.forward = None;
@@ -175,6 +194,11 @@ impl Plan<'_> {
         }
         Ok(())
     }
+}
+
+/// The [removals](Shape::REMOVALS) that a new table is given first, so that it expires nothing.
+fn held() -> i64 {
+    rules::CopiesAwaitTheSwitch.kept().into()
 }
 
 async fn transact(

@@ -1,13 +1,9 @@
 //! Writing copies to a collection's new parts.
-//!
-//! A new part's host removes a copy that expires, with its counts. So an entry that has been written before is
-//! read first, and is then written whole.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessel_wire::expiry::count_entries;
-use tessel_wire::{Content, Key, Schedule, Shape, Span, Value, expiry, limits};
+use tessel_wire::{Content, Key, Schedule, Span, Value, expiry, limits};
 
 use super::{Cells, Plan};
 use crate::{Error, Stop, Tx, rules};
@@ -81,19 +77,16 @@ impl Plan<'_> {
         changes: &[Change],
         left: impl Fn(u64) -> Duration,
     ) -> Result<(), Stop> {
-        let (mut values, mut counts) = (Vec::new(), Vec::new());
+        let mut counts = Vec::new();
         for change in changes {
             match change.before.as_ref().map(|it| &it.content) {
                 Some(Content::Count(_)) => counts.push(change.key),
-                Some(Content::Value(_)) if matches!(self.cells, Cells::Entries { .. }) => {
-                    values.push(change.key);
-                    counts.extend(change.counts().into_keys());
-                }
-                _ => {}
+                Some(Content::Value(_)) => counts.extend(change.counts().into_keys()),
+                None => {}
             }
         }
         // This fetches them all in one round.
-        tx.read_records(&values, &counts).await?;
+        tx.count_many(&counts).await?;
         for change @ Change { key, before, after } in changes {
             let content = after.as_ref().map(|it| &it.content);
             match (&self.cells, content) {
@@ -121,14 +114,6 @@ impl Plan<'_> {
 
 async fn set_entry(tx: &Tx, change: &Change, entry: Value) -> Result<(), Stop> {
     let (key, is_new) = (change.key, change.before.is_none());
-    let (had, has) =
-        (if is_new { 0 } else { count_entries(&tx.reread(key)?) }, count_entries(&entry));
-    if had != has {
-        tx.add(key.var.at(Shape::TURNOVER), (has - had).abs())?;
-    }
-    if had > has {
-        tx.add(key.var.at(Shape::REMOVALS), had - has)?;
-    }
     for (cell, count) in change.counts() {
         set_count(tx, cell, is_new.then_some(0), count).await?;
     }
