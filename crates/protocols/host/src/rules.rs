@@ -198,8 +198,8 @@ tessel_base::rules! {
     GroupsUseEscrow,
     /// A job is not claimed while an undecided transaction may have put an earlier job in its group.
     GroupsAwaitEarlierJobs,
-    /// No job joins a strict group while an undecided transaction gives another a place there.
-    StrictGroupsAwaitDecisions,
+    /// No job joins a group while an undecided transaction gives another a place there.
+    GroupsAwaitDecisions,
     /// A job's place in its queue is its commit's timestamp, and not the moment at which the host hears of that.
     JobsArePlacedByTimestamp,
 

@@ -295,11 +295,11 @@ impl<'a> Job<'a> {
     }
 
     /// The index of its group and how a write of this record uses that, if the write adds to the group's order.
-    /// A new place in a strict group is a push, so no other job joins the group until that is decided.
+    /// A new place in a group is a push, so no other job joins the group until that is decided.
     pub fn group_access(&self) -> Option<(u64, Access)> {
-        let is_strict_push = self.limit == 1 && self.place.0 == Timestamp::NEVER;
-        (is_strict_push || self.stage == Stage::Ready).then_some(())?;
-        Some((self.group_index()?, if is_strict_push { Access::PUSH } else { Access::APPEND }))
+        let is_push = self.place.0 == Timestamp::NEVER;
+        (is_push || self.stage == Stage::Ready).then_some(())?;
+        Some((self.group_index()?, if is_push { Access::PUSH } else { Access::APPEND }))
     }
 
     pub fn rank(&self, index: u64) -> Rank {

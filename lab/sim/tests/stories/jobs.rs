@@ -333,12 +333,7 @@ fn a_thousand_claims_in_one_transaction_ask_a_few_questions() {
             }
             Ok(())
         });
-        let questions = Rc::new(Cell::new(0));
-        let counted = questions.clone();
-        world.hold(move |it| {
-            counted.update(|sum| sum + u32::from(matches!(it.request(), Some(Request::Query(..)))));
-            false
-        });
+        let questions = count_questions(&mut world);
         transact(&mut world, async move |tx| {
             for number in 0..1000 {
                 let claim = queue.claim(tx, HOUR).await?;
@@ -351,6 +346,31 @@ fn a_thousand_claims_in_one_transaction_ask_a_few_questions() {
         });
         assert!((10..30).contains(&questions.get()), "{questions:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "each claim asked a question")]
+fn known_issue_claims_of_a_transactions_own_jobs_ask_a_few_questions() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    let questions = count_questions(&mut world);
+    transact(&mut world, async move |tx| {
+        (0..100).try_for_each(|number| queue.put(tx, &job(number)))?;
+        for _ in 0..100 {
+            queue.claim(tx, HOUR).await?;
+        }
+        Ok(())
+    });
+    assert!(questions.get() < 30, "each claim asked a question");
+}
+
+fn count_questions(world: &mut World) -> Rc<Cell<u32>> {
+    let questions = Rc::new(Cell::new(0));
+    let counted = questions.clone();
+    world.hold(move |it| {
+        counted.update(|sum| sum + u32::from(matches!(it.request(), Some(Request::Query(..)))));
+        false
+    });
+    questions
 }
 
 fn hold_decisions(world: &mut World) {
@@ -492,23 +512,23 @@ fn a_dead_letter_whose_decision_comes_late_keeps_the_place_of_its_commit() {
 }
 
 async fn submit_to_group(queue: WorkQueue, tx: &Tx, number: u8, priority: i32) -> Result<(), Stop> {
-    queue.submit(tx, &job(number), &JobOptions { priority, ..in_group(1) }).await.map(drop)
+    queue.submit(tx, &job(number), &JobOptions { priority, ..in_group() }).await.map(drop)
 }
 
-fn in_group(limit: u32) -> JobOptions {
-    JobOptions { group: Some("aisle".into()), limit, ..Default::default() }
+fn in_group() -> JobOptions {
+    JobOptions { group: Some("aisle".into()), ..Default::default() }
 }
 
 /// A worker submits two jobs, one after the other. Every node restarts before the first's hosts hear its decision.
-fn first_claim_after_a_failover(limit: u32) -> u8 {
+fn first_claim_after_a_failover(options: fn() -> JobOptions) -> u8 {
     let (mut world, queue) = queue_in(Format::NEWEST);
     hold_decisions(&mut world);
     transact(&mut world, async move |tx| {
         tx.write(C.var.at(101), job(1))?;
-        queue.submit(tx, &job(1), &in_group(limit)).await
+        queue.submit(tx, &job(1), &options()).await
     });
     world.spawn(0, async move |context| {
-        let submit = async |tx: &Tx, _: &_| queue.submit(tx, &job(2), &in_group(limit)).await;
+        let submit = async |tx: &Tx, _: &_| queue.submit(tx, &job(2), &options()).await;
         context.call_with_timer_events(submit, ms(20_000)).await;
     });
     world.run_for(ms(20));
@@ -525,9 +545,15 @@ fn first_claim_after_a_failover(limit: u32) -> u8 {
 }
 
 #[test]
-fn a_strict_group_keeps_its_order_through_a_failover() {
-    let first = || first_claim_after_a_failover(1);
-    assert_eq!([first(), rules::StrictGroupsAwaitDecisions.broken_in(first)], [1, 2]);
+fn a_group_keeps_its_order_through_a_failover() {
+    let first = || first_claim_after_a_failover(in_group);
+    assert_eq!([first(), rules::GroupsAwaitDecisions.broken_in(first)], [1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "the later job came first")]
+fn known_issue_jobs_with_no_group_keep_their_order_through_a_failover() {
+    assert_eq!(first_claim_after_a_failover(JobOptions::default), 1, "the later job came first");
 }
 
 /// What a claim gets, if it starts while decisions are held and they then arrive.
@@ -549,12 +575,14 @@ fn claimed_across_release(mut world: World, queue: WorkQueue) -> Option<u8> {
 fn a_job_does_not_overtake_an_undecided_one_of_its_group() {
     let first = || {
         let (mut world, queue) = queue_in(Format::NEWEST);
+        let delayed = JobOptions { id: Some("first".into()), due: Some(HOUR.into()), ..in_group() };
+        transact(&mut world, async move |tx| queue.submit(tx, &job(1), &delayed).await);
         hold_decisions(&mut world);
         transact(&mut world, async move |tx| {
             tx.write(A.var.at(101), job(1))?;
-            queue.submit(tx, &job(1), &in_group(2)).await
+            queue.reschedule(tx, "first", Duration::ZERO.into()).await
         });
-        transact(&mut world, async move |tx| queue.submit(tx, &job(2), &in_group(2)).await);
+        transact(&mut world, async move |tx| submit_to_group(queue, tx, 2, 0).await);
         claimed_across_release(world, queue)
     };
     assert_eq!([first(), rules::GroupsAwaitEarlierJobs.broken_in(first)], [Some(1), Some(2)]);

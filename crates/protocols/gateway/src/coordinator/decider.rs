@@ -2,7 +2,7 @@
 //!
 //! A queue is in the order of its pushes' commits, so only one push onto it can be undecided at a
 //! time. A decider's part is never undecided. So if all of a commit's pushes are at one host, that
-//! host can decide, and the pushes conflict with no others of their kind. A new job in a strict group is
+//! host can decide, and the pushes conflict with no others of their kind. A new job in a group is
 //! a push too.
 //!
 //! Such a commit takes two flushes in turn, and keeps its other keys for that long. So a queue's host

@@ -9,7 +9,7 @@
 //!   have no room. To others that is the same as an addition that aborts.
 //! - A write that makes a job ready appends to its group. Until it is decided, no later job of that group
 //!   is claimed, since the write may have committed before that job.
-//! - A strict group takes one undecided new job at a time, as a queue takes one push. Timestamps alone cannot
+//! - A group takes one undecided new job at a time, as a queue takes one push. Timestamps alone cannot
 //!   order it, since a failover may give a commit a later one than its caller was told.
 //!
 //! The accesses depend only on the records that the part's own intents keep as they are.
@@ -145,7 +145,7 @@ impl Preview<'_> {
             }
             let joined = transition.new.and_then(|job| job.group_access());
             accesses.extend(joined.map(|(group, access)| {
-                let is_ordered = rules::StrictGroupsAwaitDecisions.kept();
+                let is_ordered = rules::GroupsAwaitDecisions.kept();
                 KeyAccess::new(var.at(group), if is_ordered { access } else { Access::APPEND })
             }));
             let letters = dead_letters_of(var);
