@@ -83,10 +83,13 @@ impl Needs {
 
 /// Whether a timer's item is a value that is followed by a job's priority.
 fn has_priority(item: &Value) -> bool {
+    trailer_of(item).get(size_of::<i32>()..) == Some(&HAS_PRIORITY)
+}
+
+/// What follows the value that an item begins with. Only a work queue's jobs have anything there.
+pub fn trailer_of(item: &Value) -> &[u8] {
     let mut rest = item.bytes();
-    rest.ends_with(&HAS_PRIORITY)
-        && rmpv::decode::read_value_ref(&mut rest).is_ok()
-        && rest.len() == size_of::<i32>() + HAS_PRIORITY.len()
+    if rmpv::decode::read_value_ref(&mut rest).is_ok() { rest } else { &[] }
 }
 
 fn of_value(value: &Value) -> Option<Need> {

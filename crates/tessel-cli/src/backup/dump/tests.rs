@@ -329,6 +329,24 @@ fn every_dead_job_is_restored_and_none_is_dumped_whose_letter_has_gone() {
 }
 
 #[test]
+fn jobs_with_no_records_are_dumped_with_their_ids_whatever_the_order_of_the_variables() {
+    let text = dump(&[
+        r#"{"create":"1.a.2","kind":"bag"}"#,
+        r#"{"create":"1.a.1","kind":"queue"}"#,
+        r#"{"create":"1.a.3","kind":"cell","raw":"","refs":["1.a.1","1.a.2"]}"#,
+    ]);
+    let mut mutations = read(text.as_bytes()).unwrap().0;
+    mutations.retain(|it| matches!(it, Mutation::Create(var, ..) if !var.is_inborn()));
+    let [bag, letters] = [0, 1].map(|at| mutations[at].variable().unwrap());
+    mutations.insert(2, Mutation::Item(letters.at(0x20), Some(Value::from(&[7][..]))));
+    mutations.insert(1, Mutation::Item(bag.at(0x10), Some(Value::from(&[7, 0, 0, 0, 0][..]))));
+    let text = rewritten(mutations, false).unwrap();
+    let lines = text.lines().map(|it| serde_json::from_str::<super::Line>(it).unwrap());
+    assert_eq!(Vec::from_iter(lines.filter_map(|mut it| it.remove("job"))), ["#10", "#dead-20"]);
+    assert_eq!(read(text.as_bytes()).unwrap().1, None);
+}
+
+#[test]
 fn an_ordered_maps_entry_cannot_be_given_an_expiry() {
     let with = |more: &str| {
         dump(&[

@@ -8,15 +8,20 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
 use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
-use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, dead_letters_of, root_content, with_tries};
+use tessel_wire::jobs::{
+    Job, JobKey, Listed, Stage, TRIES_BYTES, bag_of, dead_letters_of, root_content, with_tries,
+};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Delivery, Format, HostId, Key, Shape, Value, VarId, WallTime, expiry};
 
 use super::records::Counts;
 use super::values::{Values, put_schedule};
 use super::{Line, NEEDS, TITLE, VERSION, jobs};
-use crate::backup::needs::Needs;
+use crate::backup::needs::{Needs, trailer_of};
 use crate::output::note;
+
+/// How much of the items of queues is kept in memory, in case those turn out to be dead letters.
+const QUEUED_BYTES: usize = 256 << 20;
 
 /// The last line is written only if every part could be read.
 pub fn write(
@@ -34,7 +39,8 @@ pub fn write(
         counts: Counts::default(),
         work_queues: HashSet::new(),
         letters: HashMap::new(),
-        unsorted: BTreeMap::new(),
+        queued: Vec::new(),
+        queued_bytes: 0,
         dead: BTreeMap::new(),
         dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
@@ -58,9 +64,7 @@ pub fn write(
             writer.mutation(mutation)?;
         }
     }
-    Vec::from_iter(writer.unsorted.keys().copied())
-        .into_iter()
-        .try_for_each(|it| writer.sort_out(it, None))?;
+    writer.name_letters()?;
     for (letter, (line, job)) in std::mem::take(&mut writer.dead) {
         // A job whose letter has been taken is gone.
         if writer.letters.get(&letter.var).is_some_and(|it| it.binary_search(&letter.index).is_ok())
@@ -78,12 +82,13 @@ struct Writer<W: Write> {
     /// The shape of each host's latest variable. A variable's cells come straight after it.
     shapes: HashMap<HostId, Shape>,
     counts: Counts,
-    /// The bags that have records of jobs. Their plain items are written as jobs too, to keep their places.
+    /// The bags whose work queues' roots have been seen. Variables come in no order.
     work_queues: HashSet<VarId>,
     /// The indexes of the items in each queue, since any may be a work queue's dead letters.
     letters: HashMap<VarId, Vec<u64>>,
-    /// The items of each host's latest bag, if that may be a work queue's. The next variable will tell.
-    unsorted: BTreeMap<HostId, Vec<(Key, Value)>>,
+    /// Those items themselves, up to [`QUEUED_BYTES`], and their weight.
+    queued: Vec<(Key, Value)>,
+    queued_bytes: usize,
     /// The lines of dead jobs. They come last, in the order of their letters, which may be equal.
     dead: BTreeMap<Key, (Json, Value)>,
     /// If delays and leases are written as dates, the end of the second in which the state was taken.
@@ -94,7 +99,8 @@ impl<W: Write> Writer<W> {
     fn mutation(&mut self, mutation: Mutation) -> Result<()> {
         match mutation {
             Mutation::Create(var, shape, _) => {
-                self.sort_out(var.host, Some(&shape))?;
+                let bag = VarId { serial: var.serial.wrapping_sub(1), ..var };
+                self.work_queues.extend((shape == Shape::One(root_content(bag))).then_some(bag));
                 self.shapes.insert(var.host, shape.clone());
                 if matches!(shape, Shape::Queue { capacity: None }) {
                     self.letters.insert(var, Vec::new());
@@ -107,11 +113,13 @@ impl<W: Write> Writer<W> {
                 .try_for_each(|(index, cell)| self.cell(first.var.at(index), cell.content)),
             Mutation::Item(key, Some(item))
                 if self.shapes.get(&key.host()) == Some(&Shape::Bag)
-                    && self.letters.contains_key(&dead_letters_of(key.var))
-                    && !self.work_queues.contains(&key.var) =>
+                    && trailer_of(&item).len() == TRIES_BYTES =>
             {
-                self.unsorted.entry(key.host()).or_default().push((key, item));
-                Ok(())
+                // A plain job is written as any other, to keep its id and its place.
+                self.job(
+                    key.var.at(JobKey::Generated.at(key.index)),
+                    Job::of_item(key.index, &item),
+                )
             }
             Mutation::Item(key, Some(item)) => self.item(key, item),
             Mutation::TimestampBound(_) => Ok(()),
@@ -119,19 +127,26 @@ impl<W: Write> Writer<W> {
         }
     }
 
-    /// Writes a host's unsorted items. They are jobs if the `next` variable is their work queue's root.
-    fn sort_out(&mut self, host: HostId, next: Option<&Shape>) -> Result<()> {
-        let items = self.unsorted.remove(&host).unwrap_or_default();
-        let bag = items.first().map(|it| it.0.var);
-        self.work_queues.extend(bag.filter(|&bag| next == Some(&Shape::One(root_content(bag)))));
-        items.into_iter().try_for_each(|(key, item)| self.item(key, item))
+    /// Gives a job's line to each dead letter that an earlier release left with no record, so that it keeps its id.
+    fn name_letters(&mut self) -> Result<()> {
+        for (key, letter) in std::mem::take(&mut self.queued) {
+            if self.work_queues.contains(&bag_of(key.var)) && !self.dead.contains_key(&key) {
+                let id = Listed::Letter(key.index).id();
+                self.job(
+                    bag_of(key.var).head(),
+                    Job { id: &id, ..Job::of_letter(key.index, &letter) },
+                )?;
+            }
+        }
+        Ok(())
     }
 
-    fn item(&mut self, Key { var, index }: Key, item: Value) -> Result<()> {
-        if self.work_queues.contains(&var) {
-            return self.job(var.at(JobKey::Generated.at(index)), Job::of_item(index, &item));
+    fn item(&mut self, key @ Key { var, index }: Key, item: Value) -> Result<()> {
+        if let Some(indexes) = self.letters.get_mut(&var) {
+            indexes.push(index);
+            self.queued_bytes += size_of::<(Key, Value)>() + item.weight();
+            self.queued.extend((self.queued_bytes <= QUEUED_BYTES).then(|| (key, item.clone())));
         }
-        self.letters.entry(var).and_modify(|indexes| indexes.push(index));
         self.line(json!({ "in": var.to_string() }), Some(Content::Value(item)))
     }
 
@@ -189,10 +204,6 @@ impl<W: Write> Writer<W> {
             _ if var.is_inborn() => return Ok(()),
             (Some(Shape::Bag), Content::Value(record)) if let Some(job) = Job::of(record) => {
                 return self.job(var.at(index), job);
-            }
-            (Some(Shape::Bag), _) if index == TALLY => {
-                self.work_queues.insert(var);
-                return Ok(());
             }
             (Some(Shape::Array { .. }), _) => json!(index),
             (Some(Shape::RecordTable), &Content::Count(stored)) => {
