@@ -3,7 +3,8 @@
 //! A take may wait at its host long after it was sent, so real time says little about when it took
 //! effect. Each check is therefore made twice: by real time, and by the commits' timestamps.
 
-use std::cmp::max_by_key;
+use std::cmp::{Reverse, max_by_key};
+use std::collections::BinaryHeap;
 use std::num::NonZeroU64;
 
 use crate::clock::Micros;
@@ -101,6 +102,26 @@ pub fn overtakers(stays: &[Stay], clock_error: Micros) -> Vec<Serial> {
     let overtaker =
         |&Stay { item, put, take }: &Stay| occupancy.throughout(put, take?).map(|_| item);
     stays.iter().filter_map(overtaker).collect()
+}
+
+/// The items that certainly overtook more than `allowed` others, by real time alone.
+pub fn far_overtakers(stays: &[Stay], allowed: usize, clock_error: Micros) -> Vec<Serial> {
+    let [mut ahead, mut behind] = [stays.to_vec(), stays.to_vec()];
+    ahead.sort_unstable_by_key(|stay| Reverse(stay.put.ended));
+    behind.sort_unstable_by_key(|stay| stay.put.sent);
+    // The ends of the longest stays that were put earlier. One more than `allowed` are enough.
+    let mut longest = BinaryHeap::new();
+    behind.retain(|stay| {
+        while let Some(earlier) = ahead.pop_if(|it| it.put.ended + clock_error < stay.put.sent) {
+            longest.push(Reverse(earlier.until()));
+            if longest.len() > allowed + 1 {
+                longest.pop();
+            }
+        }
+        let shortest = longest.peek().filter(|_| longest.len() > allowed);
+        shortest.zip(stay.take).is_some_and(|(until, take)| until.0 > take.ended + clock_error)
+    });
+    behind.into_iter().map(|stay| stay.item).collect()
 }
 
 /// The most items that were certainly in the queue at one time.

@@ -242,9 +242,12 @@ fn transfer() {
 
 #[test]
 fn real_dispatch_with_leases() {
-    let flags = "dispatch --bins 5000 --seconds 2 --real";
     let figures = "setting_write_max_ms rush_p99_ms redelivered jobs_out_of_order";
-    checked(&passes_alone(flags, figures), &[RUSH_FIRST, FRESH_SETTING, "than it has room for"]);
+    for flags in ["--seconds 2", "--seconds 4 --kill-at 1.5"] {
+        let result = passes_alone(&format!("dispatch --bins 5000 --real {flags}"), figures);
+        checked(&result, &REAL_CHECKS);
+        checked(&result, &["than it has room for"]);
+    }
 }
 
 #[test]

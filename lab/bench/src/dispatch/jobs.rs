@@ -130,27 +130,57 @@ impl Jobs {
         self.lives().filter_map(|(_, life)| life.submit.timestamp.and(life.claim.timestamp)).count()
     }
 
-    pub fn check_once(&self) -> Check {
-        let faults = self.lives().filter_map(|(serial, life)| {
+    /// Checks every job's history against what is `left` in the queues, which is the tries of each job there.
+    pub fn check_once(&self, left: &[(Serial, u32)]) -> Check {
+        let mut queued = FxHashMap::<_, Vec<_>>::default();
+        left.iter().for_each(|&(job, tries)| queued.entry(job).or_default().push(tries));
+        let mut faults = Vec::from_iter(self.lives().filter_map(|(serial, life)| {
             let Life { queue, claims, picks, lapses, redeliveries, .. } = *life;
-            let submits = u8::from(queue.is_some());
-            (claims != submits || picks != submits || redeliveries != lapses).then(|| {
+            let (submits, tries) =
+                (u8::from(queue.is_some()), queued.remove(&serial).unwrap_or_default());
+            let is_right = match tries[..] {
+                [] => claims == submits && picks == submits && redeliveries == lapses,
+                [tries] => {
+                    (submits, picks) == (1, 0)
+                        && claims <= 1
+                        && tries == u32::from(claims) + u32::from(redeliveries)
+                }
+                _ => false,
+            };
+            (!is_right).then(|| {
                 format!(
                     "job {serial} had {submits} submits, {claims} claims and {picks} picks, \
-                     and was claimed {redeliveries} more times after {lapses} lapsed leases"
+                     was claimed {redeliveries} more times after {lapses} lapsed leases, \
+                     and is left in a queue with these tries: {tries:?}"
                 )
             })
-        });
-        Check::none_of("every job was claimed once and picked once", faults)
+        }));
+        faults
+            .extend(queued.keys().map(|job| format!("job {job} is in a queue, but had no submit")));
+        Check::none_of(
+            "every job was claimed once and picked once, or is still in its queue",
+            faults,
+        )
+    }
+
+    pub fn check_drained(&self) -> Check {
+        let left =
+            (!self.is_settled()).then(|| format!("{} were left", self.submitted - self.picked));
+        Check::none_of("every job was picked before the run ended", left)
+    }
+
+    fn by_queue(&self) -> FxHashMap<QueueId, Vec<(Serial, &Life)>> {
+        let mut queues = FxHashMap::<QueueId, Vec<_>>::default();
+        for (item, life) in self.lives() {
+            life.queue.inspect(|&queue| queues.entry(queue).or_default().push((item, life)));
+        }
+        queues
     }
 
     /// For each queue, the stays of its jobs.
     fn stays(&self) -> impl Iterator<Item = Vec<Stay>> {
-        let mut queues = FxHashMap::<QueueId, Vec<_>>::default();
-        for (item, life) in self.lives() {
-            life.queue.inspect(|&queue| queues.entry(queue).or_default().push(life.stay(item)));
-        }
-        queues.into_values()
+        let queues = self.by_queue().into_values();
+        queues.map(|lives| lives.into_iter().map(|(item, life)| life.stay(item)).collect())
     }
 
     /// The jobs that left their queue before an older one.
@@ -173,6 +203,30 @@ impl Jobs {
                 overfull.map(|peak| format!("a queue held {peak}")),
             ),
         ]
+    }
+
+    /// Checks the order of work queues, whose claims may pass over the jobs that others are putting or using.
+    ///
+    /// A job counts as in use from when the call that claimed it began. `leeway` gives how many more jobs of a
+    /// queue may be in use by claims that come to nothing, and for how long its host may not know of a submit.
+    pub fn check_work_queues(
+        &self,
+        leeway: impl Fn(QueueId) -> (usize, Micros),
+        clock_error: Micros,
+    ) -> Check {
+        let overtakers = self.by_queue().into_iter().flat_map(|(queue, lives)| {
+            let (in_use, undecided) = leeway(queue);
+            let stays = Vec::from_iter(lives.into_iter().map(|(item, life)| {
+                let submit = Commit { ended: life.submit.ended + undecided, ..life.submit };
+                Life { submit, claim: Commit { sent: life.claim_began, ..life.claim }, ..*life }
+                    .stay(item)
+            }));
+            order::far_overtakers(&stays, in_use, clock_error)
+        });
+        Check::none_of(
+            "jobs left each queue in the order that they came, but for those that others were using",
+            overtakers.map(|job| format!("job {job} passed older jobs that were free")),
+        )
     }
 
     /// Checks that no claim took a routine job while a rush job waited.
@@ -289,7 +343,7 @@ mod tests {
 
     #[test]
     fn a_job_that_is_lost_doubled_or_invented_is_a_fault() {
-        assert!(after(&[CLAIM, PICK, SUBMIT]).check_once().ok());
+        assert!(after(&[CLAIM, PICK, SUBMIT]).check_once(&[]).ok());
         let wrong: [&[Operation]; 5] = [
             &[SUBMIT],
             &[SUBMIT, CLAIM],
@@ -298,8 +352,34 @@ mod tests {
             &[CLAIM, PICK],
         ];
         for operations in wrong {
-            assert!(!after(operations).check_once().ok(), "{operations:?}");
+            assert!(!after(operations).check_once(&[]).ok(), "{operations:?}");
         }
+    }
+
+    #[test]
+    fn a_job_that_was_not_picked_must_be_in_its_queue_once_with_the_tries_that_were_seen() {
+        let passes = |operations: &[Operation], left: &[_]| after(operations).check_once(left).ok();
+        assert!(passes(&[SUBMIT], &[(JOB, 0)]) && passes(&[SUBMIT, CLAIM], &[(JOB, 1)]));
+        assert!(!passes(&[SUBMIT], &[(JOB, 1)]), "a claim was applied, but not acknowledged");
+        assert!(!passes(&[SUBMIT], &[(JOB, 0); 2]) && !passes(&[], &[(JOB, 0)]));
+        assert!(!passes(&[SUBMIT, CLAIM, PICK], &[(JOB, 1)]));
+        assert!(!after(&[SUBMIT]).check_drained().ok());
+    }
+
+    #[test]
+    fn a_claim_may_pass_only_as_many_jobs_as_others_can_be_using() {
+        let [second, third] = [3, 4].map(|count| Serial { count, ..JOB });
+        let submits = [JOB, second, third].map(|job| Operation::Submit(job, QUEUE));
+        let passes = |claims: [Serial; 3], leeway| {
+            let jobs =
+                after(&[submits.clone(), claims.map(|job| Operation::Claim(job, 0))].concat());
+            jobs.check_work_queues(|_| leeway, 0).ok()
+        };
+        assert!(passes([JOB, second, third], (0, 0)));
+        assert!(!passes([second, JOB, third], (0, 0)) && passes([second, third, JOB], (1, 0)));
+        assert!(
+            !passes([third, JOB, second], (1, 0)) && passes([third, JOB, second], (1, 2 * SECOND))
+        );
     }
 
     #[test]
@@ -307,7 +387,7 @@ mod tests {
         let again = Operation::ClaimAgain(JOB, 0);
         let mut jobs = after(&[SUBMIT, CLAIM, again, PICK]);
         for is_ok in [false, true, false] {
-            assert_eq!(jobs.check_once().ok(), is_ok);
+            assert_eq!(jobs.check_once(&[]).ok(), is_ok);
             jobs.enter_lapse(JOB);
         }
     }

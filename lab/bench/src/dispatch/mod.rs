@@ -26,18 +26,18 @@ use self::feed::FeedReader;
 use self::jobs::Jobs;
 pub use self::options::Options;
 use self::orders::Orders;
-use self::queue::Queue;
+use self::queue::{OVERFLOW, Queue, RUSH};
 use self::setting::Setting;
 pub use self::setting::SettingKind;
 use self::stock_take::StockTaker;
 use self::versions::Versions;
 pub(crate) use self::work::Work;
 use crate::body_set::BodySet;
-use crate::clock::{Micros, in_ms, now};
+use crate::clock::{Micros, SECOND, in_ms, now};
 use crate::harness::ledger::{Ledger, Wait};
 use crate::harness::{Harness, Load, Tally};
 use crate::plan::{EncodedWork, Scenario};
-use crate::record::{Call, Kind, OrderSeen, Park, Serial, SettingUse};
+use crate::record::{Call, Kind, OrderSeen, Park, QueueId, Serial, SettingUse};
 use crate::report::{Check, Event, Observer, Report};
 use crate::testbed::Testbed;
 pub use crate::warehouse::Skew;
@@ -108,7 +108,7 @@ pub(crate) struct Dispatch<'a> {
     options: &'a Options,
     bins: Bins,
     /// These handles keep the queues and the setting from being reclaimed.
-    _queues: Vec<Vec<Queue>>,
+    queues: Vec<Vec<Queue>>,
     _setting: Option<Setting>,
     feed_reader: Option<FeedReader>,
     loading: Micros,
@@ -164,15 +164,7 @@ impl<'a> Dispatch<'a> {
         let (jobs, versions, orders) = Default::default();
         let ledgers = Ledgers { stock: Stock::new(shape, START), jobs, versions, orders };
         let harness = Harness::start(&options.common, testbed, work, ledgers, observer).await?;
-        Ok(Self {
-            harness,
-            options,
-            bins,
-            _queues: queues,
-            _setting: setting,
-            feed_reader,
-            loading,
-        })
+        Ok(Self { harness, options, bins, queues, _setting: setting, feed_reader, loading })
     }
 
     /// Stops the workers, and reports the round that ran at `rate` and made `tally`.
@@ -214,6 +206,9 @@ impl<'a> Dispatch<'a> {
         let clock_error = harness.clock_error();
         let late = harness.ledger.jobs.late_wakes(clock_error);
         late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
+        let own_queues = Vec::from_iter(
+            (0..options.common.workers).map(|it| request::queue_of(harness.configuration(), it)),
+        );
         let Ledgers { stock, jobs, versions, orders } = harness.ledger;
         report.set("jobs", jobs.submitted());
         report
@@ -225,14 +220,19 @@ impl<'a> Dispatch<'a> {
         };
         report.checks.push(audit.unwrap_or_else(|error| Stock::unchecked(&error)));
         report.set("jobs_with_timestamps", jobs.with_timestamps());
-        report.checks.push(jobs.check_once());
+        let left = match options.has_leases() {
+            true => Queue::left_in(&self.queues, &harness.testbed.tessel).await?,
+            false => Vec::new(),
+        };
+        report.checks.extend([jobs.check_once(&left), jobs.check_drained()]);
         if options.is_ordered() {
-            let [order, bound] = jobs.check_queues(queue::CAPACITY, clock_error);
-            // A work queue's claim may pass over a job that another transaction is putting or using.
-            match options.has_leases() {
-                true => report.set("jobs_out_of_order", jobs.overtakers(clock_error).len()),
-                false => report.checks.push(order),
+            let [mut order, bound] = jobs.check_queues(queue::CAPACITY, clock_error);
+            if options.has_leases() {
+                report.set("jobs_out_of_order", jobs.overtakers(clock_error).len());
+                order = jobs
+                    .check_work_queues(|queue| leeway(queue, &own_queues, options), clock_error);
             }
+            report.checks.push(order);
             report.checks.push(bound);
         }
         report.checks.extend(options.has_rush().then(|| jobs.check_rush_first(clock_error)));
@@ -248,6 +248,20 @@ impl<'a> Dispatch<'a> {
         }
         Ok(report)
     }
+}
+
+/// See [`Jobs::check_work_queues`]. Each other worker of a queue may be using one job, and each worker may
+/// leave a claim undecided when a node goes. Only a submit that has a second host is ever undecided.
+fn leeway(queue: QueueId, own_queues: &[QueueId], options: &Options) -> (usize, Micros) {
+    let takes_from =
+        |&&own: &&QueueId| [own, QueueId { index: OVERFLOW, ..own }, RUSH].contains(&queue);
+    let workers = own_queues.iter().filter(takes_from).count();
+    let loses_nodes = options.kill_at.is_some() || !options.grow.is_empty();
+    let has_two_hosts = queue == RUSH || options.setting_kind() == Some(SettingKind::Var);
+    (
+        (workers * (1 + usize::from(loses_nodes))).saturating_sub(1),
+        if has_two_hosts { SECOND } else { 0 },
+    )
 }
 
 /// Reports which variant was run.

@@ -7,9 +7,10 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel::{
-    Abort, Attempt, Claim, HostId, Kind, Lease, TBag, TCounter, TQueue, TVar, TWorkQueue, Tessel,
-    Tx,
+    Abort, Attempt, Claim, HostId, JobCursor, JobState, Kind, Lease, TBag, TCounter, TQueue, TVar,
+    TWorkQueue, Tessel, Tx,
 };
+use tessel_wire::jobs::PAGE_JOBS;
 
 use super::options::Options;
 use crate::record::{Bin, Change, HostIndex, JobOrder, QueueId, Serial};
@@ -96,6 +97,27 @@ impl Queue {
             testbed.tessel.atomically(body).await
         };
         Ok(try_join_all(testbed.hosts.iter().map(create)).await?)
+    }
+
+    /// The jobs that are in the work queues among `queues`, each with its tries.
+    pub async fn left_in(queues: &[Vec<Self>], tessel: &Tessel) -> Result<Vec<(Serial, u32)>> {
+        let read = async |tx: &Tx| {
+            let mut left = Vec::new();
+            for queue in queues.iter().flatten() {
+                let Self::Leased(jobs, _) = queue else { continue };
+                for state in JobState::LISTED {
+                    let mut next = Some(JobCursor::default());
+                    while let Some(from) = next {
+                        let page;
+                        (page, next) = jobs.page(tx, state, from, PAGE_JOBS).await?;
+                        left.extend(page);
+                    }
+                }
+            }
+            Ok(left)
+        };
+        let left = tessel.snapshot(read).await?.into_iter();
+        left.map(|it| Ok((it.job.map_err(|undecodable| undecodable.0)?.serial, it.tries))).collect()
     }
 
     pub fn id(&self) -> String {

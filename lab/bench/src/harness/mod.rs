@@ -22,7 +22,7 @@ use crate::burst::Burst;
 use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
 use crate::growth::{Growth, Resize};
 use crate::options::Common;
-use crate::plan::{EncodedWork, Order, Round};
+use crate::plan::{Configuration, EncodedWork, Order, Round};
 use crate::pool::{Pool, relay_period};
 use crate::record::{Call, HostIndex, Kind, Outcome, Record};
 use crate::report::{Event, Observer, Report};
@@ -138,6 +138,10 @@ impl<'a, L: Ledger> Harness<'a, L> {
         let all_ready = this.listen(now() + STARTING, |this| this.ready == this.clients()).await?;
         ensure!(all_ready, "only {} of the workers connected", this.ready);
         Ok(this)
+    }
+
+    pub fn configuration(&self) -> &Configuration {
+        &self.pool.configuration
     }
 
     fn clients(&self) -> u32 {
