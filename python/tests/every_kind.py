@@ -15,7 +15,7 @@ Step = Callable[[tessel.Tx], Any]
 SINGLES = ("var", "copied", "mvar", "counter", "sem")
 MAPS = ("array", "counters", "map", "spread_map", "records", "ordered")
 BAGS = ("bag", "bounded_bag")
-WORK_QUEUES = ("jobs", "timed_jobs")
+WORK_QUEUES = ("jobs", "one_try_jobs")
 STATES = ("ready", "delayed", "leased", "dead")
 
 
@@ -37,7 +37,7 @@ def create(t: tessel.Tessel) -> Handles:
         "bag": t.bag(host=hosts[0]),
         "bounded_bag": t.bounded_bag(3),
         "jobs": t.work_queue(2, host=hosts[len(hosts) // 2]),
-        "timed_jobs": t.work_queue(1, host=hosts[-1]),
+        "one_try_jobs": t.work_queue(1, host=hosts[-1]),
     }
     t.register("all", t.var(handles))
     return handles
@@ -54,7 +54,7 @@ def jobs_of(s: Any, queue: Any) -> dict[str, Any]:
         while cursor is not None:
             more, cursor = queue.page(s, state, cursor)
             page += more
-        jobs |= {it.job: {"job": it.job, "state": it.state, "tries": it.tries} for it in page}
+        jobs |= {it.id: {"job": it.job, "state": it.state, "tries": it.tries} for it in page}
     return jobs
 
 
@@ -78,7 +78,7 @@ def random_step(h: Handles, dice: random.Random) -> Step:
     delay, field = dice.choice([0.01, 0.1, 3600]), dice.choice(["count", "held"])
     bag, jobs = h[dice.choice(BAGS)], h[dice.choice(WORK_QUEUES)]
     table = h[dice.choice(["map", "spread_map", "records", "records", "ordered"])]
-    records, timed = h["records"], h["timed_jobs"]
+    records = h["records"]
     expiring = records if table is h["ordered"] else table
 
     def if_there(table: Any, step: Step) -> Step:
@@ -113,6 +113,7 @@ def random_step(h: Handles, dice: random.Random) -> Step:
         lambda tx: jobs.put(tx, unique),
         lambda tx: jobs.submit(tx, unique, id=key, priority=n),
         lambda tx: jobs.submit(tx, unique, due=delay),
+        lambda tx: jobs.submit(tx, unique, group=key),
         lambda tx: jobs.cancel(tx, key),
         lambda tx: jobs.claim(tx, delay),
         lambda tx: jobs.claim(tx, 60).lease.finish(tx),
@@ -120,9 +121,10 @@ def random_step(h: Handles, dice: random.Random) -> Step:
         on_dead(jobs.revive),
         on_dead(jobs.cancel),
         on_dead(lambda tx, id: jobs.set_priority(tx, id, n)),
-        lambda tx: timed.put_later(tx, unique, delay),
-        lambda tx: timed.dead_letters.push(tx, unique),
-        timed.dead_letters.pop,
+        lambda tx: jobs.put_later(tx, unique, delay),
+        lambda tx: jobs.dead_letters.push(tx, unique),
+        lambda tx: jobs.dead_letters.put_later(tx, unique, delay),
+        jobs.dead_letters.pop,
     ]
     return dice.choice(steps)
 
@@ -155,7 +157,7 @@ class Mirror:
                 break
             for change in self.unread.pop().changes:
                 self.apply(self.names[change.variable], change)
-        for name in set(self.names.values()) - {"timed_jobs"}:
+        for name in self.names.values():
             ours, theirs = self.state[name], expected[name]
             if isinstance(ours, dict):
                 keys = [key for key in ours | theirs if ours.get(key) != theirs.get(key)]
@@ -167,8 +169,10 @@ class Mirror:
         if name in SINGLES:
             assert change.old == held
             self.state[name] = change.value
-        elif name in WORK_QUEUES:
-            self.apply_to_jobs(held, change)
+        elif name in WORK_QUEUES and change.op == "put":
+            held[change.key] = {"job": change.value, "state": "ready", "tries": 0}
+        elif name in WORK_QUEUES and change.op == "take":
+            assert held.pop(change.key)["job"] == change.value
         elif change.op == "put":
             self.state[name] = (sorted if name in BAGS else list)([*held, change.value])
         elif change.op == "take":
@@ -180,14 +184,3 @@ class Mirror:
             assert change.old == held.pop(change.key, None)
             if change.op == "set":
                 held[change.key] = change.value
-
-    def apply_to_jobs(self, held: dict[str, Any], change: tessel.Change) -> None:
-        if change.op == "put":
-            held[change.value] = {"job": change.value, "state": "ready", "tries": 0}
-        elif change.op == "take":
-            del held[change.value]
-        else:
-            if change.old is not None and held.get(change.old["job"]) == change.old:
-                del held[change.old["job"]]
-            if change.op == "set":
-                held[change.value["job"]] = change.value
