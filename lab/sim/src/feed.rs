@@ -4,6 +4,7 @@
 //! - Replaying them on a backup gives every later backup.
 //! - In that replay, each change finds the old content that it names, no count is negative, and each
 //!   commit finds the values that it had read.
+//! - A queue's puts come in the order of their indexes, as a replay needs.
 //! - A worker's commit comes after those that had returned to it before the call began.
 
 use std::cell::RefCell;
@@ -166,6 +167,7 @@ impl Record {
 
     /// Returns how many later backups were compared.
     fn replay(&self, history: &History) -> Verdict<usize> {
+        check_puts(self.given.values().flat_map(|it| &it.changes))?;
         let range = self.start.unwrap_or_default()..=self.reached;
         let mut backups =
             self.backups.iter().filter(|it| range.contains(&Position::after(it.stamp)));
@@ -224,6 +226,18 @@ impl Record {
         }
         Ok(())
     }
+}
+
+fn check_puts<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Verdict {
+    let mut last_puts = BTreeMap::new();
+    for change in changes {
+        if let Change::Item { key, form: Form::Queue { .. }, is_put: true, .. } = change
+            && last_puts.insert(key.var, key.index) >= Some(key.index)
+        {
+            return Promise::InOrder.broken(format!("the feed puts {key:?} after a later item"));
+        }
+    }
+    Ok(())
 }
 
 type Hosts = BTreeMap<HostId, State>;
@@ -350,4 +364,15 @@ fn check_reads(hosts: &Hosts, ops: &[Op], transaction: &Transaction) -> Verdict 
         }
     }
     Ok(())
+}
+
+#[test]
+fn puts_that_are_out_of_order_are_noticed() {
+    let put = |index| Change::Item {
+        key: VarId::root(HostId(1)).at(index),
+        form: Variable::new(Shape::Queue { capacity: None }, Default::default()).outline().into(),
+        value: Value::default(),
+        is_put: true,
+    };
+    assert!(check_puts(&[1, 2].map(put)).is_ok() && check_puts(&[2, 1].map(put)).is_err());
 }
