@@ -1,11 +1,19 @@
-# Extending many leases logs all their jobs in one entry
+# Each step of a lease logged its job again, and a dead job was kept twice
 
-**Found by** an outside test of the core.
+**Found by** outside tests of the core and of full disks.
 
-**How it showed.** One small transaction extended the leases of 150 jobs of 1 MB. Its host committed nothing for 5 to 12 s.
+**How it showed.** One small transaction extended the leases of 150 jobs of 1 MB, and its host committed nothing for 5 to 12 s.
+A rerun of it failed with `TooLarge`. Jobs that died on nearly full nodes filled every disk.
 
-**The cause.** A record holds its job, so each step logs the job again. The limits on size count only the request.
+**The cause.** A record holds its job's payload, and each step wrote the whole record. A dead job's letter had the payload too.
+A rerun read each job in order to lock it.
 
-**Open.** The log needs a way to change a record without its job.
+**The fix.** In format 0.4 a step is logged without the payload, and a death moves the payload to the letter
+(`state/src/payloads.rs`). Answers, the feed and backups still have whole records, so older clients need no change. An attempt that has
+written a megabyte leaves further steps to the host.
 
-**The test.** `known_issue_extending_leases_logs_little_however_large_their_jobs_are`.
+**What it cost.** Each replica copies the payload in memory at each step. While a feed has a consumer, its backlog holds each
+step's whole record. A backup has a dead job twice, and so does a restored cluster until that job is changed or taken.
+
+**The tests.** `no_step_of_a_lease_logs_or_stores_its_job_again`,
+`a_rerun_extends_the_leases_of_more_jobs_than_a_transaction_can_hold`.

@@ -6,7 +6,14 @@
 
 **The cause.** A lease had been a timer, and so a root. As a cell of the bag it was neither.
 
-**Open.** Making a bag a root while it has a lease or a job that is due to die passed the story. But nine in ten seeds of
-`--timers` then failed the check that nothing unreachable is kept, probably because their leases never end. That fix was undone.
+**What failed.** Making a bag a root while it has a lease. A lease may last for ever, so nine in ten seeds of `--timers`
+then kept garbage.
 
-**The test.** `known_issue_a_lease_runs_out_though_only_its_queues_dead_letters_can_be_reached`.
+**The fix.** Dead letters count as referring to their bag while it has a job that will die by itself. A dormant bag keeps its
+alarms while it has such a job or any lease, and is woken for them.
+
+**What it cost.** A queue whose dead letters can be reached stays in memory until those jobs have died. A bag becomes a suspect
+each time that it ceases to have any.
+
+**The tests.** `dead_letters_keep_their_queue_until_its_dying_jobs_have_reached_them`,
+`a_lease_runs_while_only_a_paused_worker_has_its_queue`, `a_lease_keeps_no_queue_whose_dead_letters_no_one_can_reach`.
