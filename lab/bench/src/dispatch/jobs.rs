@@ -36,6 +36,8 @@ struct Life {
     /// How many of its leases lapsed, and how many claims followed those.
     lapses: u8,
     redeliveries: u8,
+    /// How many picks were given up as the run ended. Each may not have learnt that its lease had lapsed.
+    given_up: u8,
     /// When its submit was due.
     due: Micros,
     submit: Commit,
@@ -55,6 +57,10 @@ impl Ledger for Jobs {
     fn enter(&mut self, call: &Call) -> Option<Wait> {
         let commit = Commit::from(call.timing);
         let serial = match call.operation {
+            Operation::Pick(serial, _) if call.outcome == Outcome::Never => {
+                self.life(serial).given_up += 1;
+                return None;
+            }
             _ if call.outcome == Outcome::Never => return None,
             Operation::Submit(serial, queue) => {
                 self.submitted += 1;
@@ -135,11 +141,15 @@ impl Jobs {
         let mut queued = FxHashMap::<_, Vec<_>>::default();
         left.iter().for_each(|&(job, tries)| queued.entry(job).or_default().push(tries));
         let mut faults = Vec::from_iter(self.lives().filter_map(|(serial, life)| {
-            let Life { queue, claims, picks, lapses, redeliveries, .. } = *life;
+            let Life { queue, claims, picks, lapses, redeliveries, given_up, .. } = *life;
             let (submits, tries) =
                 (u8::from(queue.is_some()), queued.remove(&serial).unwrap_or_default());
             let is_right = match tries[..] {
-                [] => claims == submits && picks == submits && redeliveries == lapses,
+                [] => {
+                    claims == submits
+                        && picks == submits
+                        && (lapses..=lapses.saturating_add(given_up)).contains(&redeliveries)
+                }
                 [tries] => {
                     (submits, picks) == (1, 0)
                         && claims <= 1
@@ -389,6 +399,16 @@ mod tests {
         for is_ok in [false, true, false] {
             assert_eq!(jobs.check_once(&[]).ok(), is_ok);
             jobs.enter_lapse(JOB);
+        }
+    }
+
+    #[test]
+    fn a_pick_that_was_given_up_may_have_lost_its_lease() {
+        for (redeliveries, is_ok) in [(0, true), (1, true), (2, false)] {
+            let again = vec![Operation::ClaimAgain(JOB, 0); redeliveries];
+            let mut jobs = after(&[vec![SUBMIT, CLAIM, PICK], again].concat());
+            jobs.enter(&Call { outcome: Outcome::Never, ..Call::at(0, 0, PICK) });
+            assert_eq!(jobs.check_once(&[]).ok(), is_ok);
         }
     }
 
