@@ -145,3 +145,16 @@ def test_the_longest_lease_outlasts_a_short_one(t):
         t.atomically(jobs.put, job)
         t.atomically(jobs.claim, seconds)
     assert t.atomically(jobs.dead_letters.pop) == "short"
+
+
+def test_a_leased_job_is_kept_for_dead_letters_that_have_a_name(lone):
+    with tessel.connect(lone.address) as t:
+        queue = t.work_queue(1)
+        t.register("failed", queue.dead_letters)
+        t.atomically(queue.put, parcel := t.var(0))
+        t.atomically(queue.claim, 3600)
+        id = parcel.id
+        del queue, parcel
+        for _ in range(10):
+            lone.outlast_garbage()
+            assert not lone.is_collected(id)
