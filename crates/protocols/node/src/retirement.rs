@@ -109,7 +109,7 @@ impl Node {
         let (is_done, limit) = match self.retirement {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
             Retirement::HandingOver(limit) => (
-                !replicas.any(|it| it.has_lead_to_give() || it.awaits_pairing())
+                !replicas.any(|it| it.has_lead_to_give() || it.awaits_logging_out())
                     && !self.awaits_repair(),
                 limit,
             ),

@@ -101,6 +101,8 @@ pub struct Knowledge<'a> {
     pub epochs: &'a BTreeMap<NodeId, u64>,
     /// The nodes that an operator has given up, accepting the loss of what only they had.
     pub waived: &'a BTreeSet<NodeId>,
+    /// Whether some leader has kept its quorum for many election timeouts, without this replica.
+    pub has_steady_leader: bool,
 }
 
 /// What the rule says.
@@ -244,6 +246,8 @@ impl<'a> Knowledge<'a> {
                 spare -= 1;
                 true
             }
+            // Before format 0.4, no answer can say that a replica is current.
+            Shown::Unchecked => self.has_steady_leader && !self.assignment.tells_footing(),
             _ => shown == Shown::Current,
         };
         self.others.iter().all(is_sound) || !rules::SkipNeedsSoundDisks.kept()

@@ -15,7 +15,7 @@
 //! - Each configuration differs from the last by at most one voter, and is proposed only once the
 //!   last is applied.
 //! - Every voter of a configuration is named in the one before, which `rejoin` relies on.
-//! - Hosts grow to five and shrink to three by the same steps. `pairing` has the steps that need no order.
+//! - Hosts grow to five and shrink to three by the same steps. `logging_out` has the steps that need no order.
 //! - A leader never removes itself. It transfers the leadership, and the next leader removes it.
 
 use tessel_base::Time;
@@ -143,8 +143,8 @@ impl Replica {
         {
             return None;
         }
-        if self.is_reordered_pair(configuration) {
-            // The map goes on naming all three, and so must keep to an entry that named them.
+        if self.is_only_reordered(configuration) {
+            // The map goes on naming every member, and so must keep to an entry that named them.
             let (order, voters) = (configuration.order, assignment.replicas.clone());
             return Some(Configuration { order, voters, ..assignment.settled.clone() });
         }
@@ -195,7 +195,7 @@ impl Replica {
             return;
         }
         self.brief_replicas();
-        let next = self.next_pair().or_else(|| self.next_configuration());
+        let next = self.next_log_out().or_else(|| self.next_configuration());
         let Some(mut configuration) = next else { return };
         while self.append_batch(now) {}
         configuration.at = Point { term: self.term(), index: self.end().index + 1 };
@@ -222,22 +222,24 @@ impl Replica {
 
     fn next_configuration(&self) -> Option<Configuration> {
         // A member that was logged out comes back under the last order.
-        let is_short = self.configuration().voters.len() == 2 && self.assignment.replicas.len() > 2;
-        let order = self.assignment.order.or(is_short.then(|| self.configuration().order))?;
-        let (mut next, wanted) = (self.configuration().clone(), &self.assignment.replicas);
+        let (now, wanted) = (self.configuration(), &self.assignment.replicas);
+        let lacks_voter = (2..wanted.len()).contains(&now.voters.len());
+        let order = self.assignment.order.or(lacks_voter.then_some(now.order))?;
+        let mut next = now.clone();
         if next.order != order {
             next.order = order;
-            if self.is_reordered_pair(&next) {
+            if self.is_only_reordered(&next) {
                 return Some(next);
             }
             next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
             // Add only learners that have answered. Every restarted replica would wait for one that
             // never does.
+            next.learners.retain(|&it| self.can_take_part(it) || !self.may_stay_out(it));
             let are_there = next.learners.iter().all(|&it| self.can_take_part(it));
             return (are_there && self.hindrance().is_none()).then_some(next);
         }
-        if next.is_pair() && wanted.len() > 2 {
-            return self.pair_with_learner();
+        if let Some(next) = self.next_log_in() {
+            return Some(next);
         }
         let followers = &self.leader_state.as_ref()?.followers;
         let is_caught_up =
@@ -293,7 +295,7 @@ impl Replica {
         self.applied_configuration = Some(configuration.at);
         self.peers.forget_briefings();
         self.unlink_logged_out();
-        if configuration.is_pair() && self.has_joined() {
+        if self.is_short() && self.has_joined() {
             self.call_roll();
         }
         self.consensus.set_configuration(&configuration);

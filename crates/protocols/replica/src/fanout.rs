@@ -135,6 +135,7 @@ impl Replica {
         let Some(leader_state) = &self.leader_state else { return };
         // While its own disk trails, a leader needs one more follower for a majority.
         let is_steady = self.consensus.committed() <= self.consensus.flushed()
+            && self.spread.disks.is_none()
             && matches!(self.lead(), Lead::Serving(_))
             && self.configuration().at.index <= self.consensus.applied();
         let is_late = leader_state.late_at() <= now;

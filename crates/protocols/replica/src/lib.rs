@@ -5,7 +5,7 @@
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm, and `admission` is the
 //!   rule for when it may take part;
-//! - `skipping` and `pairing` let it do that beside a dead node, among five replicas and among three;
+//! - `logging_out` and `pairing` let it do that beside dead nodes, and `skipping` beside one of five that has just died;
 //! - `witness` does what `rejoin` does for a replica that was its host's only replica;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
@@ -41,6 +41,7 @@ mod lag;
 mod leader_state;
 mod leader_transfer;
 mod log;
+mod logging_out;
 mod lost_terms;
 mod pairing;
 mod patience;
@@ -79,7 +80,7 @@ use self::consistency::Checker;
 use self::lag::Lag;
 use self::leader_state::LeaderState;
 use self::log::Log;
-use self::pairing::Pairing;
+use self::logging_out::Stops;
 use self::patience::Patience;
 use self::peers::Peers;
 use self::rejoin::Rejoin;
@@ -139,9 +140,9 @@ pub struct Replica {
     rejoin: Rejoin,
     /// The nodes with a later run that some linked peer may not have been told of.
     unannounced: BTreeSet<NodeId>,
-    pairing: Pairing,
     /// See `keeping_up`.
     stuck_disks: BTreeSet<NodeId>,
+    stops: Stops,
     /// The epoch of the newest map that each node has said is on its disk.
     witness_epochs: BTreeMap<NodeId, u64>,
     /// The epoch of the map on this node's disk.
@@ -204,8 +205,8 @@ impl Replica {
             peers: Peers::new(seed, me),
             rejoin: Rejoin::new(me, assignment.known_with(&log)),
             unannounced: BTreeSet::new(),
-            pairing: Pairing::default(),
             stuck_disks: BTreeSet::new(),
+            stops: Stops::default(),
             witness_epochs: BTreeMap::new(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
@@ -268,7 +269,7 @@ impl Replica {
             }
             Message::Linked { link, term, body } => {
                 if matches!(body, Body::Heartbeat { .. }) && self.peers.accepts(from, link) {
-                    self.note_leading(from);
+                    self.note_leading(from, term);
                 }
                 let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
                 if heard && codec::is_well_formed(term, &body) && self.unpacker.can_read(&body) {
@@ -451,7 +452,7 @@ impl Replica {
         self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.lag.tick();
         self.rescue.tick();
-        self.pairing.retiring_ticks += usize::from(self.retiring);
+        self.tick_stops();
         self.rejoin.tick();
         self.skip_if_due();
         self.ask_around();

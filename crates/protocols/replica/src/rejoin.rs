@@ -32,7 +32,7 @@
 //!
 //! All of this assumes that the replica's earlier incarnations have stopped, and that each answer is
 //! from its node's latest. `node/fencing.rs` makes that so. With a node dead, `skipping` makes
-//! do with one answer less among five replicas, and `pairing` takes that node out of a host of three.
+//! do with one answer less among five replicas, and `logging_out` takes that node out of its host.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -72,6 +72,8 @@ pub struct Rejoin {
     /// The nodes whose last answers, until all had answered, knew of fewer than five voters.
     unaware_of_five: BTreeSet<NodeId>,
     has_skipped: bool,
+    /// The term of the last heartbeat that came while this replica was asking, and how many of that term have.
+    heartbeats: (Term, usize),
     /// What each node's latest answer showed.
     shown: BTreeMap<NodeId, Shown>,
     /// Whether more logs were lost after this replica joined, and before it caught up, than its host can spare.
@@ -119,6 +121,7 @@ impl Rejoin {
             silent_ticks: BTreeMap::new(),
             unaware_of_five: BTreeSet::new(),
             has_skipped: false,
+            heartbeats: Default::default(),
             shown: BTreeMap::new(),
             risks_loss: false,
         }
@@ -318,7 +321,7 @@ impl Replica {
         if rules::LaterRunsTakeLinksDown.kept() {
             self.peers.unlink(node);
         }
-        self.pairing.stopped.remove(&node);
+        self.stops.recent.remove(&node);
         self.discount_earlier_run(node);
         self.unannounced.insert(node);
         self.announce_runs();
@@ -364,7 +367,11 @@ impl Replica {
     }
 
     /// Notes that `node` leads. That shows it to be current, even where the format does not let it say so.
-    pub(super) fn note_leading(&mut self, node: NodeId) {
+    pub(super) fn note_leading(&mut self, node: NodeId, term: Term) {
+        if self.rejoin.is_asking() {
+            let (last, count) = self.rejoin.heartbeats;
+            self.rejoin.heartbeats = (term, if term == last { count + 1 } else { 1 });
+        }
         if self.rejoin.is_asking() && self.rejoin.shown(node) == Shown::Unchecked {
             self.rejoin.shown.insert(node, Shown::Current);
             self.try_to_join();
@@ -441,6 +448,7 @@ impl Replica {
             others: rejoin.answers.keys().map(|&node| (node, rejoin.shown(node))).collect(),
             epochs: &self.witness_epochs,
             waived: &rejoin.waived,
+            has_steady_leader: rejoin.heartbeats.1 >= timing::STEADY_LEADER_TICKS,
         }
     }
 

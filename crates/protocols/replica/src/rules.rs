@@ -13,6 +13,8 @@ tessel_base::rules! {
     LeaderStaysNearOwnDisk,
     /// If a host's replicas are on several machines, an entry is durable only once two have it.
     CommitsWaitForSecondMachine,
+    /// An entry of a host of five is durable only once three disks have it, however few voters are left.
+    FiveReplicasKeepThreeDisks,
     /// A read index is confirmed by two machines, wherever a write would be.
     ReadsWaitForSecondMachine,
     /// A new leader serves only once two machines have the entries that it inherited.

@@ -30,6 +30,9 @@
 //! a vote. A node that was declared gone counts for nothing, and the planner orders a host onto one
 //! machine only when the others are drained or removed. So only an operator ends the need.
 //!
+//! A host of five that has only three voters left (`logging_out`) must still survive two lost disks. So by the same
+//! steps, its entries are saved only once three voters have flushed them.
+//!
 //! The directory is exempt from the first two steps, since a repair needs its commits. It holds only
 //! the map, which every node saves, and its leader writes back a newer map that it has lost.
 
@@ -92,6 +95,8 @@ fn differ<T: PartialEq>(mut items: impl Iterator<Item = T>) -> bool {
 #[derive(Default)]
 pub struct Spread {
     needs_two: bool,
+    /// How many voters must have an entry, if that is more than a majority of them.
+    pub disks: Option<usize>,
     /// Whether the host needs two machines, and one of them has a majority of the voters.
     pub is_lopsided: bool,
     voters: Vec<(NodeId, Machine)>,
@@ -156,7 +161,12 @@ impl Replica {
                 > configuration.voters.len()
         };
         let is_lopsided = needs_two && voters.iter().any(has_majority);
-        self.spread = Spread { needs_two, is_lopsided, voters, neighbours };
+        let disks = Some(assignment.fewest_members()).filter(|&disks| {
+            disks > (configuration.voters.len() / 2 + 1).max(2)
+                && !self.is_ahead_of_map()
+                && rules::FiveReplicasKeepThreeDisks.kept()
+        });
+        self.spread = Spread { needs_two, disks, is_lopsided, voters, neighbours };
     }
 
     /// If this replica leads, notes what has been saved, and so what is durable.
@@ -241,9 +251,17 @@ impl Replica {
 }
 
 impl Spread {
-    /// The highest `level` that voters on two machines have reached. It has no limit if the host needs
-    /// only one.
+    /// The highest `level` that enough voters have reached. It has no limit if any majority is enough.
     fn reach(&self, level: impl Fn(NodeId) -> u64) -> u64 {
+        let on_disks = self.disks.map_or(u64::MAX, |disks| {
+            let mut levels = Vec::from_iter(self.voters.iter().map(|&(node, _)| level(node)));
+            levels.sort_unstable();
+            levels.into_iter().nth_back(disks - 1).unwrap_or(0)
+        });
+        on_disks.min(self.reach_on_two_machines(level))
+    }
+
+    fn reach_on_two_machines(&self, level: impl Fn(NodeId) -> u64) -> u64 {
         if !self.needs_two {
             return u64::MAX;
         }

@@ -50,10 +50,14 @@ pub const UNNOTICED_TICKS: usize = 200;
 pub const LOST_TICKS: usize = 2 * ELECTION_TICKS as usize;
 /// A restarted replica of a host with five voters waits 5 seconds for a silent node before it skips it.
 pub const SKIP_TICKS: usize = 100;
-/// A leader of three logs a member out once it has been silent for 45 seconds.
+/// Before format 0.4, one leader must have sent it this many heartbeats meanwhile, at most one in each tick.
+pub const STEADY_LEADER_TICKS: usize = 10 * ELECTION_TICKS as usize;
+/// Clean stops that are under 5 seconds apart are taken for a shutdown of the cluster.
+pub const SHUTDOWN_TICKS: usize = 100;
+/// A leader logs a member out once it has been lost for 45 seconds.
 pub const LOG_OUT_TICKS: usize = 900;
 /// The longest that a stopping node waits for a silent member to be logged out.
-pub const PAIRING_TICKS: usize = 80;
+pub const RETIRING_TICKS: usize = 80;
 /// A replica that took over from a neighbour with a broken link lets that try again after 20 seconds.
 pub const RESCUE_TICKS: usize = 400;
 /// A leader stops keeping entries for a follower that has been silent for this long.

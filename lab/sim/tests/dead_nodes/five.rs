@@ -1,9 +1,9 @@
 //! Five replicas, of which a restarted one skips another.
 
 use tessel_sim::{Order, Packet, rules};
-use tessel_wire::Replication;
 use tessel_wire::replica::{Body, ElectionKind, Message};
 use tessel_wire::worker::Request;
+use tessel_wire::{Format, Replication};
 
 use super::*;
 
@@ -72,14 +72,58 @@ fn after_a_power_cut_an_override_loses_nothing_though_one_of_the_four_has_any_di
 }
 
 #[test]
-#[should_panic(expected = "the restarted replicas wait for a node that died a minute ago")]
-fn known_issue_two_nodes_restart_beside_one_that_has_long_been_dead() {
-    let world = &mut World::ready_on(five(), 0).unwrap();
-    happen(world, [Fault::PowerOff(A)], 60_000);
-    happen(world, [B, C].into_iter().flat_map(|it| restart(it, Comeback::Intact)), SKIP_MS);
-    let waits = replica(world, B).role == Role::Waiting(vec![A]);
-    assert!(!waits, "the restarted replicas wait for a node that died a minute ago");
-    write(world, B).unwrap();
+fn all_the_others_restart_beside_one_or_two_that_have_long_been_dead() {
+    for dead in [&[E][..], &[D, E]] {
+        holds(&five(), |world| {
+            happen(world, dead.iter().copied().map(Fault::PowerOff), 47_000);
+            let rest = Vec::from_iter(world.nodes().into_iter().filter(|it| !dead.contains(it)));
+            assert_eq!(replica(world, A).voters, rest);
+            happen(world, rest.iter().copied().map(Fault::PowerOff), 100);
+            world.inflict(Fault::Restart(B, Comeback::Empty));
+            happen(world, rest.iter().map(|&it| Fault::Restart(it, Comeback::Intact)), 2000);
+            assert!(world.map().hosts.keys().all(|&host| world.leader(host).is_some()));
+            write(world, B)?;
+            world.inflict(Fault::Restart(E, Comeback::Intact));
+            world.run_until("E to be taken back", |world| replica(world, A).voters.contains(&E))
+        });
+    }
+}
+
+/// D and E are logged out, and C is cut off. If A and B confirm a write, no other disk has it.
+#[test]
+fn three_that_are_left_of_five_all_have_each_write() {
+    needs(rules::FiveReplicasKeepThreeDisks, &five(), |world| {
+        happen(world, [Fault::PowerOff(D), Fault::PowerOff(E), Fault::Retire(C)], 4000);
+        assert_eq!(replica(world, A).voters, [A, B, C]);
+        happen(world, [Fault::BackUp(A), Fault::BackUp(B), Fault::Isolate(C)], 0);
+        attempt(world, A, Set(KEY), 1000);
+        happen(world, [A, B].into_iter().flat_map(|it| restart(it, Comeback::OldAnyway)), 0);
+        happen(world, [Fault::Heal], 2000);
+        attempt(world, A, Read(KEY), 1000);
+        Ok(())
+    });
+}
+
+#[test]
+fn members_that_are_back_take_the_place_of_one_of_those_three() {
+    holds(&five(), |world| {
+        happen(world, [Fault::Isolate(D), Fault::Isolate(E), Fault::Retire(C)], 4000);
+        assert_eq!(replica(world, A).voters, [A, B, C]);
+        happen(world, [Fault::PowerOff(C), Fault::Heal], 48_000);
+        write(world, A)
+    });
+}
+
+#[test]
+fn nodes_restart_in_turn_beside_a_dead_one_before_an_upgrade_is_finalised() {
+    holds(&Hardware { format: Format::V0_3, ..five() }, |world| {
+        happen(world, [Fault::PowerOff(E)], 1000);
+        for node in [A, B, C, D] {
+            happen(world, restart(node, Comeback::Intact), SKIP_MS);
+            assert!(!is_waiting(world, node));
+        }
+        write(world, B)
+    });
 }
 
 /// Only A has the last entry. It shows that to the others, and is gone before any of them can get it.
@@ -108,7 +152,7 @@ fn the_directory_alone_skips_a_node_on_five_machines_whatever_the_setting() {
     });
 }
 
-/// The directory has no machine to move to, and keeps its five.
+/// The directory has no machine to move to.
 #[test]
 fn five_machines_serve_every_host_after_two_are_lost_a_minute_apart() {
     holds(&Hardware::plain(5, 1), |world| {
@@ -169,8 +213,10 @@ fn a_restarted_replica_does_not_skip_two() {
 /// The disks of B and C go back, on one machine or on two.
 #[test]
 fn nor_one_if_another_of_the_four_has_restarted_too() {
-    for layout in ["abbcd", "abcde"] {
-        needs(rules::SkipNeedsSoundDisks, &Hardware { layout, ..five() }, |world| {
+    for (layout, format) in
+        [("abbcd", Format::NEWEST), ("abcde", Format::NEWEST), ("abcde", Format::V0_3)]
+    {
+        needs(rules::SkipNeedsSoundDisks, &Hardware { layout, format, ..five() }, |world| {
             write_on_three(world)?;
             regroup(world, &[A]);
             happen(

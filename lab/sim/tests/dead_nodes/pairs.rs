@@ -81,6 +81,30 @@ fn a_cluster_that_is_stopped_node_by_node_logs_no_one_out() {
     });
 }
 
+#[test]
+fn a_node_restarts_beside_one_that_was_stopped_some_seconds_before() {
+    for node in [A, B] {
+        holds(&three(), |world| {
+            stop(world, C)?;
+            happen(world, [Fault::Isolate(C)], 5500);
+            stop(world, node)?;
+            world.run_for(ms(2000));
+            write(world, node)
+        });
+    }
+}
+
+#[test]
+fn a_member_that_is_declared_gone_is_logged_out_before_it_is_missed() {
+    holds(&three(), |world| {
+        happen(world, [Fault::Kill(C), Fault::Order(Order::GoneAnyway(C))], 300);
+        happen(world, restart(A, Comeback::Intact), 1000);
+        assert!(!is_waiting(world, A));
+        happen(world, [Fault::Order(Order::Join)], 1000);
+        write(world, A)
+    });
+}
+
 /// The order is taken on the far side of a cut, while A and B log C out.
 #[test]
 fn an_override_lets_the_third_stand_in_for_one_of_a_pair_that_was_declared_gone() {

@@ -11,7 +11,7 @@ use tessel_wire::replica::{Footing, KnownReplicas};
 use tessel_wire::{ClusterMap, Format, HostId, Member, NodeId, Standing, Term};
 
 use crate::admission::{Knowledge, Shown, Verdict};
-use crate::{Assignment, Credentials, Seeds};
+use crate::{Assignment, Credentials, Seeds, rules};
 
 const HOST: HostId = HostId::DIRECTORY;
 
@@ -42,6 +42,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeId, Node>,
     /// What a replica has once it has caught up.
     latest: Folder,
+    /// How many disks a confirmed write is promised to be on, if the host has several replicas.
+    pub disks: usize,
     /// The nodes that the operator has given up.
     pub waived: BTreeSet<NodeId>,
 }
@@ -62,8 +64,12 @@ impl Cluster {
     /// Founds a host that has a replica for each letter, on the machine of that name.
     pub fn found(layout: &str) -> Self {
         let (map, configuration, lineages, nodes, waived) = Default::default();
-        let mut cluster =
-            Self { nodes, waived, latest: Folder { map, configuration, end: 1, lineages } };
+        let mut cluster = Self {
+            nodes,
+            waived,
+            disks: 2,
+            latest: Folder { map, configuration, end: 1, lineages },
+        };
         cluster.map().formats.in_use = Format::NEWEST;
         let voters = Vec::from_iter(layout.chars().map(|machine| cluster.add_node(machine)));
         cluster.nodes.values_mut().for_each(|node| node.peers.clone_from(&voters));
@@ -109,6 +115,7 @@ impl Cluster {
     fn configure(&mut self, voters: Vec<NodeId>) {
         let at = Point { term: Term(2), index: self.latest.end + 1 };
         self.latest.configuration = Configuration { at, voters, ..Configuration::default() };
+        self.disks = Self::assignment(&self.latest.map).fewest_members();
     }
 
     fn settle_on(&mut self, voters: Vec<NodeId>) {
@@ -126,6 +133,8 @@ impl Cluster {
 
     fn is_quorum(&self, nodes: &[NodeId], voters: &[NodeId]) -> bool {
         2 * nodes.len() > voters.len()
+            && (nodes.len() >= self.disks.min(voters.len())
+                || !rules::FiveReplicasKeepThreeDisks.kept())
             && self.machines(nodes).len() >= self.machines(voters).len().min(2)
     }
 
@@ -142,16 +151,33 @@ impl Cluster {
         }
     }
 
-    /// Logs a dead voter out of three. One that is a second machine's only voter must be declared gone.
+    fn assignment(map: &ClusterMap) -> Assignment {
+        Assignment::of(map, HOST, NodeId(1), &Seeds::default())
+    }
+
+    /// Logs the dead voters out. One that is a second machine's only voter must be declared gone.
     pub fn log_out(&mut self, is_gone: bool) -> Option<()> {
-        let (pair, voters) = (self.running_voters(), self.voters());
-        let dead = *voters.iter().find(|id| !pair.contains(id))?;
-        (voters.len() == 3 && (is_gone || self.is_quorum(&pair, voters))).then_some(())?;
+        let (rest, voters) = (self.running_voters(), self.voters());
+        let dead = *voters.iter().find(|id| !rest.contains(id))?;
+        let can_spare =
+            Self::assignment(&self.latest.map).can_spare(voters.len() - rest.len(), voters.len());
+        (can_spare && (is_gone || self.is_quorum(&rest, voters))).then_some(())?;
         if is_gone {
             self.map().standings.insert(dead, Standing::Gone);
             self.nodes.values_mut().for_each(|node| node.peers.retain(|&peer| peer != dead));
         }
-        self.configure(pair);
+        self.configure(rest);
+        Some(())
+    }
+
+    /// Starts a member that was logged out, and gives it its vote back.
+    pub fn log_in(&mut self) -> Option<()> {
+        let map = &self.latest.map;
+        let is_out = |id: &NodeId| !self.voters().contains(id) && !map.has_dismissed(*id);
+        let back = map.hosts[&HOST].iter().copied().find(is_out)?;
+        (self.running_voters() == self.voters()).then_some(())?;
+        self.node(back).footing = Some(Footing::Unchecked);
+        self.configure([self.voters(), &[back]].concat());
         Some(())
     }
 
@@ -270,6 +296,7 @@ impl Cluster {
             others: known.nodes.iter().copied().filter(|&id| id != me).map(shown).collect(),
             epochs: &epochs,
             waived: &self.waived,
+            has_steady_leader: false,
         };
         for gone in &self.waived {
             knowledge.others.entry(*gone).and_modify(|shown| *shown = Shown::Excused);

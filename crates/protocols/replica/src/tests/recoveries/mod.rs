@@ -20,7 +20,8 @@ enum Step {
     Die(u32),
     Return(u32),
     Replace(u32),
-    Pair,
+    LogOut,
+    LogIn,
     RemoveGone,
     Grow,
 }
@@ -50,7 +51,8 @@ fn take(step: Step, mut cluster: Cluster) -> Option<Cluster> {
             (was_down && cluster.judge(NodeId(id)).verdict == Verdict::TakePart).then_some(())?;
         }
         Step::Replace(id) => cluster.replace(NodeId(id))?,
-        Step::Pair => cluster.log_out(false)?,
+        Step::LogOut => cluster.log_out(false)?,
+        Step::LogIn => cluster.log_in()?,
         Step::RemoveGone => cluster.log_out(true)?,
         Step::Grow => cluster.grow()?,
     }
@@ -64,7 +66,8 @@ fn histories(layout: &str, length: usize) -> Vec<(Vec<Step>, Cluster)> {
     while let Some((steps, cluster)) = all.get(next).filter(|it| it.0.len() < length).cloned() {
         let of_voter = |id: &NodeId| [Step::Die(id.0), Step::Return(id.0), Step::Replace(id.0)];
         for step in cluster.voters().iter().flat_map(of_voter).chain([
-            Step::Pair,
+            Step::LogOut,
+            Step::LogIn,
             Step::RemoveGone,
             Step::Grow,
         ]) {
@@ -122,7 +125,7 @@ fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     fates.iter().all(|(&machine, fate)| {
         let is_only_machine = cluster.machines(cluster.voters()) == [machine].into();
         let disks = cluster.nodes.values().filter(|it| it.machine == machine).count();
-        let spare = if cluster.voters().len() == 5 { 2 } else { 1 };
+        let spare = cluster.disks - 1;
         match fate {
             Fate::Copied(_) => !is_only_machine,
             // Its two disks may be all that knew of the third's replacement.
@@ -203,6 +206,26 @@ fn no_recovery_of_five_replicas_does() {
     expect_no_loss("aabbc", 2);
 }
 
+fn history_of_five(steps: &[Step]) -> Vec<(Vec<Step>, Cluster)> {
+    let cluster = steps.iter().try_fold(Cluster::found("abcde"), |it, &step| take(step, it));
+    vec![(steps.into(), cluster.expect("each step is possible"))]
+}
+
+#[test]
+fn nor_does_one_after_one_of_five_is_logged_out() {
+    for last in [Step::Die(4), Step::Replace(4), Step::LogIn] {
+        assert_eq!(losses(history_of_five(&[Step::Die(5), Step::LogOut, last])).first(), None);
+    }
+}
+
+#[test]
+fn nor_after_two_are() {
+    for last in [Step::Die(3), Step::Replace(3), Step::LogIn] {
+        let steps = [Step::Die(4), Step::Die(5), Step::LogOut, last];
+        assert_eq!(losses(history_of_five(&steps)).first(), None);
+    }
+}
+
 #[test]
 fn a_power_cut_mends_itself_though_one_of_three_disks_is_lost() {
     for layout in ["abc", "aab"] {
@@ -237,7 +260,7 @@ fn expect_loss_without(rule: Rule, layout: &str, steps: &[Step], fates: &[Fate])
 
 #[test]
 fn the_search_finds_a_retired_folder_that_a_pair_takes_back() {
-    let steps = [Step::Die(3), Step::Pair, Step::Replace(1)];
+    let steps = [Step::Die(3), Step::LogOut, Step::Replace(1)];
     for partner in [Fate::Empty, Fate::RolledBack(2)] {
         expect_loss_without(
             rules::PairNeedsEndedRuns,
@@ -284,4 +307,12 @@ fn it_finds_two_old_disks_beside_a_silent_node_among_five() {
     let (steps, old) = ([Step::Die(4), Step::Die(5)], Fate::RolledBack(0));
     let fates = [Fate::Away, old, old, Fate::Restarts, Fate::Restarts];
     expect_loss_without(rules::SkipNeedsSoundDisks, "abcde", &steps, &fates);
+}
+
+#[test]
+fn it_finds_a_write_that_only_two_of_five_have() {
+    let steps = [Step::Die(4), Step::Die(5), Step::LogOut, Step::Die(3)];
+    let losses = rules::FiveReplicasKeepThreeDisks.broken_in(|| losses(history_of_five(&steps)));
+    let (old, restarts) = (Fate::RolledBack(3), Fate::Restarts);
+    assert!(losses.contains(&(steps.into(), vec![old, old, restarts, Fate::Away, Fate::Away])));
 }
