@@ -6,8 +6,8 @@ replicas on three machines. They are now one pure function, in `replica/src/admi
 ## The search
 
 `replica/src/tests/recoveries` runs that function, and the shipped choice of witnesses, in a model of one host. It takes every history of up to three steps (two among
-five replicas): a death, a return, a replacement, a pair, `remove --gone` and growth. Then it gives every machine every fate: it runs, is away, restarts, or returns on an
-empty, copied, rolled-back or retired folder. One node that is away is overridden if no folder is spoilt. No node may then be able to serve without the last write.
+five replicas): a death, a return, a replacement, logging out and in, `remove --gone` and growth. Then it gives every machine every fate: it runs, is away, restarts, or returns on an
+empty, blank, copied, rolled-back or retired folder. One node that is away is overridden if no folder is spoilt. No node may then be able to serve without the last write.
 
 Each old behaviour is a rule that a test switches off, and the search then finds the history that was reported. Its steps are atomic, so recoveries amid moves and elections are left to the simulator.
 
@@ -28,6 +28,26 @@ At the end A and B have the same bytes in both. So one of the two histories must
 
 The third node's answer is no substitute, since A's old folder knows only the pair, and would never ask it.
 
+## Logging out
+
+A leader drops lost members down to a majority of the map's replicas, by the steps of an ordered move (`replica/src/logging_out.rs`). Three voters that are left of five have quorums
+of two, and five replicas are promised to survive two lost disks. So their commits wait for all three, just as they did before the two were dropped. The search finds the loss without that.
+It also found that a first draft let two lost disks forget a replacement among those three, so they need an operator's word as a pair does.
+
+### Two clean stops
+
+C stops, and then B stops and starts again while A runs. Now let A be paused as B stops, and be replaced. All three nodes run and confirm a write. B's disk goes back in place, and the
+paused A wakes and reaches only B. A and B cannot tell the two histories apart. So if B may rejoin without C, then a replacement of A must need an operator's word, which is what a pair is.
+
+As B stops, no one knows whether it will restart or the cluster is being shut down. A pair at every shutdown would have each cluster in containers ask for that word when it starts again.
+So stops under 5 s apart count as a shutdown, and B then waits for C. Having A vouch for C's last words was considered, and fails in the second history.
+
+### An address in `--peers` that does not answer
+
+A machine with most of a host's voters restarts, and one of its `--peers` is silent. Its map may say that the node there was removed. But a new node may have joined at that address, and
+have taken the host over with others, after which this machine's disk went back. The removed replica that the old disk remembers would know no better. Only the silent address tells
+the two apart, so the host waits, and `tessel status` names the address.
+
 ## What is left
 
 A disk that is rolled back in place looks like one that was not. Each case below is therefore the same, to every running node, as one that must mend itself.
@@ -38,6 +58,6 @@ A disk that is rolled back in place looks like one that was not. Each case below
 | Of two machines, the one with two replicas is rolled back, and the other starts on a retired folder. | a power cut | The same, or else one lost disk among three replicas would need an operator. |
 | An override is given to an old disk, which has forgotten a replacement. | an override to a sound disk | The host did wait, and the operator ended the wait. Only the skipped node knew. The command now names this risk. |
 | A pair's machine is resumed twice from a memory snapshot. | a pause | No process starts, so there is no moment at which to wait. |
-| A pair's machine is cloned with its firmware's id, and the partner is then rolled back. | a reboot | Waiting would do, if every reboot beside a dead node needed an operator. That was judged to cost too much, so this is a known issue. |
+| A pair's machine is cloned with its firmware's id, and the partner is then rolled back. | a reboot | The clone's start is a reboot to both members, and the original's return is a power cut. A wait at either is a wait at every reboot of a pair, and pairs exist so that those need no operator. This is a known issue. |
 
 Replacements had no safeguard while a node could run release 0.2. This release does not run in such a cluster.

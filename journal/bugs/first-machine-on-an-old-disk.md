@@ -13,5 +13,6 @@ running shows that the disk is not old. Copies of a quorum's running nodes wait 
 
 **The tests.** `separate_nodes_of_a_first_machine_serve_nothing_from_before_the_cluster_grew`, and the search with `MachineIsOneDisk` or `NeighboursAwaitWitnesses` off.
 
-**What is left.** An outside test of the fix found that only the leader's `--peers` are checked before a host spreads. That node holds no one back on a disk
-from before it had a replica. Every node of the machine would have to show that it has such peers. This is a known issue, with an expected failure in `lost_folders.rs`.
+**A second case.** An outside test of the fix found that only the leader's `--peers` were checked before a host spread. That node holds no one back on a disk
+from before it had a replica. Now each answer says whether its node lacks a seed on another machine, and a host does not leave while a permanent neighbour does.
+`tessel status` names those nodes. Answers can say so only once the upgrade is finalised. The test is `nor_if_the_first_node_to_get_the_new_peers_had_no_replica_then`.

@@ -6,11 +6,14 @@ were served, and nothing was lost.
 
 **The cause.** A new replica cannot tell that it is new, so like any that has restarted it waits until all the others have answered it. The joiner never did.
 
-**Why it is open.** The order could tell the followers not to wait for the joiner. But an order may arrive late. Suppose that the joiner and one follower
+**What would not do.** The order could tell the followers not to wait for the joiner. But an order may arrive late. Suppose that the joiner and one follower
 have committed, that the other follower has missed it all, and that the first then loses its disk. Told not to wait, the two followers would serve an empty host.
 
-**The way out.** The host is served once the joiner is started again, on its own folder, or on an empty one with `--join` or `--peers`, or after
-`tessel override --gone`. Each was tried after a kill at four points of the join. A joiner that died even before its orders, and has lost its folder,
-needs `tessel refound`. `tessel status` says which case it is.
+**The fix.** A joiner takes no part until both followers have saved its run. So if neither knows of any run of it, it has been in no quorum, and after 5 s they go on
+without it (`replica/src/skipping.rs`). They must be on different machines, and on their own folders.
 
-**The test.** `known_issue_founded_followers_serve_a_new_host_whose_home_is_dead` in `crates/tessel-core/src/replica/tests/coming_back.rs`.
+**What is left.** A joiner that has spoken to a follower, and dies before it has answered both, is like any node that dies while another restarts. The host is served once it is
+started again, on any folder, or after `tessel override --gone`. A joiner that died even before its orders, and has lost its folder, needs `tessel refound`. `tessel status` says which case it is.
+
+**The tests.** `founded_followers_serve_a_new_host_whose_joiner_died_before_it_spoke`, and `they_wait_for_a_joiner_that_either_has_heard`. They replace an expected failure
+among the replica's own tests, which have no runs.

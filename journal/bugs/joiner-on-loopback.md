@@ -13,3 +13,6 @@ containers may share a name and not a loopback.
 **The cost.** A join on loopback looks up the members' names. A name that cannot be found counts as another machine's.
 
 **The test.** `no_node_joins_on_loopback_if_a_member_is_on_another_machine` in `crates/tessel-cli/tests/processes/settings.rs`.
+
+**Two later cases.** A node that advertised an address but listened on loopback got past that check, and so did a wildcard on a machine that is called `localhost`.
+The first is now refused unless some other socket, such as a proxy's, accepts calls at the advertised address. The second is refused by its name.

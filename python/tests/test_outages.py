@@ -5,7 +5,7 @@ import socket
 import time
 
 from conftest import eventually
-from machines import StillBroken, expect_within, known_issue, machines, needs_small_disks
+from machines import expect_within, known_issue, machines, needs_small_disks
 from test_interpreter import output_of
 
 import tessel
@@ -26,8 +26,7 @@ def test_known_issue_a_node_restarts_soon_after_another_was_stopped(tmp_path):
         expect_within(5, "it is served", lambda: cluster.says("served"))
 
 
-@known_issue
-def test_known_issue_one_of_five_restarts_long_after_two_have_died(tmp_path):
+def test_one_of_five_restarts_long_after_two_have_died(tmp_path):
     with machines(5, tmp_path) as cluster:
         cluster.ask("replicas", "5")
         for node in cluster.nodes[3:]:
@@ -57,16 +56,12 @@ def test_a_node_whose_disk_is_full_can_be_drained(tmp_path):
         eventually(is_drained)
 
 
-@known_issue
-def test_known_issue_a_program_that_was_given_no_port_reopens_on_another(lone, tmp_path):
+def test_a_program_that_was_given_no_port_reopens_on_another(lone, tmp_path):
     with tessel.open(tmp_path / "program", join=lone.address) as t:
         port = int(t.address.rpartition(":")[2])
     with socket.create_server(("127.0.0.1", port)):
-        try:
-            tessel.open(tmp_path / "program", join=lone.address).close()
-        except tessel.Error as error:
-            assert "in use" in str(error)
-            raise StillBroken(error) from None
+        with tessel.open(tmp_path / "program", join=lone.address) as t:
+            assert not t.address.endswith(f":{port}")
 
 
 OUT_OF_FILES = """

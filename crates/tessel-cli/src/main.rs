@@ -17,6 +17,7 @@ mod inspector;
 mod jobs;
 mod json;
 mod logging;
+mod logging_out;
 mod membership;
 mod memory;
 mod moment;

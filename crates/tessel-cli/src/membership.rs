@@ -15,6 +15,7 @@ use tessel_wire::status::Role;
 use tessel_wire::{ClusterMap, HostId, NodeId, Standing};
 
 use crate::client::Client;
+use crate::logging_out;
 use crate::output::{listed, note, say};
 use crate::status::under_way;
 
@@ -246,6 +247,9 @@ impl Subject {
         let mut map = self.client.amend_map(edit)?;
         if !self.no_wait {
             map = watch(&self.client, map)?;
+            if map.standings.get(&node) == Some(&Standing::Gone) {
+                logging_out::watch(&self.client, node);
+            }
         }
         let outcome = match map.standings.get(&node) {
             Some(&standing) => under_way::describe_node(&map, node, standing),

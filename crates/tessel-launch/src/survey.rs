@@ -98,17 +98,21 @@ impl Survey {
         backers.map(|(node, _)| node).collect()
     }
 
-    /// The two voters of `host`, if its most advanced replica has only two.
-    pub fn pair(&self, host: HostId) -> Option<&[NodeId]> {
+    /// The voters of `host`, according to its most advanced replica.
+    pub fn voters(&self, host: HostId) -> Option<&[NodeId]> {
         let replicas = self.replicas(host).map(|(_, hosted)| &hosted.replica);
-        let newest = replicas.max_by_key(|replica| replica.last_index)?;
-        Some(&newest.voters[..]).filter(|voters| voters.len() == 2)
+        Some(&replicas.max_by_key(|replica| replica.last_index)?.voters)
+    }
+
+    /// The same, if there are only two.
+    pub fn pair(&self, host: HostId) -> Option<&[NodeId]> {
+        self.voters(host).filter(|voters| voters.len() == 2)
     }
 
     /// Whether the replica of `host` on `node` has rejoined, and has not been logged out.
     pub fn takes_part(&self, host: HostId, node: NodeId) -> bool {
         self.replica(host, node).is_some_and(|hosted| takes_part(&hosted.replica.role))
-            && self.pair(host).is_none_or(|pair| pair.contains(&node))
+            && self.voters(host).is_none_or(|voters| voters.contains(&node))
     }
 
     fn has_majority(&self, host: HostId, leader: &CopyStatus) -> bool {

@@ -20,7 +20,7 @@ pub enum NodeError {
     /// A node that only its own machine can reach asked to join a cluster that has other machines.
     #[error(
         "this node's address, {own}, is on loopback, where the member at {other} cannot reach it; \
-         listen on, or advertise, an address that the cluster's other machines can reach"
+         listen on, and advertise, an address that the cluster's other machines can reach"
     )]
     OnLoopback {
         /// The joiner's address.

@@ -1,10 +1,11 @@
 //! The sockets that a node listens on.
 
 use std::io;
-use std::net::{IpAddr, Shutdown, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::num::NonZeroU16;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use socket2::{Domain, SockAddr, Socket, Type};
 use tessel_tls::Identity;
@@ -13,6 +14,7 @@ use crate::{NodeError, system};
 
 /// Thousands of workers may connect at once. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 65_535;
+const PROXY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A TCP port for workers and peers, and a Unix socket for the workers on this machine.
 ///
@@ -156,19 +158,27 @@ impl Listener {
         if self.is_on_loopback()
             && let Some(other) = others.iter().find(|it| !it.is_empty() && !is_local(it))
         {
-            return Err(NodeError::OnLoopback { own: self.address.clone(), other: other.clone() });
+            let is_bound_there = self.local.ip().to_canonical().is_loopback();
+            let own = if is_bound_there { self.local.to_string() } else { self.address.clone() };
+            return Err(NodeError::OnLoopback { own, other: other.clone() });
         }
         Ok(())
     }
 
-    /// An advertised name is not looked up, since a machine's name often means loopback only to itself.
+    /// Whether the address means loopback to every machine, or the socket is there and has no proxy.
     fn is_on_loopback(&self) -> bool {
-        match self.address.rsplit_once(':').filter(|_| self.is_advertised) {
-            Some((host, _)) => {
-                host == "localhost" || ip_of(host).is_some_and(|ip| ip.is_loopback())
-            }
-            None => self.local.ip().to_canonical().is_loopback(),
-        }
+        let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);
+        host.split('.').next() == Some("localhost")
+            || ip_of(host).is_some_and(|ip| ip.is_loopback())
+            || (self.local.ip().to_canonical().is_loopback() && !self.has_proxy())
+    }
+
+    /// Whether some other socket accepts calls at the advertised address.
+    fn has_proxy(&self) -> bool {
+        let accepts = |place: SocketAddr| {
+            place != self.local && TcpStream::connect_timeout(&place, PROXY_TIMEOUT).is_ok()
+        };
+        self.is_advertised && system::resolve(&self.address).into_iter().flatten().any(accepts)
     }
 }
 

@@ -22,13 +22,15 @@ pub struct KnownReplicas {
     pub since: Point,
     /// The nodes that this configuration or any later one names.
     pub nodes: BTreeSet<NodeId>,
-    /// Whether one of those configurations is a pair, whose third member is logged out. Since
-    /// format 0.3.
+    /// Whether one of those configurations is a pair, whose third member is logged out, or three of
+    /// five. Since format 0.3.
     pub has_pair: bool,
     /// Whether each of those configurations has at least five voters. Since format 0.3.
     pub has_five: bool,
     /// How far the log of the replica that knows this can be trusted. Since format 0.4.
     pub footing: Footing,
+    /// Whether the `--peers` of the node that knows this name no member on another machine. Since format 0.4.
+    pub lacks_seeds: bool,
 }
 
 /// What a replica knows about the age of its own log.
@@ -64,6 +66,7 @@ impl From<&Configuration> for KnownReplicas {
             has_pair: false,
             has_five: committed.voters.len() >= Replication::Five.count(),
             footing: Footing::Unchecked,
+            lacks_seeds: false,
         }
     }
 }
@@ -80,14 +83,16 @@ const HAS_PAIR: NodeId = NodeId(u32::MAX);
 const HAS_FIVE: NodeId = NodeId(0);
 const IS_REBUILDING: NodeId = NodeId(u32::MAX - 1);
 const IS_CURRENT: NodeId = NodeId(u32::MAX - 2);
+const LACKS_SEEDS: NodeId = NodeId(u32::MAX - 3);
 
 impl From<KnownReplicas> for EncodedReplicas {
     fn from(
-        KnownReplicas { since, mut nodes, has_pair, has_five, footing }: KnownReplicas,
+        KnownReplicas { since, mut nodes, has_pair, has_five, footing, lacks_seeds }: KnownReplicas,
     ) -> Self {
         nodes.extend(has_pair.then_some(HAS_PAIR).into_iter().chain(has_five.then_some(HAS_FIVE)));
         nodes.extend((footing == Footing::Rebuilding).then_some(IS_REBUILDING));
         nodes.extend((footing == Footing::Current).then_some(IS_CURRENT));
+        nodes.extend(lacks_seeds.then_some(LACKS_SEEDS));
         Self { since, nodes }
     }
 }
@@ -100,7 +105,8 @@ impl From<EncodedReplicas> for KnownReplicas {
             (false, false) => Footing::Unchecked,
         };
         let (has_pair, has_five) = (nodes.remove(&HAS_PAIR), nodes.remove(&HAS_FIVE));
-        Self { since, nodes, has_pair, has_five, footing }
+        let lacks_seeds = nodes.remove(&LACKS_SEEDS);
+        Self { since, nodes, has_pair, has_five, footing, lacks_seeds }
     }
 }
 

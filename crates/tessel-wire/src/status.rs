@@ -111,6 +111,8 @@ pub enum Hindrance {
     NoSeeds,
     /// These nodes have yet to save the order.
     Witnesses(Vec<NodeId>),
+    /// These nodes of its machine were not started with the address of a member on another. Since format 0.4.
+    NeighboursLackSeeds(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

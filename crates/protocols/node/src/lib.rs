@@ -79,6 +79,8 @@ pub struct Node {
     id: NodeId,
     seed: u64,
     seeds: Seeds,
+    /// The hosts of which the folder had a replica at the start, or should have had by its map.
+    first_hosts: BTreeSet<HostId>,
     fence: Fence,
     detector: Detector,
     detours: Detours,
@@ -140,6 +142,7 @@ impl Node {
     ) -> Self {
         let saved_epoch = map.epoch;
         fence.place(id, &map);
+        let first_hosts = map.replicas_on(id).chain(stored.keys().copied()).collect();
         let mut gateway = Gateway::new(id, map, seed);
         if stored.is_empty() || !stored.values().all(StoredReplica::is_newly_founded) {
             gateway.expect_movers(now);
@@ -150,6 +153,7 @@ impl Node {
             id,
             seed,
             seeds,
+            first_hosts,
             fence,
             detector: Detector::new(id),
             detours: Detours::default(),
@@ -301,7 +305,7 @@ impl Node {
         self.follow_directory(now);
         // Too few replicas are unaware of a run that has joined for an earlier one to count with them.
         self.fence_hosts(Replica::has_joined);
-        self.note_if_rebuilt();
+        self.note_if_rebuilt(now);
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);

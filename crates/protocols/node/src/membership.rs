@@ -315,7 +315,7 @@ impl Node {
         self.renew_assignments(now);
     }
 
-    fn renew_assignments(&mut self, now: Time) {
+    pub(super) fn renew_assignments(&mut self, now: Time) {
         let map = self.gateway.map();
         for (&host, hosted) in
             self.replicas.iter_mut().filter(|(it, _)| map.settled(**it).is_some())
@@ -376,6 +376,8 @@ impl Node {
         if self.map().hosting.unborn.contains_key(&host) {
             replica.found();
         }
+        let unstarted = self.map().owner(host).filter(|&node| self.fence.run_of(node).is_none());
+        unstarted.into_iter().for_each(|joiner| replica.note_unstarted(joiner));
         replica.set_credentials(self.credentials(host));
         replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
         if self.is_retiring() {

@@ -75,23 +75,28 @@ impl Node {
         }
     }
 
-    /// Once every replica here has caught up, the folder is known not to be old. Its logs count from then
-    /// on, and a replica that is started later need not wait for the seeds.
-    pub(crate) fn note_if_rebuilt(&mut self) {
-        let is_rebuilding = self.fence.predecessors.is_rebuilding();
-        if (is_rebuilding || !self.seeds.unheard.is_empty())
-            && self.unmapped.is_empty()
-            && self.discarding.is_empty()
-            && self.replicas.values().next().is_some()
-            && self.replicas.values().all(|hosted| hosted.replica.is_rebuilt())
+    /// Once every replica here has caught up, the folder is known not to be old, and its logs count. The
+    /// seeds matter only until those that it started with have, since a later one cannot be from an old disk.
+    pub(crate) fn note_if_rebuilt(&mut self, now: Time) {
+        if !self.seeds.unheard.is_empty()
+            && self.has_rebuilt(|host| self.first_hosts.contains(&host))
         {
             self.seeds.unheard.clear();
-            if is_rebuilding {
-                self.fence.predecessors.set_rebuilding(false);
-                self.outbox.save_predecessors(self.fence.predecessors.clone());
-                self.renew_credentials();
-            }
+            self.renew_assignments(now);
         }
+        if self.fence.predecessors.is_rebuilding() && self.has_rebuilt(|_| true) {
+            self.fence.predecessors.set_rebuilding(false);
+            self.outbox.save_predecessors(self.fence.predecessors.clone());
+            self.renew_credentials();
+        }
+    }
+
+    /// Whether some replica here has caught up, and so has that of each host that `counts`.
+    fn has_rebuilt(&self, counts: impl Fn(HostId) -> bool) -> bool {
+        self.unmapped.is_empty()
+            && self.discarding.is_empty()
+            && self.replicas.values().any(|hosted| hosted.replica.is_rebuilt())
+            && self.replicas.iter().all(|(&host, it)| it.replica.is_rebuilt() || !counts(host))
     }
 
     /// Call this whenever the credentials may have changed.

@@ -216,7 +216,7 @@ impl<'a> Knowledge<'a> {
     }
 
     /// Whether `node` may have had entries that it does not show.
-    fn is_lost(&self, node: NodeId, shown: Shown) -> bool {
+    pub fn is_lost(&self, node: NodeId, shown: Shown) -> bool {
         let Assignment { machines, settled, .. } = self.assignment;
         let is_spread = || machines.may_be_apart(self.known.nodes.iter().copied());
         match shown {
@@ -251,6 +251,18 @@ impl<'a> Knowledge<'a> {
             _ => shown == Shown::Current,
         };
         self.others.iter().all(is_sound) || !rules::SkipNeedsSoundDisks.kept()
+    }
+
+    /// Whether the others would know if the `joiner` had ever started, and can serve without it (`skipping`).
+    pub fn can_do_without_joiner(&self, joiner: NodeId) -> bool {
+        let followers = || self.replicas().filter(|&(node, _)| node != joiner);
+        self.assignment.has_newcomers
+            && self.assignment.tells_footing()
+            && self.credentials.is_unrivalled
+            && self.assignment.machines.are_apart(&Vec::from_iter(followers().map(|it| it.0)))
+            && followers()
+                .all(|it| matches!(it.1, Shown::Blank | Shown::Unchecked | Shown::Current))
+            && followers().any(|it| it.1 != Shown::Blank)
     }
 
     /// The nodes of the newest configurations, this one included if it is among them.

@@ -96,6 +96,7 @@ impl Assignment {
         if is_rebuilding && self.tells_footing() {
             known_replicas.footing = Footing::Rebuilding;
         }
+        known_replicas.lacks_seeds = self.tells_of_no_seeds();
         if self.settled.voters.len() == 1 {
             known_replicas.nodes.extend(&self.visited);
         }
@@ -107,12 +108,18 @@ impl Assignment {
         self.format >= Format::V0_4
     }
 
+    /// Whether this node's answers are to say that it has no seed on another machine (`witness`).
+    pub(super) fn tells_of_no_seeds(&self) -> bool {
+        self.format >= Format::V0_4 && !self.witnesses.has_seed_elsewhere()
+    }
+
     /// Where the replicas may be, according to the map and to a replica's `log`.
     pub(super) fn known_with(&self, log: &Log) -> KnownReplicas {
-        let mut known_replicas = log.known_replicas();
+        let is_ahead = log.configuration().order > self.epoch;
+        let mut known_replicas =
+            log.known_replicas(if is_ahead { 2 } else { self.fewest_members() });
         // A host's only replica moves by way of two voters, and no one has been logged out of those.
-        known_replicas.has_pair &=
-            self.replicas.len() > 2 || log.configuration().order > self.epoch;
+        known_replicas.has_pair &= self.replicas.len() > 2 || is_ahead;
         known_replicas.merge((&self.settled).into());
         known_replicas
     }

@@ -142,9 +142,13 @@ pub struct Replica {
     unannounced: BTreeSet<NodeId>,
     /// See `keeping_up`.
     stuck_disks: BTreeSet<NodeId>,
+    /// The node that the host was made for, while no run of it is known.
+    unstarted: Option<NodeId>,
     stops: Stops,
     /// The epoch of the newest map that each node has said is on its disk.
     witness_epochs: BTreeMap<NodeId, u64>,
+    /// The nodes whose last answers said that they have no seed on another machine.
+    unseeded: BTreeSet<NodeId>,
     /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     writer: Writer,
@@ -206,8 +210,10 @@ impl Replica {
             rejoin: Rejoin::new(me, assignment.known_with(&log)),
             unannounced: BTreeSet::new(),
             stuck_disks: BTreeSet::new(),
+            unstarted: None,
             stops: Stops::default(),
             witness_epochs: BTreeMap::new(),
+            unseeded: BTreeSet::new(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
             consensus: Consensus::new(me, stored.ballot, log, sizes.message_bytes),
@@ -263,7 +269,7 @@ impl Replica {
                     && self.peers.confirm(from, question)
                 {
                     self.peers.release(from).into_iter().for_each(|it| self.send(from, it));
-                    self.note_witness_epoch(from, saved_epoch);
+                    self.note_witness(from, saved_epoch, known_replicas.lacks_seeds);
                     self.handle_answer(from, term, end, known_replicas);
                 }
             }
@@ -473,6 +479,7 @@ impl Replica {
         self.announce_runs();
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (mut known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
+        known_replicas.lacks_seeds = self.assignment.tells_of_no_seeds();
         if self.assignment.tells_footing() {
             known_replicas.footing = self.rejoin.footing();
         }

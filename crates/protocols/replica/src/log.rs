@@ -118,12 +118,14 @@ impl Log {
 
     /// Where the replicas may be, according to this log. A snapshot from before the host's first
     /// move has no configuration, so `settled` is then the map's. The entries may hold an earlier
-    /// configuration, which names replicas that have since left.
-    pub fn known_replicas(&self) -> KnownReplicas {
+    /// configuration, which names replicas that have since left. One with only the `fewest` members counts as a pair.
+    pub fn known_replicas(&self, fewest: usize) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
         let later = self.proposed.iter().filter(|proposed| proposed.at > self.settled.at);
         for configuration in later.chain([&self.settled]) {
-            let (since, has_pair) = (self.settled.at, configuration.is_pair());
+            let since = self.settled.at;
+            let has_pair =
+                configuration.voters.len() > 1 && configuration.nodes().count() <= fewest;
             known_replicas.merge(KnownReplicas { since, has_pair, ..configuration.into() });
         }
         known_replicas

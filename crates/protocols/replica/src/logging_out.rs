@@ -19,7 +19,7 @@
 //! any of four voters is three. If only three of five are left, a commit waits for all of them (`second_machine`).
 //!
 //! Each step is one that an ordered move may take too, under the same conditions, so `rejoin` and `skipping` hold
-//! as they are. Only a pair has no third replica to fence an earlier run, and `pairing` has the rule for that.
+//! as they are. But a bare majority has too few disks to fence an earlier run, and `pairing` has the rule for that.
 
 use std::collections::BTreeMap;
 
@@ -63,8 +63,9 @@ impl Replica {
     }
 
     pub(super) fn tick_stops(&mut self) {
-        self.stops.retiring_ticks += usize::from(self.retiring);
-        if !self.has_retiring_member() {
+        if self.retiring {
+            self.stops.retiring_ticks += 1;
+        } else {
             self.stops.recent.values_mut().for_each(|ticks| *ticks += 1);
             self.stops.recent.retain(|_, ticks| *ticks < SHUTDOWN_TICKS);
         }
@@ -155,9 +156,7 @@ impl Replica {
         let second = next.voters.iter().find(|&&node| had_five && self.is_due(node));
         let is_ready = |node| {
             Some(node) == second
-                || followers
-                    .get(node)
-                    .is_none_or(|it| self.is_ready_to_shrink(*node, it.is_well()))
+                || followers.get(node).is_none_or(|it| self.is_ready_to_shrink(*node, it.is_well()))
         };
         // The due member may be all that a second machine has of the host (`second_machine`).
         let Assignment { machines, visited, .. } = &self.assignment;

@@ -51,9 +51,23 @@ impl Replica {
         let is_lost_too = |&node: &NodeId| {
             !matches!(self.rejoin.shown(node), Shown::Nothing | Shown::Unchecked | Shown::Current)
                 && (is_rebuilding || [node, self.me].iter().any(|&it| self.must_have_had_log(it)))
+                && !self.is_either_a_newcomer(node)
         };
         (is_rebuilding || self.consensus.log().is_blank())
             && self.rejoin.nodes_asked().iter().any(is_lost_too)
+    }
+
+    /// Whether this replica or `other` is blank only because it is new. A needless leap would have rule 3
+    /// discard a sound replica. Two may also be blank because their machine's disk has gone back.
+    fn is_either_a_newcomer(&self, other: NodeId) -> bool {
+        let knowledge = self.knowledge();
+        let both = [(self.me, knowledge.own), (other, self.rejoin.shown(other))];
+        let is_new = |(node, shown)| shown == Shown::Blank && !knowledge.is_lost(node, shown);
+        let may_be_old = |(node, shown)| shown == Shown::Blank && self.must_have_had_log(node);
+        self.assignment.tells_footing()
+            && !self.assignment.machines.are_together(self.me, other)
+            && both.into_iter().any(is_new)
+            && !both.into_iter().all(may_be_old)
     }
 
     /// Newcomers start blank, and so do the followers of a new host.

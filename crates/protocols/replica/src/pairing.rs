@@ -29,6 +29,8 @@
 //! C is a voter again only after a briefing, like any newcomer. Meanwhile it can elect no one: its log
 //! lacks the pair, and so ends before the log, or the floor, of A and of B.
 //!
+//! Three that are left of five keep the same rule. Only two other disks know of a replacement, and both may be lost.
+//!
 //! # What it costs
 //!
 //! A survivor that is replaced, or whose machine reboots, has no proof, and waits for an operator's word

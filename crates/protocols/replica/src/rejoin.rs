@@ -231,6 +231,11 @@ impl Rejoin {
         .then_some(silent)
     }
 
+    pub fn has_long_awaited(&self, node: NodeId) -> bool {
+        self.answers.get(&node) == Some(&Answer::Awaited)
+            && self.silent_ticks.get(&node) >= Some(&timing::SKIP_TICKS)
+    }
+
     /// Goes on as if `node` had never been asked.
     pub fn skip(&mut self, node: NodeId) {
         self.answers.remove(&node);
@@ -322,6 +327,7 @@ impl Replica {
             self.peers.unlink(node);
         }
         self.stops.recent.remove(&node);
+        self.unstarted.take_if(|it| *it == node && rules::OnlyUnstartedJoinersAreSkipped.kept());
         self.discount_earlier_run(node);
         self.unannounced.insert(node);
         self.announce_runs();
@@ -358,7 +364,9 @@ impl Replica {
             nodes.extend(self.rejoin.answers.keys());
         }
         nodes.extend(self.unheard_witnesses());
-        if let Some(Hindrance::Witnesses(behind)) = self.hindrance() {
+        if let Some(Hindrance::Witnesses(behind) | Hindrance::NeighboursLackSeeds(behind)) =
+            self.hindrance()
+        {
             nodes.extend(behind);
         }
         for node in nodes {

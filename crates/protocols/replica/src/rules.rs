@@ -71,6 +71,8 @@ tessel_base::rules! {
     OnlyOneIsSkipped,
     /// It skips no one unless the replicas that answer have kept running.
     SkipNeedsSoundDisks,
+    /// The followers of a new host do without its joiner only if none of them knows of a run of that node.
+    OnlyUnstartedJoinersAreSkipped,
     /// Among five, a replica that has heard of a later run tells each peer before it sends it anything else.
     RepliesWaitForRuns,
     /// A leader that hears of a later run from a third node forgets what the earlier one acknowledged.
@@ -123,4 +125,6 @@ tessel_base::rules! {
     /// If a node has the directory's only replica, that host grows only once one of the node's
     /// seeds is a member.
     GrowthNeedsSeeds,
+    /// A host leaves its only machine only once each permanent node there has a seed on another.
+    NeighboursNeedSeeds,
 }

@@ -31,6 +31,13 @@
 //! have caught up, and have run ever since (`admission`). It also waits five seconds for everyone first.
 //! Answers cannot say that before format 0.4, so R then goes by a leader that has kept its quorum meanwhile. That
 //! quorum lacks R, and so has S, or else an X that has joined, and thus has learnt what it forgot.
+//!
+//! # A joiner that has never started
+//!
+//! The followers of a joiner's new host may skip the joiner, however few they are. It can have been in no quorum
+//! unless they have all answered it, and each saves its run before it answers. Answers carry the runs, and only one
+//! disk is old. So if no run of the joiner is known once the others have answered, it has never taken part. As with
+//! an override, it is not told of R's run, so that must be unrivalled (`node/overrides.rs`).
 
 use std::collections::BTreeSet;
 
@@ -41,6 +48,11 @@ use super::Replica;
 use crate::rules;
 
 impl Replica {
+    /// Notes that this replica's node knows of no run of the `joiner`, for which its host was made.
+    pub fn note_unstarted(&mut self, joiner: NodeId) {
+        self.unstarted = Some(joiner);
+    }
+
     /// Keeps rule 2. Among three voters there is no need, since the later run will ask this replica.
     pub(super) fn discount_earlier_run(&mut self, node: NodeId) {
         if self.configuration().voters.len() > Replication::Three.count() {
@@ -102,6 +114,13 @@ impl Replica {
         {
             tracing::info!(host = %self.host, node = %silent, "going on without a silent replica");
             self.rejoin.skip(silent);
+        }
+        if let Some(joiner) = self.unstarted
+            && self.rejoin.has_long_awaited(joiner)
+            && self.knowledge().can_do_without_joiner(joiner)
+        {
+            tracing::info!(host = %self.host, node = %joiner, "going on without a joiner");
+            self.rejoin.skip(joiner);
         }
         if self.rejoin.has_skipped() {
             self.join_if_able();

@@ -17,6 +17,9 @@
 //! one machine are treated as one replica, and a node of that machine is not enough of a witness for a move
 //! to another. A machine that has only a majority of the replicas waits for its seeds too, since the other
 //! replicas that it remembers may have been removed, and know no better.
+//!
+//! An old disk may have the host on any of the machine's nodes. So the host leaves only once each of them has
+//! answered that its own seeds name another machine.
 
 use std::collections::BTreeSet;
 
@@ -113,6 +116,10 @@ impl Witnesses {
         self.here.contains(&node)
     }
 
+    pub fn has_seed_elsewhere(&self) -> bool {
+        !self.named.is_subset(&self.here)
+    }
+
     /// Whether `voters` are this node and at most its neighbours, so that no other disk would know if
     /// theirs were old.
     pub fn is_one_disk(&self, voters: &[NodeId]) -> bool {
@@ -182,8 +189,12 @@ impl Replica {
             && self.knowledge().holds_neighbours_back()
     }
 
-    /// Notes that `node` has the map of `epoch` on its disk.
-    pub(super) fn note_witness_epoch(&mut self, node: NodeId, epoch: u64) {
+    /// Notes that `node` has the map of `epoch` on its disk, and whether it lacks a seed on another machine.
+    pub(super) fn note_witness(&mut self, node: NodeId, epoch: u64, lacks_seeds: bool) {
+        match lacks_seeds {
+            true => self.unseeded.insert(node),
+            false => self.unseeded.remove(&node),
+        };
         let newest = self.witness_epochs.entry(node).or_default();
         *newest = epoch.max(*newest);
     }
@@ -212,6 +223,18 @@ impl Replica {
         let lacks_seeds = anchors.as_ref().is_some_and(|anchors| anchors.iter().all(is_waived));
         if lacks_seeds && rules::GrowthNeedsSeeds.kept() {
             return Some(Hindrance::NoSeeds);
+        }
+        let leaves_machine = self.assignment.replicas.iter().any(|&it| !witnesses.is_here(it));
+        let is_unseeded = |node: &NodeId| {
+            witnesses.is_here(*node) && self.unseeded.contains(node) && !is_waived(node)
+        };
+        let unseeded = Vec::from_iter(told.iter().copied().filter(is_unseeded));
+        if anchors.is_some()
+            && leaves_machine
+            && !unseeded.is_empty()
+            && rules::NeighboursNeedSeeds.kept()
+        {
+            return Some(Hindrance::NeighboursLackSeeds(unseeded));
         }
         let is_behind =
             |node: &NodeId| self.witness_epochs.get(node) < Some(&order) && !is_waived(node);

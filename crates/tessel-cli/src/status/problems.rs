@@ -168,7 +168,12 @@ fn lone_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
              for good, see `tessel override --gone {address}`."
         )
     });
-    let is_adrift = replicas().any(|hosted| hosted.replica.hindrance == Some(Hindrance::NoSeeds));
+    let mut all = survey.nodes.values().flatten().flat_map(|report| &report.copies);
+    let is_adrift = replicas().any(|hosted| hosted.replica.hindrance == Some(Hindrance::NoSeeds))
+        || all.any(|hosted| match &hosted.replica.hindrance {
+            Some(Hindrance::NeighboursLackSeeds(nodes)) => nodes.contains(&node),
+            _ => false,
+        });
     unheard.chain(is_adrift.then(|| under_way::ask_for_peers(&survey.map, node))).collect()
 }
 
@@ -222,6 +227,16 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
                  logged out while it was down.{}",
                 listed("node", pair),
                 advice.unwrap_or_default()
+            ))
+        }
+        None if let Some(three @ [_, _, _]) = survey.voters(host)
+            && replicas.len() > three.len()
+            && three.iter().any(|&node| !survey.takes_part(host, node)) =>
+        {
+            Some(format!(
+                "Host {host} is not served: it needs all of {}, since its other replicas were \
+                 logged out while they were down.",
+                listed("node", three)
             ))
         }
         None => {

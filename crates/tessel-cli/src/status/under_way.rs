@@ -69,6 +69,9 @@ fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> Strin
         (Some(Some(Hindrance::NoSeeds)), ..) => {
             "it waits for its node to be restarted with --peers".to_owned()
         }
+        (Some(Some(Hindrance::NeighboursLackSeeds(nodes))), ..) => {
+            format!("it waits for {} to be restarted with --peers", listed("node", nodes))
+        }
         (Some(Some(Hindrance::Witnesses(behind))), ..) => format!(
             "it is on one disk, so it waits for {} to hear of this, or else for `tessel override`",
             listed("node", behind)

@@ -138,8 +138,7 @@ fn nor_from_after_the_second_machine_was_declared_gone() {
 }
 
 #[test]
-#[should_panic(expected = "host 2 was served from the old disk")]
-fn known_issue_nor_if_the_only_node_with_the_new_peers_had_no_replica_then() {
+fn nor_if_the_first_node_to_get_the_new_peers_had_no_replica_then() {
     let (mut rig, host) = (Rig::on_machines(&["a"; 4]), HostId(2));
     keep_copies(&mut rig, 4);
     rig.settle();
@@ -148,6 +147,14 @@ fn known_issue_nor_if_the_only_node_with_the_new_peers_had_no_replica_then() {
     let peers = joiners.map(|index| rig.node(index).address()).join(",");
     rig.node_mut(0).set_flag("--peers", &peers);
     restart_after(&mut rig, 1, |_| {});
+    eventually("the other nodes are asked for peers too", || {
+        let said = rig.tessel(&["status"]).output().stdout;
+        let nodes = rig.survey().ok()?.map.hosts[&host].clone();
+        assert!(nodes.iter().all(|node| node.0 <= 4), "host 2 has left its machine");
+        String::from_utf8_lossy(&said).contains("4 to be restarted with --peers").then_some(())
+    });
+    (1..4).for_each(|index| rig.node_mut(index).set_flag("--peers", &peers));
+    restart_after(&mut rig, 4, |_| {});
     eventually("host 2 is on three machines", || {
         let nodes = rig.survey().ok()?.map.hosts[&host].clone();
         joiners.iter().all(|&index| nodes.contains(&rig.node(index).id())).then_some(())
@@ -155,11 +162,11 @@ fn known_issue_nor_if_the_only_node_with_the_new_peers_had_no_replica_then() {
 
     rig.kill_all();
     restart_after(&mut rig, 4, put_back);
-    eventually("host 2 waits for node 1", || {
+    eventually("host 2 waits for the other machines", || {
         let survey = rig.survey().ok()?;
         assert!(survey.leader(host).is_none(), "host 2 was served from the old disk");
-        let waits = Role::Waiting(vec![NodeId(1)]);
-        (survey.replicas(host).filter(|it| it.1.replica.role == waits).count() == 3).then_some(())
+        let waiting = survey.replicas(host).filter(|it| it.1.replica.unheard_seeds.len() == 2);
+        (waiting.count() == 3).then_some(())
     });
 }
 

@@ -122,7 +122,8 @@ async fn no_node_joins_on_loopback_if_a_member_is_on_another_machine() {
     let founder = NodeOptions::new(first.dir.path()).listen(&seed);
     let founder = founder.advertise("elsewhere.invalid:7400").open().await.unwrap();
     let joiner = NodeOptions::new(second.dir.path().join("data")).join(seed.as_str());
-    for joiner in [joiner.clone(), joiner.advertise(second.port.address())] {
+    let unheard = joiner.clone().advertise("joiner.invalid:7400");
+    for joiner in [joiner.clone(), unheard, joiner.advertise(second.port.address())] {
         let error = joiner.enrol().await.unwrap_err().to_string();
         assert!(error.contains("is on loopback"), "{error}");
     }

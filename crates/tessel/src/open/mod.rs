@@ -22,6 +22,8 @@ type Step<T> = Result<T, Box<dyn StdError + Send + Sync>>;
 
 /// How long a restart waits to hear which cluster its seeds are in. It does not need them.
 const SEED_CHECK: Duration = Duration::from_secs(1);
+/// Where a node that joins listens by default.
+const ANY_PORT: &str = "127.0.0.1:0";
 
 /// How to make this program a node, with its variables in its own process.
 ///
@@ -89,7 +91,7 @@ impl NodeOptions {
     }
 
     /// Accepts workers and other nodes at this `host:port`. Port 0 takes the last run's if it is
-    /// free, and otherwise any. By default a node that joins listens on loopback, and a lone one
+    /// free, and otherwise any. By default a node that joins listens on port 0 of loopback, and a lone one
     /// not at all. A node on loopback cannot join a cluster that has members on other machines.
     ///
     /// A fixed address stands for its node: an emptied folder that joins with it is taken to be the
@@ -180,9 +182,12 @@ impl NodeOptions {
     fn bind(&self, before: Option<&Member>) -> Step<Option<Listener>> {
         let last = before.map(|member| &member.address).filter(|address| !address.is_empty());
         let listen = match (&self.listen, last) {
+            (None, Some(last)) if !self.seeds.is_empty() && last.starts_with("127.0.0.1:") => {
+                ANY_PORT
+            }
             (Some(address), _) | (None, Some(address)) => address,
             (None, None) if self.seeds.is_empty() => return Ok(None),
-            (None, None) => "127.0.0.1:0",
+            (None, None) => ANY_PORT,
         };
         let bind = |address: &str| Listener::bind_with(address, self.insecure);
         let same_port = listen.strip_suffix(":0").zip(last.and_then(|last| last.rsplit_once(':')));

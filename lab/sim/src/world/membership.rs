@@ -3,6 +3,7 @@
 //! An order that the command line would refuse does nothing here: one that leaves too few nodes, or
 //! gives up on a node while a host cannot do without it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessel_base::ConnId;
@@ -237,16 +238,28 @@ impl World {
 
     /// Restarts with seeds each node that asks for some, and fetches the maps that nodes wait for.
     pub(super) fn attend_to_seeds(&mut self) {
+        let mut unseeded = BTreeSet::new();
         for id in self.nodes() {
             let Some(report) = self.node(id).map(|node| node.status()) else { continue };
             let replicas = || report.copies.iter().map(|hosted| &hosted.replica);
             if replicas().any(|hosted| hosted.hindrance == Some(Hindrance::NoSeeds)) {
-                self.restart_with_seeds(id);
+                unseeded.insert(id);
+            }
+            for hindrance in replicas().filter_map(|hosted| hosted.hindrance.as_ref()) {
+                if let Hindrance::NeighboursLackSeeds(nodes) = hindrance {
+                    unseeded.extend(nodes.iter().filter(|&&node| self.lacks_a_seed(node)));
+                }
             }
             if replicas().any(|hosted| !hosted.unheard_seeds.is_empty()) {
                 self.machine(id).seeds.clone().into_iter().for_each(|it| self.fetch_map(id, it));
             }
         }
+        unseeded.into_iter().for_each(|id| self.restart_with_seeds(id));
+    }
+
+    fn lacks_a_seed(&self, id: NodeId) -> bool {
+        let seeds = &self.machines[id.0 as usize - 1].seeds;
+        self.nodes().iter().any(|node| *node != id && !seeds.contains(node))
     }
 
     /// Gives a node the addresses of all the other members that there are now.
@@ -313,7 +326,9 @@ impl World {
     }
 
     pub(super) fn note_pairs(&mut self, host: HostId, records: &[Record]) {
-        let is_pair = |entry| configuration_in(entry).is_some_and(|it| it.is_pair());
+        let majority = || self.map.wanted(host).len() / 2 + 1;
+        let is_pair =
+            |entry| configuration_in(entry).is_some_and(|it| it.nodes().count() <= majority());
         let mut logged = records.iter().flat_map(|record| match record {
             Record::Entries(entries) => &entries[..],
             _ => &[],

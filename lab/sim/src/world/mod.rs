@@ -103,7 +103,7 @@ pub struct World {
     ordered: bool,
     /// Whether the faults have been ended since the last order.
     mended: bool,
-    /// The hosts whose leaders have ever logged a pair.
+    /// The hosts whose leaders have ever logged a pair, or three of five.
     paired: BTreeSet<HostId>,
     /// Whether two folders have ever been in doubt at once: with a machine, or as one was taken back.
     has_lost_two: bool,

@@ -1,13 +1,16 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
-use tessel_sim::Order;
+use tessel_sim::{Order, rules};
+use tessel_wire::worker::Request;
 
 use super::*;
+
+const JOINER: NodeId = NodeId(4);
+const NEW: HostId = HostId(4);
 
 /// The joiner's host has followers on A and B. Neither has been sent its first state when A loses its disk.
 #[test]
 fn one_lost_disk_mends_itself_beside_a_follower_that_has_never_had_a_log() {
-    const NEW: HostId = HostId(4);
     holds(&Hardware::plain(3, 1), |world| {
         let is_for_new_host = |it: &tessel_sim::Packet| {
             matches!(it.message, PeerMessage::Replica(NEW, _)) && it.body().is_some()
@@ -21,6 +24,66 @@ fn one_lost_disk_mends_itself_beside_a_follower_that_has_never_had_a_log() {
         world.hold(move |packet| is_for_new_host(packet) && packet.to == blank);
         world.run_for(ms(2000));
         assert!(!world.needs_consent(lost) && world.leader(NEW).is_some());
+        let replicas = world.node(lost).expect("it is up").status().copies;
+        assert!(replicas.iter().all(|it| it.replica.term.0 < 1000), "it leapt as if two were lost");
         Ok(())
+    });
+}
+
+/// Nothing passes to or from the joiner, except its order to found the followers.
+fn join_unheard(world: &mut World) -> [NodeId; 3] {
+    world.hold(|packet| [packet.from, packet.to].contains(&JOINER));
+    happen(world, [Fault::Order(Order::Join)], 200);
+    world.tell_nodes(&Request::Found(NEW));
+    world.run_for(ms(200));
+    world.map().hosts[&NEW].clone().try_into().expect("it has three replicas")
+}
+
+#[test]
+fn founded_followers_serve_a_new_host_whose_joiner_died_before_it_spoke() {
+    holds(&Hardware::plain(3, 1), |world| {
+        join_unheard(world);
+        world.inflict(Fault::PowerOff(JOINER));
+        world.held().clear();
+        world.run_for(ms(6000));
+        assert!(world.leader(NEW).is_some());
+        Ok(())
+    });
+}
+
+/// The joiner and one follower have a write. That follower goes back to before the joiner spoke.
+#[test]
+fn they_wait_for_a_joiner_that_either_has_heard() {
+    needs(rules::OnlyUnstartedJoinersAreSkipped, &Hardware::plain(3, 1), |world| {
+        let ([_, old, behind], key) = (join_unheard(world), VarId::root(NEW).at(0));
+        world.inflict(Fault::BackUp(old));
+        world.release();
+        world.run_for(ms(1000));
+        regroup(world, &[behind]);
+        attempt(world, JOINER, Set(key), 500);
+        regroup(world, &[JOINER]);
+        happen(world, restart(old, Comeback::OldAnyway), 6500);
+        attempt(world, behind, Read(key), 1000);
+        Ok(())
+    });
+}
+
+/// A has yet to catch up in one host when it is given a replica of a new one, of which its machine has two.
+#[test]
+fn a_new_host_does_not_wait_for_a_seed_that_has_been_removed() {
+    const LATE: HostId = HostId(2);
+    holds(&Hardware { layout: "abca", ..Hardware::plain(3, 1) }, |world| {
+        world.hold(|it| it.to == A && matches!(it.message, PeerMessage::Replica(LATE, _)));
+        world.restart_with_seeds(A);
+        world.run_for(ms(1000));
+        happen(world, [Fault::Kill(C), Fault::Order(Order::GoneAnyway(C))], 1000);
+        happen(world, [Fault::Order(Order::Join)], 1000);
+        assert!(world.map().hosts[&NEW].contains(&A));
+        world.release();
+        world.tell_nodes(&Request::Override { host: LATE, gone: C });
+        world.run_until("A to wait for no seed", |world| {
+            let replicas = world.node(A).expect("it is up").status().copies;
+            replicas.iter().all(|it| it.replica.unheard_seeds.is_empty())
+        })
     });
 }

@@ -80,7 +80,10 @@ fn all_the_others_restart_beside_one_or_two_that_have_long_been_dead() {
             assert_eq!(replica(world, A).voters, rest);
             happen(world, rest.iter().copied().map(Fault::PowerOff), 100);
             world.inflict(Fault::Restart(B, Comeback::Empty));
-            happen(world, rest.iter().map(|&it| Fault::Restart(it, Comeback::Intact)), 2000);
+            happen(world, rest.iter().map(|&it| Fault::Restart(it, Comeback::Intact)), 1000);
+            assert_eq!((world.needs_word(B), world.needs_consent(B)), (dead.len() == 2, false));
+            world.stop_predecessors(B);
+            world.run_for(ms(2000));
             assert!(world.map().hosts.keys().all(|&host| world.leader(host).is_some()));
             write(world, B)?;
             world.inflict(Fault::Restart(E, Comeback::Intact));

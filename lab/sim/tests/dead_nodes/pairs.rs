@@ -89,6 +89,7 @@ fn a_node_restarts_beside_one_that_was_stopped_some_seconds_before() {
             happen(world, [Fault::Isolate(C)], 5500);
             stop(world, node)?;
             world.run_for(ms(2000));
+            assert!(!is_waiting(world, node), "{:?}", [A, B].map(|it| replica(world, it)));
             write(world, node)
         });
     }

@@ -219,21 +219,6 @@ fn founded_followers_serve_a_new_host_whose_home_is_blank() {
     group.converge();
 }
 
-/// The joiner dies after its orders, and before it has answered its followers.
-#[test]
-#[should_panic(expected = "the new host waits for its dead home")]
-fn known_issue_founded_followers_serve_a_new_host_whose_home_is_dead() {
-    let mut group = Group::new(1, vec![Image::default(); 3]);
-    group.crash(A, 0);
-    for member in [B, C] {
-        group.replica(member).found();
-    }
-    group.run(5000);
-    let waits = group.role(B) == Some(Role::Waiting(vec![node(A)]));
-    assert!(!waits, "the new host waits for its dead home");
-    assert!(group.serves(B) || group.serves(C));
-}
-
 #[test]
 fn a_late_order_to_found_loses_nothing() {
     for delay in 0..20 {

@@ -176,8 +176,10 @@ impl Cluster {
         let is_out = |id: &NodeId| !self.voters().contains(id) && !map.has_dismissed(*id);
         let back = map.hosts[&HOST].iter().copied().find(is_out)?;
         (self.running_voters() == self.voters()).then_some(())?;
+        let mut voters = map.hosts[&HOST].clone();
+        voters.retain(|id| *id == back || self.voters().contains(id));
         self.node(back).footing = Some(Footing::Unchecked);
-        self.configure([self.voters(), &[back]].concat());
+        self.configure(voters);
         Some(())
     }
 
@@ -262,7 +264,7 @@ impl Cluster {
         {
             newest = newer;
         }
-        KnownReplicas { has_pair: newest.is_pair(), ..newest.into() }
+        KnownReplicas { has_pair: (2..=self.disks).contains(&newest.voters.len()), ..newest.into() }
     }
 
     /// What the rule says to the restarted node `me`.

@@ -316,3 +316,11 @@ fn it_finds_a_write_that_only_two_of_five_have() {
     let (old, restarts) = (Fate::RolledBack(3), Fate::Restarts);
     assert!(losses.contains(&(steps.into(), vec![old, old, restarts, Fate::Away, Fate::Away])));
 }
+
+#[test]
+fn it_finds_a_retired_folder_that_three_of_five_take_back() {
+    let steps = [Step::Die(4), Step::Die(5), Step::LogOut, Step::Replace(3)];
+    let losses = rules::PairNeedsEndedRuns.broken_in(|| losses(history_of_five(&steps)));
+    let fates = vec![Fate::Empty, Fate::RolledBack(0), Fate::Retired(0), Fate::Away, Fate::Away];
+    assert!(losses.contains(&(steps.into(), fates)));
+}
