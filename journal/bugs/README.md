@@ -31,6 +31,11 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A pair took a retired folder back](pair-takes-a-retired-folder-back.md).
 - [A host resumed by itself after losing most of its folders](lost-majority-resumes-unasked.md).
 - [The separate nodes of a first machine served from an old disk](first-machine-on-an-old-disk.md).
+- [A blank voter elected a retired folder](blank-voter-elects-a-retired-folder.md).
+- [One lost disk needed an operator, beside a follower that never had a log](needless-wait-beside-a-newcomer.md).
+- [A replica that needed an operator said that it was catching up](status-hides-a-wait-for-an-operator.md).
+- [Restarts waited for a member that should have been logged out](restart-waits-for-a-dead-member.md).
+- [A new host waited for a seed that had been removed](new-host-waits-for-a-removed-seed.md).
 - [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
 - [One of two machines confirmed a read by itself](one-machine-confirms-a-read.md).
 - [A clone with the same network addresses passed for a reboot](clone-with-the-same-network-card.md).
@@ -298,7 +303,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [An emptied node with `--join` kept the cluster down](emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](joiner-lost-before-serving.md).
 - [A cluster stopped if a node died just after `tessel init`](init-returns-too-soon.md).
-- [A joiner that dies at once leaves its new host waiting for it](joiner-dies-at-once.md). **Open.**
+- [A joiner that dies at once leaves its new host waiting for it](joiner-dies-at-once.md). **Partly open.**
+- [A program that had joined could not reopen once its port was taken](program-insists-on-a-random-port.md).
 - [A stop by systemd skipped the handover of `--nodes`](sigterm-to-every-process.md).
 - [Growing `--nodes 2` to `--nodes 3` took the cluster down](growing-from-two-siblings.md).
 - [Machines with new addresses never all met](renumbered-machines-never-meet.md).

@@ -12,3 +12,6 @@
 
 **The same mistake elsewhere.** Such a replica also leapt over terms, as after the loss of a machine. A sound follower then took a snapshot for proof that its own log was lost, and was discarded.
 Seed 592 of `--reshape --twins` showed that at `0867e018`, once a blank voter waited. A newcomer now causes no leap, and the same test checks it.
+
+**A wait that was right.** In seeds 4283 and 7001331 of `--pairs --twins`, at `d80e3ce1`, the simulator emptied a disk while a folder that had been taken back was still rebuilding.
+It now counts such a folder as in doubt, as the product does.
