@@ -37,13 +37,11 @@ final class Native {
   private static final MethodHandle NEXT =
       function("next", JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_INT);
 
-  /** This function never blocks, so it may be passed arrays on the Java heap. */
+  /**
+   * This function takes locks and may read files. As a critical one, it would stop every thread.
+   */
   private static final MethodHandle SUBMIT =
-      link(
-          "submit",
-          FunctionDescriptor.of(
-              JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG),
-          Linker.Option.critical(true));
+      function("submit", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG);
 
   private Native() {}
 
@@ -55,16 +53,16 @@ final class Native {
     return checked(call(() -> (long) CLIENT.invokeExact()));
   }
 
-  /** Returns an array that starts with the reply, or null if the pump will deliver it. */
+  /** Returns the reply, or null if the pump will deliver it. */
   static byte[] submit(long client, long token, byte[] request) {
-    byte[] reply = new byte[MIN_BUFFER];
-    MemorySegment from = MemorySegment.ofArray(request);
-    MemorySegment to = MemorySegment.ofArray(reply);
-    long length =
-        call(
-            () ->
-                (long) SUBMIT.invokeExact(client, token, from, from.byteSize(), to, to.byteSize()));
-    return checked(length) == 0 ? null : reply;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment from = arena.allocateFrom(JAVA_BYTE, request);
+      MemorySegment to = arena.allocate(MIN_BUFFER);
+      Downcall submit =
+          () -> (long) SUBMIT.invokeExact(client, token, from, from.byteSize(), to, to.byteSize());
+      long length = checked(call(submit));
+      return length == 0 ? null : to.asSlice(0, length).toArray(JAVA_BYTE);
+    }
   }
 
   /** Makes a request that needs no connection. */
@@ -138,9 +136,9 @@ final class Native {
     return link(name, FunctionDescriptor.of(JAVA_LONG, arguments));
   }
 
-  private static MethodHandle link(String name, FunctionDescriptor type, Linker.Option... options) {
+  private static MethodHandle link(String name, FunctionDescriptor type) {
     MemorySegment address = LIBRARY.find("tessel_" + name).orElseThrow();
-    return Linker.nativeLinker().downcallHandle(address, type, options);
+    return Linker.nativeLinker().downcallHandle(address, type);
   }
 
   private static SymbolLookup open() {
