@@ -4,7 +4,7 @@ use std::error::Error;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -84,6 +84,11 @@ fn describe(key: &KeyPair) -> CertificateParams {
 }
 
 fn save(folder: &Path, files: &[(&str, &str)]) -> Step<()> {
+    Ok(write(folder, files)?.iter().try_for_each(|changed| fs::File::open(changed)?.sync_all())?)
+}
+
+/// Returns what must be flushed to outlast a power cut: the files, and each folder that has gained a name.
+fn write(folder: &Path, files: &[(&str, &str)]) -> Step<Vec<PathBuf>> {
     if folder.exists() {
         return Err("it exists already, and is left as it is".into());
     }
@@ -94,13 +99,19 @@ fn save(folder: &Path, files: &[(&str, &str)]) -> Step<()> {
         let mut file =
             OpenOptions::new().write(true).create_new(true).mode(0o600).open(folder.join(name))?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()?;
     }
-    // A new name outlasts a power cut only once the folder that lists it has been flushed.
-    for changed in folder.ancestors().take(created + 1) {
-        fs::File::open(changed)?.sync_all()?;
-    }
-    Ok(())
+    let folders = folder.ancestors().take(created + 1).map(PathBuf::from);
+    Ok(files.iter().map(|(name, _)| folder.join(name)).chain(folders).collect())
+}
+
+#[test]
+fn every_folder_that_gains_a_name_is_flushed() {
+    let dir = tempfile::tempdir().unwrap();
+    let changed = write(&dir.path().join("certs/node"), &[("key", "")]).unwrap();
+    assert_eq!(
+        changed,
+        ["certs/node/key", "certs/node", "certs", ""].map(|it| dir.path().join(it))
+    );
 }
 
 #[test]
