@@ -366,6 +366,7 @@ fn is_held_up(survey: &Survey, host: HostId) -> bool {
     let holds_up = |&node: &NodeId| {
         let role = survey.replica(host, node).map(|hosted| &hosted.replica.role);
         is_down(survey, node)
+            || survey.map.absent.contains(&node)
             || matches!(role, Some(Role::Waiting(_)))
             || under_way::backlog(survey, host, node).is_some()
     };

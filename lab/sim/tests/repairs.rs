@@ -109,11 +109,28 @@ fn a_node_that_crashes_whenever_it_has_a_replica_is_tried_less_and_less_often() 
             }
             world.run_for(ms(1000));
         }
-        assert_eq!(crashes.chunk_by(|a, b| a + 1 == *b).count(), 3, "{crashes:?}");
+        assert_eq!(crashes.chunk_by(|a, b| a + 1 == *b).count(), 4, "{crashes:?}");
         stop(world, ONE)?;
         world.run_for(ms(10_000));
         assert_eq!(world.leader(A.host()), Some(ONE), "a clean restart ends the wait");
         Ok(())
+    });
+}
+
+#[test]
+fn so_is_one_whose_supervisor_is_slow_to_restart_it() {
+    tell(|world| {
+        let mut crashes = 0;
+        for _ in 0..60 {
+            if world.map().replicas_on(ONE).next().is_some() {
+                world.inflict(Fault::Kill(ONE));
+                world.inflict_after(ms(15_000), Fault::Restart(ONE, Comeback::Intact));
+                crashes += 1;
+            }
+            world.run_for(ms(20_000));
+        }
+        assert!(crashes <= 20, "it had replicas at {crashes} looks of 60");
+        stop(world, ONE)
     });
 }
 
@@ -166,12 +183,18 @@ fn no_restart_waits_for_a_node_whose_disk_is_stuck() {
 
 #[test]
 fn a_node_whose_disk_is_stuck_stays_out_of_service_until_it_can_write() {
-    for fault in stuck_disks(ONE) {
+    for fault in [Fault::StallDisk(ONE, ms(250_000)), Fault::Fill(ONE, Fullness::Exhausted)] {
         tell(|world| {
             world.inflict(fault.clone());
             world.run_for(ms(25_000));
             let epoch = world.map().epoch;
-            world.run_for(ms(74_000));
+            for _power_cut in 0..20 {
+                for node in [TWO, THREE, NodeId(4)] {
+                    world.inflict(Fault::Kill(node));
+                    world.inflict(Fault::Restart(node, Comeback::Intact));
+                }
+                world.run_for(ms(11_050));
+            }
             assert_eq!((world.map().replicas_on(ONE).count(), world.map().epoch), (0, epoch));
             world.inflict(Fault::Fill(ONE, Fullness::Roomy));
             world.run_until("its host to go home", |world| world.leader(A.host()) == Some(ONE))

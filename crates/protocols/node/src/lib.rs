@@ -240,6 +240,7 @@ impl Node {
             Input::LinkBroken(peer) => self.handle_broken_link(peer, false, now),
             Input::PeerLost(peer) => {
                 self.handle_broken_link(peer, true, now);
+                self.suspects.note_death(peer);
                 self.replicas
                     .values_mut()
                     .for_each(|hosted| hosted.replica.handle_peer_lost(peer, now));

@@ -112,6 +112,10 @@ impl Node {
 
     pub(super) fn answer_roll_call(&mut self, from: NodeId) {
         self.share_unrecorded(from);
+        // A controller that has just started would otherwise take the answer for a recovery.
+        if let Some(report) = self.own_stuck_disk() {
+            self.outbox.send(from, PeerMessage::Placement(report));
+        }
         self.outbox.send(from, PeerMessage::Present(self.saved_epoch, self.arrivals()));
         for report in self.placement_reports() {
             self.outbox.send(from, PeerMessage::Placement(report));
@@ -120,12 +124,7 @@ impl Node {
 
     /// What goes with an answer to a roll call.
     fn placement_reports(&self) -> Vec<placement::Message> {
-        match self.map().formats.in_use >= tessel_wire::Format::V0_3 {
-            true => {
-                self.founded().into_iter().chain([placement::Message::Load(self.load())]).collect()
-            }
-            false => Vec::new(),
-        }
+        self.founded().into_iter().chain([placement::Message::Load(self.load())]).collect()
     }
 
     pub(super) fn handle_present(

@@ -2,7 +2,7 @@
 //!
 //! A node is **unfit** while it is reported as crashing, slow or stuck. It answers the roll, but is replaced
 //! as a silent node is. It may well recover once it has no replicas, and fail again when it gets them back.
-//! So after each relapse it stays out of service for longer, on **probation**. A clean stop ends that, so that
+//! So if it keeps relapsing it stays out of service for ever longer, on **probation**. A clean stop ends that, so that
 //! an operator who has mended the node need not wait.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,16 +26,26 @@ pub struct Reports {
     records: BTreeMap<NodeId, Record>,
 }
 
-/// When a node was last unfit, and how often it had recovered before that.
+/// When a node's last spell of being unfit began and ended, and how many came before it.
 struct Record {
+    began: Time,
     last: Time,
     relapses: u32,
 }
 
 impl Record {
+    /// A broken link may interrupt the reports of one spell. That is no relapse while the spell is young,
+    /// and the first relapse costs nothing.
+    fn extend(&mut self, now: Time) {
+        if now >= (self.last + timing::REPORT_LIFE).max(self.began + timing::SHORT_RUN) {
+            (self.began, self.relapses) = (now, self.relapses + 1);
+        }
+        self.last = now;
+    }
+
     fn end_of_probation(&self) -> Time {
         let length = |earlier: u32| timing::FIRST_PROBATION * (1 << earlier.min(DOUBLINGS));
-        self.last + self.relapses.checked_sub(1).map_or(Duration::ZERO, length)
+        self.last + self.relapses.checked_sub(2).map_or(Duration::ZERO, length)
     }
 }
 
@@ -44,9 +54,8 @@ impl Reports {
         for (node, suspicion) in suspects {
             self.made.entry((node, suspicion)).or_insert((now, now)).1 = now;
             if UNFIT.contains(&suspicion) && self.has_stood(node, suspicion) {
-                let record = self.records.entry(node).or_insert(Record { last: now, relapses: 0 });
-                record.relapses += u32::from(now >= record.last + timing::REPORT_LIFE);
-                record.last = now;
+                let first = Record { began: now, last: now, relapses: 0 };
+                self.records.entry(node).or_insert(first).extend(now);
             }
         }
     }
@@ -104,7 +113,7 @@ impl Reports {
         }
         let is_out = |node: &&NodeId| self.is_unfit(**node) || map.absent.contains(node);
         for replicas in map.hosts.values() {
-            if replicas.iter().filter(is_out).count() > (replicas.len() / 2).max(1) {
+            if replicas.iter().filter(is_out).count() > replicas.len() / 2 {
                 unfit.retain(|node| !replicas.contains(node));
             }
         }

@@ -30,13 +30,30 @@ use crate::timing;
 /// A node is crashing once it has restarted this often in a row, with only short runs in between.
 const RESTARTS: u32 = 4;
 
+/// How often a node has restarted in a row, and when it last did.
+struct Restarts {
+    count: u32,
+    last: Time,
+    /// Whether it soon died again. Its run was then short, however long its supervisor waits.
+    has_died: bool,
+}
+
+impl Restarts {
+    fn is_crashing(&self, now: Time) -> bool {
+        self.count >= RESTARTS && now < self.last + timing::SHORT_RUN
+    }
+
+    fn may_go_on(&self, now: Time) -> bool {
+        now < self.last + if self.has_died { timing::RELAPSE_WITHIN } else { timing::SHORT_RUN }
+    }
+}
+
 /// What a node has itself seen of the others' stops and starts.
 #[derive(Default)]
 pub struct Suspects {
     /// When each node said that it was stopping, unless it has started since.
     stops: BTreeMap<NodeId, Time>,
-    /// How often each node has restarted in a row, and when it last did.
-    restarts: BTreeMap<NodeId, (u32, Time)>,
+    restarts: BTreeMap<NodeId, Restarts>,
     /// The neighbours that could be replaced, and have not answered this node's word that it is stopping.
     unanswered: BTreeSet<NodeId>,
     /// The nodes whose disks are stuck, as the replicas here were last told.
@@ -46,10 +63,15 @@ pub struct Suspects {
 
 impl Suspects {
     pub fn note_restart(&mut self, node: NodeId, now: Time) {
-        let earlier = self.restarts.remove(&node).filter(|&(_, at)| now < at + timing::SHORT_RUN);
+        let earlier = self.restarts.remove(&node).filter(|it| it.may_go_on(now));
         if self.stops.remove(&node).is_none() {
-            self.restarts.insert(node, (earlier.map_or(1, |(count, _)| count + 1), now));
+            let count = earlier.map_or(1, |it| it.count + 1);
+            self.restarts.insert(node, Restarts { count, last: now, has_died: false });
         }
+    }
+
+    pub fn note_death(&mut self, node: NodeId) {
+        self.restarts.entry(node).and_modify(|it| it.has_died = true);
     }
 
     pub fn note_stop(&mut self, node: NodeId, now: Time) {
@@ -113,7 +135,7 @@ impl Node {
             return;
         }
         *next_report = now + timing::REPORT_INTERVAL;
-        restarts.retain(|_, (_, at)| now < *at + timing::SHORT_RUN);
+        restarts.retain(|_, it| it.may_go_on(now));
         let map = self.gateway.map();
         let (absent, directory) = (&map.absent, map.settled(HostId::DIRECTORY).unwrap_or_default());
         if 2 * directory.iter().filter(|node| unanswered.contains(node)).count() > directory.len() {
@@ -126,7 +148,7 @@ impl Node {
         }
         let lost = self.replicas.values().flat_map(|hosted| hosted.replica.silent_replicas());
         let silent = lost.filter(|node| !stops.contains_key(node) && !absent.contains(node));
-        let crashing = restarts.iter().filter(|(_, (count, _))| *count >= RESTARTS);
+        let crashing = restarts.iter().filter(|(_, it)| it.is_crashing(now));
         let mut suspects = BTreeSet::from_iter(silent.map(|node| (node, Suspicion::Silent)));
         suspects.extend(unanswered.iter().map(|&node| (node, Suspicion::DelaysStop)));
         suspects.extend(crashing.map(|(&node, _)| (node, Suspicion::Crashing)));
@@ -141,11 +163,17 @@ impl Node {
         self.share_stuck_disks(now);
     }
 
+    /// This node's report of itself, if its disk is stuck.
+    pub(super) fn own_stuck_disk(&self) -> Option<Message> {
+        (self.disk_watch.is_stuck() && self.map().formats.in_use >= Format::V0_4)
+            .then(|| Message::Suspects(vec![(self.id, Suspicion::Stuck)]))
+    }
+
     /// Reports this node if its disk is stuck, and tells the replicas here whose disks are.
     fn share_stuck_disks(&mut self, now: Time) {
-        if self.disk_watch.is_stuck() && self.map().formats.in_use >= Format::V0_4 {
+        if let Some(report) = self.own_stuck_disk() {
             let hosts = Vec::from_iter(self.replicas.keys().copied().chain([HostId::DIRECTORY]));
-            self.tell_holders(&hosts, &Message::Suspects(vec![(self.id, Suspicion::Stuck)]), now);
+            self.tell_holders(&hosts, &report, now);
         }
         let stuck = BTreeSet::from_iter(self.reports.of(Suspicion::Stuck));
         if !(stuck.is_empty() && self.suspects.stuck_disks.is_empty()) {

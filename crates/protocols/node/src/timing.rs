@@ -16,7 +16,7 @@ pub const REPORT_LIFE: Duration = times(REPORT_INTERVAL, 4);
 pub const ABSENT_AFTER: Duration = times(ROLL_CALL_INTERVAL, 15);
 /// A node that keeps crashing counts as dead until it has run for this long.
 pub const SHORT_RUN: Duration = times(LOST_AFTER, 10);
-/// A node that becomes unfit again within ten minutes then stays out of service for two at first.
+/// A node that twice becomes unfit again within ten minutes then stays out of service for two at first.
 pub const RELAPSE_WITHIN: Duration = times(SHORT_RUN, 60);
 pub const FIRST_PROBATION: Duration = times(SHORT_RUN, 12);
 /// A node is replaced once it has said for this long that its disk is stuck.

@@ -83,15 +83,21 @@ fn unfit_node(survey: &Survey, node: NodeId) -> Option<String> {
         true => format!("Node {node} is out of service until its disk takes writes again."),
         false => format!(
             "Node {node} answers, but is out of service: it was silent, kept crashing or fell far \
-             behind, or its disk was full or hung. It comes back by itself, but after a relapse that \
+             behind, or its disk was full or hung. It comes back by itself, but after relapses that \
              takes minutes. A clean restart ends the wait."
         ),
     })
 }
 
+/// A node whose disk is stuck calls all its replicas stalled. A lack of leaders can stall them too, but
+/// leaves each with entries to apply, and does not keep the node from saving the map.
 fn has_stopped_writing(survey: &Survey, node: NodeId) -> bool {
-    let replicas = survey.report(node).map_or(&[][..], |report| &report.copies);
-    !replicas.is_empty() && replicas.iter().all(|hosted| hosted.replica.stalled)
+    survey.report(node).is_some_and(|report| {
+        let mut replicas = report.copies.iter().map(|hosted| &hosted.replica);
+        replicas.clone().all(|it| it.stalled)
+            && (report.saved_epoch < survey.map.epoch
+                || replicas.any(|it| it.applied_index == it.last_index))
+    })
 }
 
 /// One sentence for all of a node's replicas that are in the same position.
