@@ -33,6 +33,9 @@ machine counts only once it holds a replica for another node, and a joiner [wait
 so no placement on running machines is spread. The hosts could only stop, though they are as safe as they were. To refuse that join would leave them the same replicas,
 and keep out the machine that they need. A host that [grows from one replica](host-keeps-one-replica.md) during an outage is in the same position.
 
+Leaving the third replica on the machine that is down would satisfy the test, and help no one. Every commit needs two machines, so the host would still stop with either
+of the two that run. It would also have two running replicas in place of three, and so stop when any one node restarted.
+
 A joiner's host is also on two machines until it has spread to a drained node. That takes a moment. A joiner calls each drained node that is not yet
 known to be absent, so that one which has been switched off does not count as running. Each that is silent can delay the join by 2 s or more.
 

@@ -30,6 +30,9 @@ limit never overrun. Until it has had the lock, a hostile connection's call look
 whatever the order, some honest call waits for half of them on average, and each must be given time for a body. Only
 knowing who owns a connection would end that, and a process can fork, while an address is shared by honest workers.
 
+Counting all the time that a call has waited behind bodies, and not only their overruns, was tried and withdrawn. It could shorten the wait only by a constant factor, and
+honest crowds paid for it. In the simulator, 120 workers with bodies of 0.1 s made 763 commits in place of 948, and their longest call took 22 s in place of 15.
+
 **What it cost.** An honest worker whose calls queue behind each other for over 8 s sees its
 oldest calls overtaken, and each may lose an attempt after 8 s, 40 s and so on. In a queue where eight bodies have
 overrun, each other body of over 70 ms may lose an attempt or two more. Keys are compared by a hash of seven bits, so a call is

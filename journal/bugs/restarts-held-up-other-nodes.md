@@ -13,8 +13,8 @@ at most. That mends the starts.
 
 **The cost.** A node may hold two questions and two answers from each peer for each host, and not one. No format has changed.
 
-**Still open.** A move waits for as long as the leader hears of a new start during each briefing, which takes a few saves. It ends once the restarts stop. Perhaps only
-the runs of the host's own replicas need begin a briefing again, but the proof in `node/fencing.rs` has not been checked for that.
+**The fix for moves.** Only a later run of one of the host's own nodes begins a briefing again. Any other run can join only after a change of configuration has named
+its node, and that begins one anyway.
 
-**The tests.** `a_node_starts_while_others_restart_faster_than_runs_are_saved` and the expected failure `known_issue_a_move_ends_while_other_nodes_keep_restarting`, in
+**The tests.** `a_node_starts_while_others_restart_faster_than_runs_are_saved` and `a_move_ends_while_other_nodes_keep_restarting`, in
 `lab/sim/tests/twins.rs`.

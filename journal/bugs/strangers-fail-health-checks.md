@@ -13,13 +13,11 @@ that a flood cannot cut short the handshake of `tessel health`. The kernel's bac
 to 256 callers are spared at once: with only 64, a check timed out behind a full backlog.
 
 **What it cost.** With more than 64 callers at once, some are hung up on where they used to wait.
-Strangers on the node's own machine are turned away at only 2,560 a second, so a full backlog
-delays a check by about two seconds, and a larger flood from there can still fail it.
 
-**Open.** A program on the node's machine kept 12,000 connections open or waiting. Five checks then took 1.8 s each, and
-a sixth ran out of its 4 s. A shorter time of grace would cut short honest checks on a busy machine, and to spare only
-callers that have sent something would just make the flood send a byte.
-`known_issue_a_health_check_does_not_wait_for_strangers_on_the_nodes_machine` shows the wait with a smaller flood.
+**A flood from the node's machine.** With 12,000 connections open or waiting, checks took 1.8 s or timed out, since each 256 strangers were spared for 100 ms. The time in
+the kernel's backlog now counts, unless the caller has sent a whole request or a whole first record of TLS. A shorter grace for all would cut short honest checks on a busy machine.
 
-**The tests.** `idle_strangers_do_not_keep_a_health_check_out` and
+**Open.** A local flood that begins real TLS handshakes looks just like honest checks, and is still turned away at 2,560 a second.
+
+**The tests.** `idle_strangers_do_not_keep_a_health_check_out`, `a_stranger_that_has_idled_in_the_backlog_holds_up_no_one_behind_it` and
 `a_visitor_that_does_not_read_its_answer_may_be_turned_away`.
