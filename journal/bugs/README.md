@@ -266,7 +266,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A worker could act for another session](forged-session.md) **(safety)**
 - [A made-up chain of certificates froze a node](long-certificate-chain.md)
 - [One value made `/metrics` exhaust a node's memory](metrics-exhaust-memory.md)
-- [Idle strangers failed a node's health checks](strangers-fail-health-checks.md). Fixed except for a flood from the node's own machine, for which it is **Open.**
+- [Idle strangers failed a node's health checks](strangers-fail-health-checks.md). Fixed except for a flood of TLS handshakes from the node's own machine, for which it is **Open.**
 - [Strangers on the HTTP port took the disk's files](strangers-take-the-last-files.md)
 - [A host accepted an item that no answer could hold](item-too-heavy-to-read.md)
 - [Enrolments at unknown hosts outlived their connection](enrolments-at-unknown-hosts.md)
@@ -362,7 +362,14 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Requests piled up between a node's turns](requests-pile-up-between-turns.md).
 - [A woken crowd on one counter stalled its leader](crowd-on-one-counter.md).
 - [Failovers slow down when each new leader is paused at once](leaders-paused-in-a-row.md). **Open.**
-- [Nodes that kept restarting held up the starts and moves of others](restarts-held-up-other-nodes.md). Starts are fixed, and moves are not. **Open.**
+- [Nodes that kept restarting held up the starts and moves of others](restarts-held-up-other-nodes.md).
+- [A full or hung disk made a neighbour's restart stop their hosts](stuck-disk-stops-a-restart.md).
+- [A node with a full disk or a slow link could not be drained](drain-waits-for-a-laggard.md).
+- [A node that was killed for memory got its replicas back again and again](crashing-node-gets-its-replicas-back.md).
+- [A pair took 45 seconds to replace its dead member](pair-does-not-report-its-dead.md).
+- [New hosts and replicas were placed on nodes that could not take them](new-host-on-a-stopped-node.md).
+- [Two seconds without file descriptors ended a program's node](lack-of-descriptors-ends-a-node.md).
+- [Four pieces of code disagreed with what they use](four-wrong-assumptions.md).
 - [`/ready` passed before a replica had caught up](ready-before-caught-up.md).
 - [Some wakeups still waited for a large entry](wakeups-behind-a-large-entry.md). **Open** after a failover.
 - [A wakeup waits behind a large answer on its worker's connection](wakeup-behind-a-large-answer.md). **Open.**
