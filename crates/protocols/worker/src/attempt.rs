@@ -63,10 +63,17 @@ pub struct Attempt {
     pub forwards: crate::forwards::Forwards,
     /// It is set once the attempt uses a [tree](crate::tree).
     pub trees: Option<Box<crate::tree::Notes>>,
+    /// Whether it splits as few of a tree's pages as it can, because a host had no room for the last attempt.
+    pub is_frugal: bool,
     pub job_use: JobUse,
 }
 
 impl Attempt {
+    /// Whether it has removed an entry from some tree.
+    pub fn has_removed_entries(&self) -> bool {
+        self.trees.as_ref().is_some_and(|notes| notes.has_removed)
+    }
+
     /// A new attempt that has this one's buffers.
     pub fn emptied(&mut self) -> Self {
         Self {

@@ -162,6 +162,10 @@ impl Call {
             }
             Refusal::WrongKind(key) => Error::WrongKind(key),
             Refusal::Overflow(key) => Error::Overflow(key),
+            Refusal::Full(_) if !self.is_frugal && attempt.has_removed_entries() => {
+                self.is_frugal = true;
+                return Ok(Finish::Rerun);
+            }
             Refusal::Full(shortage) => Error::Full(shortage),
         };
         // The body may have made the bad write only because what it read was stale.

@@ -102,6 +102,8 @@ pub struct Call {
     assumes_nothing: bool,
     /// Whether its attempts are to use no remembered [layout](crate::layouts).
     reads_layouts: bool,
+    /// See [`Attempt::is_frugal`].
+    is_frugal: bool,
     /// What the attempt that is being finished has left unchecked.
     unchecked: Unchecked,
     /// See [`Outcome::own_results`].
@@ -187,6 +189,7 @@ impl Worker {
             runs_in_place: false,
             assumes_nothing: false,
             reads_layouts: false,
+            is_frugal: false,
             unchecked: Unchecked::default(),
             own_results: Vec::new(),
             has_stood: false,
@@ -245,6 +248,7 @@ impl Call {
                 if self.reads_layouts {
                     state.attempt.layouts = LayoutUse::Read;
                 }
+                state.attempt.is_frugal = self.is_frugal;
                 Ok(mem::replace(&mut state.last_stamps, mem::take(&mut self.stamps)))
             });
             // A failed prefetch is ignored. If the body still needs those keys, it will ask for

@@ -99,6 +99,7 @@ impl Tx {
             mail.bypassed.iter().for_each(|&leaf| self.unlock_page(state, leaf));
             let attempt = &mut state.attempt;
             let notes = attempt.trees.get_or_insert_default();
+            notes.has_removed |= edits.iter().any(|edit| edit.is_removal);
             notes.edited.extend(edits.into_iter().map(|edit| edit.entry));
             notes.drawn = drawn;
             let encode = |(cell, page): (Key, Option<Arc<Page>>)| {

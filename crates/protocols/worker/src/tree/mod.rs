@@ -43,6 +43,7 @@ pub(crate) struct Notes {
     pub ranges: Vec<RangeRead>,
     /// The entries that it has inserted or removed, in any branch.
     pub edited: FxHashSet<Entry>,
+    pub has_removed: bool,
     /// The pages that it has fetched without relying on them.
     glimpsed: FxHashMap<Key, Value>,
     /// The value that each page was last decoded from or encoded to, with that page.

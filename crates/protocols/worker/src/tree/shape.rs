@@ -11,6 +11,9 @@ use super::page::{Entry, Page, ROOT, Span};
 pub(super) const LEAF_ENTRIES: usize = 48;
 /// The most children of an inner page.
 pub(super) const CHILDREN: usize = 128;
+/// Each cut stores an entry three more times, so a frugal attempt makes none in a page of up to this size.
+/// That is room for the entries of two full inboxes.
+const MAX_UNSPLIT_BYTES: usize = 512 << 10;
 
 impl Page {
     fn capacity(&self) -> usize {
@@ -147,7 +150,8 @@ impl Pass<'_> {
     fn split(&mut self, cell: Key) -> Result<(), Pause> {
         let page = self.firm_page(cell)?;
         let (cuts, is_root) = (page.cuts(), cell.index == ROOT);
-        if cuts.is_empty() {
+        let may_wait = || page.weight_in(&Span::all()) <= MAX_UNSPLIT_BYTES;
+        if cuts.is_empty() || (self.state.attempt.is_frugal && may_wait()) {
             return Ok(());
         }
         let mut free = Vec::new();
