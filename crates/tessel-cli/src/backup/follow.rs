@@ -175,7 +175,7 @@ impl<'a> Follower<'a> {
         let (name, keep_bytes) = (self.head.consumer.clone(), self.limits.keep_bytes);
         if self.head.end.is_none() {
             self.since_base = None;
-            self.tessel.drop_feed(&name).await?;
+            self.tessel.restart_feed(&name, keep_bytes).await?;
         }
         let feed = self
             .tessel

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessel_wire::feed::{self as wire, Lapse, Terms};
-use tessel_wire::{ClusterId, Value};
+use tessel_wire::{ClusterId, Value, limits};
 use tessel_worker::Standing;
 
 use super::Position;
@@ -16,6 +16,9 @@ use crate::{Attempt, Error, Result, TVar, Tessel, Tx};
 
 /// The name of a consumer's variable is this, and then the consumer's own.
 pub(super) const PREFIX: &str = "tessel/feed/";
+
+/// Every count from this on is stored in the same number of bytes, so a full host lets a consumer reopen.
+const FIRST_OPENING: u32 = 1 << 16;
 
 /// Why a consumer cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,7 +67,7 @@ struct Saved {
     /// consumer whose variables seldom change does not fall behind the others' changes.
     quiet_until: Position,
     selection: Digest,
-    /// How many times the consumer has been opened. Only the last opener may save.
+    /// It rises each time that the consumer is opened. Only the last opener may save.
     openings: u32,
 }
 
@@ -126,7 +129,7 @@ impl Bookmark {
                     tessel_feed_position: at,
                     quiet_until: at,
                     selection,
-                    openings: 0,
+                    openings: FIRST_OPENING,
                 })?;
                 tx.register(path, &var).await.map(|()| var)?
             }
@@ -222,6 +225,28 @@ impl Tessel {
                 ended => return ended,
             }
         }
+    }
+
+    /// Has a consumer start from now, as if it had been dropped and made again. It stores nothing new, so it
+    /// works on a full host. It does nothing if there is no such consumer.
+    #[doc(hidden)]
+    pub async fn restart_feed(&self, name: &str, keep_bytes: Option<u64>) -> Result<()> {
+        let path = path_of(name)?;
+        let take = async move |tx: &Tx| {
+            let Some(var) = find(tx, &path).await? else { return Ok(None) };
+            Ok(Some(Bookmark { opening: reopen(tx, &var).await?.openings, var }))
+        };
+        let bookmark = self.atomically(take).await?;
+        self.link().worker.unsubscribe(name).await.map_err(Error::from_core)?;
+        let Some(bookmark) = bookmark else { return Ok(()) };
+        let keep_bytes = keep_bytes.unwrap_or(limits::BACKLOG_BYTES);
+        let start = subscribe(self, name, Terms { keep_bytes, is_temporary: false }).await?;
+        let at = Position::new(self.cluster(), start);
+        let restart = async move |tx: &Tx| {
+            let old = bookmark.read(tx).await?;
+            bookmark.var.write(tx, Saved { tessel_feed_position: at, quiet_until: at, ..old })
+        };
+        self.atomically(restart).await
     }
 
     /// Every consumer of the feed, in the order of their names.
