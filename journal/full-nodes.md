@@ -1,5 +1,8 @@
 # Full disks and full memory
 
+Release 0.4 changed [who refuses](bugs/one-full-disk-refuses-growth.md) and [what counts as growth](bugs/growth-was-estimated.md). It also
+[paces the log](bugs/rewrites-outrun-snapshots.md) and [sheds memory](bugs/memory-limit-was-passed.md).
+
 ## The problem
 
 Three nodes had disks of 400 MiB, and a producer put jobs of 10 kB faster than anyone took them. No put was refused.

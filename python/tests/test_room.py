@@ -1,11 +1,17 @@
 """Nodes whose disks or memory fill up."""
 
+import itertools
 import os
+import re
+import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import pytest
-from conftest import PATIENCE
+from conftest import BUILD, PATIENCE, eventually
 from machines import machines, needs_small_disks
 
 import tessel
@@ -60,3 +66,138 @@ def test_a_failures_reason_counts_as_growth(tmp_path):
         t.atomically(lease.fail, "down", 600)
         t.atomically(jobs.claim, 0.01)
         assert t.atomically(jobs.claim, 600, timeout=PATIENCE).tries == 2
+
+
+@needs_small_disks
+def test_a_majority_with_room_goes_on_growing(tmp_path):
+    with (
+        machines(3, tmp_path, disks_mib={0: 60}) as cluster,
+        tessel.connect(cluster.addresses) as t,
+    ):
+        bag = t.bag(host=1)
+        for _ in range(400):
+            t.atomically(bag.put, bytes(250_000), timeout=PATIENCE)
+        for _ in range(400):
+            t.atomically(bag.take, timeout=PATIENCE)
+        eventually(lambda: cluster.says("healthy"))
+
+
+def peak_mib(node):
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+
+
+def test_snapshots_end_before_they_take_a_node_past_its_memory_limit(tmp_path):
+    with (
+        machines(1, tmp_path, "--memory-limit", "300MiB") as cluster,
+        tessel.connect(cluster.address) as t,
+        ExitStack() as stack,
+    ):
+        pages, snapshots = [t.var(bytes(100_000)) for _ in range(400)], []
+        for _ in range(10):
+            snapshots.append(stack.enter_context(t.snapshot()))
+            for page in pages:
+                t.atomically(page.write, os.urandom(100_000))
+        assert peak_mib(cluster.nodes[0]) <= 300
+        with pytest.raises(tessel.Error, match="ended it"):
+            pages[0].read(snapshots[0])
+
+
+def test_a_follower_catches_up_within_its_memory_limit(tmp_path):
+    with (
+        machines(3, tmp_path, "--memory-limit", "400MiB") as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        bag, pages = t.bag(), [t.var(bytes(200_000)) for _ in range(8)]
+        for _ in range(3):
+            fill(t, bag, *[bytes(10_000)] * 100)
+            time.sleep(1)
+        for how in signal.SIGSTOP, signal.SIGCONT:
+            cluster.nodes[2].process.send_signal(how)
+            rewrite(t, pages, 200_000, times=150)
+        eventually(lambda: has_caught_up(cluster))
+        assert max(map(peak_mib, cluster.nodes)) <= 400
+
+
+def test_scattered_deletions_end_a_shortage_of_memory(tmp_path):
+    def insert(tx, first):
+        for key in range(first, first + 500):
+            entries.insert(tx, key, bytes(1000))
+
+    def has_room():
+        with suppress(tessel.Full):
+            t.atomically(insert, next(firsts))
+            return True
+
+    with (
+        machines(1, tmp_path, "--memory-limit", "200MiB") as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        entries, firsts = t.map(), itertools.count(step=500)
+        for _ in range(3):
+            while has_room():
+                pass
+            time.sleep(1.5)
+        for first in range(0, next(firsts), 500):
+            keys = range(first, first + 500, 2)
+            t.atomically(lambda tx, keys: [entries.remove(tx, it) for it in keys], keys)
+        for _ in range(20):
+            eventually(has_room)
+
+
+def has_caught_up(cluster):
+    hosts = cluster.ask("status")["hosts"]
+    return all(len({it["applied_index"] for it in host["copies"]}) == 1 for host in hosts)
+
+
+@contextmanager
+def full(cluster, t):
+    """Keeps a lone node's disk nearly full, whatever is deleted."""
+    bag = t.bag()
+    cluster.nodes[0].fill_disk(but_mib=15)
+    fill(t, bag, b"x")
+    yield
+    with pytest.raises(tessel.Full):
+        t.atomically(bag.put, b"x")
+
+
+@needs_small_disks
+def test_a_full_host_removes_every_key_of_an_ordered_map(tmp_path):
+    with (
+        machines(1, tmp_path, disks_mib={0: 100}) as cluster,
+        tessel.connect(cluster.address) as t,
+        ThreadPoolExecutor(8) as pool,
+    ):
+        logs = [t.ordered_map() for _ in range(4)]
+        keys = [f"{it:08}".ljust(600, "x") for it in range(500)]
+        entries = list(itertools.product(logs, keys))
+        list(pool.map(lambda it: t.atomically(it[0].insert, it[1], 1), entries))
+        with full(cluster, t):
+            for log, key in entries:
+                t.atomically(log.remove, key)
+        assert [t.atomically(it.len) for it in logs] == [0] * 4
+
+
+@needs_small_disks
+def test_a_continuous_backup_takes_a_new_base_on_a_full_host(tmp_path):
+    folder = tmp_path / "backup"
+    with (
+        machines(1, tmp_path, disks_mib={0: 100}) as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        page = t.var(bytes(200_000))
+        follow = ["backup", "--follow", folder, "--keep", "1MiB", "--address", cluster.address]
+        with subprocess.Popen([BUILD / "tessel", *follow]) as backup, ExitStack() as stack:
+            stack.callback(backup.kill)
+            eventually(lambda: bases_in(folder) == 1)
+            with full(cluster, t):
+                backup.send_signal(signal.SIGSTOP)
+                rewrite(t, [page], 200_000, times=100)
+                backup.send_signal(signal.SIGCONT)
+                eventually(lambda: bases_in(folder) == 2)
+                backup.terminate()
+                assert backup.wait() == 0
+
+
+def bases_in(folder):
+    return len(list(folder.glob("*.base")))

@@ -106,6 +106,7 @@ impl Driver {
             }
             if self.core.is_load_due(time(now)) {
                 self.core.note_headroom(&self.capacity.latest());
+                self.capacity.set_vacated(self.core.vacated_bytes());
             }
             if let Some(took) = self.store.take_flush_time() {
                 self.core.note_flush(took);

@@ -33,7 +33,7 @@ const IDLE: Duration = Duration::from_millis(200);
 /// How soon a request for a snapshot is repeated.
 const REMIND: Duration = Duration::from_millis(200);
 /// How often a batch that waits for snapshots looks again.
-const PACE_REST: Duration = Duration::from_millis(2);
+const PACE_REST: Duration = Duration::from_millis(10);
 /// The pause after a snapshot that did not fit, in which the log has the room to itself.
 const UNSAVED_REST: Duration = Duration::from_millis(500);
 
@@ -71,6 +71,7 @@ impl Drop for Store {
 
 enum Bulk {
     Snapshot(HostId, Box<Snapshot>),
+    Load(HostId),
     Dormant(Arc<Bundle>),
     Digest(HostId, CheckId, Box<State>),
     Litter(Litter),
@@ -177,6 +178,7 @@ impl Store {
                     self.ledger.lock().begin_saving(host);
                     _ = self.snapshots.send(Bulk::Snapshot(host, snapshot));
                 }
+                DiskJob::Load(host) => _ = self.snapshots.send(Bulk::Load(host)),
                 DiskJob::Spill(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
                 DiskJob::Fetch(host, fetch) => _ = self.fetches.send((host, fetch)),
                 DiskJob::Digest(host, check, state) => {
@@ -241,9 +243,13 @@ impl Shared {
         bulk: Sender<Bulk>,
         chores: Sender<Chore>,
     ) -> Result<()> {
-        let (mut batch, mut numbers, mut discarded) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut batch, mut numbers) = (Batch::new(), Vec::new());
         loop {
-            let first = match queue.recv_timeout(IDLE) {
+            let first = match batch.is_empty() {
+                true => queue.recv_timeout(IDLE),
+                false => Ok(Vec::new()),
+            };
+            let first = match first {
                 Ok(appends) => Some(appends),
                 Err(_) => log.settle().map(|()| queue.recv().ok())?,
             };
@@ -259,16 +265,26 @@ impl Shared {
                         self.dir.with_room(|| self.dir.save(RUNS, &runs))?;
                         self.report([DiskEvent::RunsSaved(runs)]);
                     }
+                    // This may free the room that the batch is waiting for, so it goes first.
                     Append::Discard(host) => {
-                        batch.push((host, vec![Record::Restart(Point::default())]));
-                        discarded.push(host);
+                        let own = batch.extract_if(.., |it| it.0 == host).flat_map(|it| it.1);
+                        let ballots = own.filter(|it| matches!(it, Record::Ballot(_)));
+                        let records = ballots.chain([Record::Restart(Point::default())]).collect();
+                        log.append(&vec![(host, records)])?;
+                        let own = numbers.extract_if(.., |it| it.0 == host);
+                        self.report(own.map(|(_, number)| DiskEvent::Flushed(host, number)));
+                        _ = bulk.send(Bulk::Discard(host));
                     }
                 }
             }
             if batch.is_empty() {
+                pacer.end_wait();
                 continue;
             }
-            self.await_snapshots(&batch, &mut pacer, &mut log, &chores)?;
+            if self.dir.waits_for_room() && !pacer.admits(&batch) {
+                self.await_snapshots(batch[0].0, &mut log, &chores)?;
+                continue;
+            }
             let began = Instant::now();
             let needs_maintenance = log.append(&batch)?;
             let took = began.elapsed();
@@ -276,35 +292,25 @@ impl Shared {
             self.report(numbers.drain(..).map(|(host, number)| DiskEvent::Flushed(host, number)));
             self.flushes.lock().expect("recording does not panic").record(took.as_micros() as u64);
             batch.clear();
-            discarded.drain(..).for_each(|host| _ = bulk.send(Bulk::Discard(host)));
+            pacer.end_wait();
             if needs_maintenance {
                 _ = chores.send(Chore::Look);
             }
         }
     }
 
-    /// Waits until the pacer admits a batch, and meanwhile asks for all that would shorten the log.
+    /// Asks for all that would shorten the log, while a batch of this host waits, and then rests.
     fn await_snapshots(
         &self,
-        batch: &Batch,
-        pacer: &mut Pacer,
+        host: HostId,
         log: &mut Appender,
         chores: &Sender<Chore>,
     ) -> Result<()> {
-        let began = Instant::now();
-        let mut ask_at = began;
-        while !pacer.admits(batch, began.elapsed())
-            && self.dir.waits_for_room()
-            && !self.has_failed()
-        {
-            if log.leave_full_segment(batch[0].0)? || Instant::now() >= ask_at {
-                ask_at = Instant::now() + REMIND / 10;
-                let laggards = Vec::from_iter(self.ledger.lock().laggards());
-                self.report(laggards.into_iter().map(DiskEvent::WantSnapshot));
-                _ = chores.send(Chore::Look);
-            }
-            thread::sleep(PACE_REST);
-        }
+        log.leave_full_segment(host)?;
+        let laggards = Vec::from_iter(self.ledger.lock().laggards());
+        self.report(laggards.into_iter().map(DiskEvent::WantSnapshot));
+        _ = chores.send(Chore::Look);
+        thread::sleep(PACE_REST);
         Ok(())
     }
 
@@ -320,6 +326,11 @@ impl Shared {
                 Bulk::Digest(host, check, state) => {
                     let digest = self.reading_dormant(|| state.into_digest())?;
                     self.report([DiskEvent::Digested(host, check, digest)]);
+                    continue;
+                }
+                Bulk::Load(host) => {
+                    let (snapshot, _) = snapshot::load(&self.dir, host)?;
+                    self.report([DiskEvent::Loaded(host, snapshot.into())]);
                     continue;
                 }
                 Bulk::Litter(litter) => {

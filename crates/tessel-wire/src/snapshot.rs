@@ -175,8 +175,8 @@ pub enum Failure {
     #[error("its lifetime is over; take another, with a longer one if need be")]
     Expired,
     #[error(
-        "host {0} ended it, as its snapshots kept over {mib} MiB that has since been overwritten; \
-         take another, and read it sooner",
+        "host {0} ended it, as its snapshots kept over {mib} MiB that has since been overwritten, \
+         or more than its node had memory for; take another, and read it sooner",
         mib = crate::limits::SNAPSHOT_BYTES >> 20
     )]
     TooMuchMemory(HostId),

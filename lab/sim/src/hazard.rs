@@ -244,7 +244,8 @@ impl Strike<'_> {
 
     fn fill(&mut self) {
         let [disk, memory] = [Resource::Disk, Resource::Memory].map(Fullness::Short);
-        let (node, fullness) = (self.node, self.dice.pick(&[disk, memory, Fullness::Exhausted]));
+        let kinds = [disk, memory, Fullness::Strained, Fullness::Exhausted];
+        let (node, fullness) = (self.node, self.dice.pick(&kinds));
         self.lasts += self.dice.pick(&[us(0), us(0), ms(3000)]);
         if fullness == Fullness::Exhausted && self.dice.chance(0.5) {
             self.world.inflict_after(self.lasts / 2, Fault::StallDisk(node, self.lasts / 2));

@@ -16,8 +16,8 @@ use std::time::Duration;
 use tessel_base::detector::Detector;
 use tessel_base::{MachineTime, Time};
 use tessel_host::{Leader, Output, Owner, Step};
-use tessel_io::Effect;
 use tessel_io::disk::{DiskEvent, DiskJob, Litter};
+use tessel_io::{Effect, Fullness};
 use tessel_replica::{Lead, Replica};
 use tessel_state::Fetched;
 use tessel_wire::activity::{Awaited, Hot};
@@ -115,10 +115,22 @@ impl HostedReplica {
         self.leader.iter_mut().for_each(|it| it.clocks().advance(time, self.replica.format()));
     }
 
-    /// Has the leader here, and any later one, refuse growth for as long as there is a `shortage`.
-    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+    /// Notes how full this node is. The leader here, and any later one, refuses growth for as long as there is
+    /// a `shortage`.
+    pub fn set_fullness(&mut self, own: Fullness, shortage: Option<Shortage>) {
         self.shortage = shortage;
-        self.leader.iter_mut().for_each(|it| it.participant().room.set_shortage(shortage));
+        self.replica.set_fullness(own);
+        self.tell_leader_of_room();
+        if own == Fullness::Strained {
+            self.images.save_memory();
+        }
+    }
+
+    fn tell_leader_of_room(&mut self) {
+        if let Some(participant) = self.leader.as_mut().map(Leader::participant) {
+            participant.room.set_shortage(self.shortage);
+            participant.throttle.set(self.replica.must_slow_writers());
+        }
     }
 
     pub fn has_leader(&self) -> bool {
@@ -328,7 +340,7 @@ impl HostedReplica {
         let clocks = self.leader.insert(leader).clocks();
         clocks.catch_up(self.replica.agreed_time().unwrap_or(0));
         clocks.advance(self.machine_time, self.replica.format());
-        self.set_shortage(self.shortage);
+        self.tell_leader_of_room();
         true
     }
 }

@@ -30,6 +30,8 @@ pub enum DiskJob {
     /// Replaces the host's snapshot atomically, without holding up appends. One host's snapshots
     /// are saved in order. The entries that a saved snapshot covers need not be kept.
     Snapshot(HostId, Box<Snapshot>),
+    /// Reads the host's snapshot back, after any that were given before have been saved.
+    Load(HostId),
     /// Replaces the node's saved map atomically.
     Map(Arc<ClusterMap>),
     /// Replaces the saved runs atomically, without waiting for the map or for snapshots.
@@ -68,7 +70,7 @@ impl std::fmt::Debug for Litter {
 }
 
 /// The result of a [`DiskJob`], or a request from the disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum DiskEvent {
     /// The host's appends up to this number are durable.
     Flushed(HostId, u64),
@@ -76,6 +78,8 @@ pub enum DiskEvent {
     Saved(HostId, Point),
     /// The disk had no room for the host's snapshot at this point, and still has the one before.
     Unsaved(HostId, Point),
+    /// The host's snapshot has been read back.
+    Loaded(HostId, Box<Snapshot>),
     /// A new snapshot of this host would let the log shrink. The disk repeats this for as long as
     /// it is true.
     WantSnapshot(HostId),
@@ -92,7 +96,7 @@ pub enum DiskEvent {
 }
 
 /// A host's committed state as of a point in its log.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Snapshot {
     /// The last entry that the snapshot includes.
     pub point: Point,

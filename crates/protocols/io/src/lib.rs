@@ -60,7 +60,9 @@ pub enum Fullness {
     Roomy,
     /// It needs the rest of this resource for its own work.
     Short(Resource),
-    /// Its disk has no room even for that, so its replicas are about to stand still.
+    /// It is short of memory, and its own work has taken half of what it had kept for that.
+    Strained,
+    /// Its disk has no room even for its own work, so its replicas are about to stand still.
     Exhausted,
 }
 

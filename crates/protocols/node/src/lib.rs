@@ -427,6 +427,7 @@ impl Node {
             DiskEvent::Flushed(host, _)
             | DiskEvent::Saved(host, _)
             | DiskEvent::Unsaved(host, _)
+            | DiskEvent::Loaded(host, _)
             | DiskEvent::Digested(host, ..)
             | DiskEvent::WantSnapshot(host) => {
                 self.replicas

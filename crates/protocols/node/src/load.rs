@@ -48,6 +48,12 @@ impl Node {
             memory.map(|it| it.spare_bytes() as i64 - it.reserve_bytes as i64);
     }
 
+    /// About how much memory the replicas' variables have given up, and not taken again.
+    pub fn vacated_bytes(&self) -> u64 {
+        let heaps = self.replicas.values().map(|it| it.replica.speculative().state().heap());
+        heaps.map(|heap| heap.vacated_bytes() as u64).sum()
+    }
+
     pub(super) fn measure_load(&mut self, now: Time) {
         if !self.is_load_due(now) {
             return;

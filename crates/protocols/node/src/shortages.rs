@@ -4,6 +4,10 @@
 //! which it shares a host, any of which may come to lead. It repeats that while the shortage lasts,
 //! and the others forget a shortage that is not repeated, as when its node has died.
 //!
+//! A host refuses growth if any of its nodes is short of memory, since that node would be killed. A node whose
+//! disk fills is only left behind. So a shortage of disk counts only if the host cannot commit without the short
+//! nodes. Each repetition has that judged again.
+//!
 //! A node whose disk is [exhausted](Fullness::Exhausted) is past such help, and counts as a failed
 //! node: it lets the others grow without it, and hands over its leads as a slow machine does.
 
@@ -11,9 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_io::Fullness;
+use tessel_wire::NodeId;
 use tessel_wire::capacity::{Resource, Shortage};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{Format, NodeId};
 
 use super::Node;
 use crate::timing;
@@ -60,13 +64,14 @@ impl Node {
         let (here, told) = match *own {
             Fullness::Roomy => (None, None),
             Fullness::Short(resource) => (Some(resource), Some(resource)),
+            Fullness::Strained => (Some(Resource::Memory), Some(Resource::Memory)),
             Fullness::Exhausted => (Some(Resource::Disk), None),
         };
         let map = self.gateway.map();
         if tell_at.is_some_and(|at| at <= now) {
             *tell_at = here.map(|_| now + timing::SHORTAGE_INTERVAL);
             let holders = self.replicas.keys().flat_map(|&host| map.holders(host));
-            let peers = holders.filter(|&it| it != self.id && map.formats.in_use >= Format::V0_3);
+            let peers = holders.filter(|&it| it != self.id);
             for peer in BTreeSet::from_iter(peers) {
                 self.outbox.send(peer, PeerMessage::Shortage(told));
             }
@@ -75,11 +80,12 @@ impl Node {
         *review_at = heard.values().map(|&(_, until)| until).min();
         for (&host, hosted) in self.replicas.iter_mut() {
             let of_peer = |node| Some(Shortage { node, resource: heard.get(&node)?.0 });
-            let own = here.map(|resource| Shortage { node: self.id, resource });
-            hosted.set_shortage(own.or_else(|| map.holders(host).find_map(of_peer)));
-            if here == Some(Resource::Memory) {
-                hosted.replica.save_memory();
-            }
+            let here = here.map(|resource| Shortage { node: self.id, resource });
+            let all = Vec::from_iter(here.into_iter().chain(map.holders(host).filter_map(of_peer)));
+            let goes_on =
+                hosted.replica.can_commit_without(|node| all.iter().any(|it| it.node == node));
+            let counts = |it: &Shortage| it.resource == Resource::Memory || !goes_on;
+            hosted.set_fullness(*own, all.into_iter().find(counts));
         }
     }
 }

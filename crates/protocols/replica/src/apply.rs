@@ -1,4 +1,4 @@
-//! Applying committed entries to the state, and freeing the entries that are no longer needed.
+//! Applying committed entries to the state.
 
 use tessel_wire::VarId;
 use tessel_wire::log::Mutation;
@@ -11,7 +11,9 @@ impl Replica {
     }
 
     pub(super) fn can_apply(&self) -> bool {
-        self.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
+        self.has_backlog()
+            && !self.is_shelved()
+            && !(self.awaits_fetch && self.speculative.awaits_fetch())
     }
 
     /// Applies a bounded amount of the log. A restarted replica has its whole log to apply, and
@@ -47,23 +49,6 @@ impl Replica {
             },
         }
         true
-    }
-
-    /// Frees the entries that are kept only for a follower that is far behind, which then needs a
-    /// snapshot.
-    pub fn save_memory(&mut self) {
-        // A few large entries can each keep a page of the allocator's, of megabytes, from being given back.
-        self.consensus
-            .trim(self.consensus.applied().min(self.oldest_needed()), self.sizes.message_bytes);
-        let most = self.sizes.tail_bytes + self.kept_for_snapshots();
-        self.consensus.trim(self.consensus.applied(), most);
-    }
-
-    pub(super) fn trim_log(&mut self) {
-        let (applied, needed) = (self.consensus.applied(), self.oldest_needed());
-        let most = self.sizes.catch_up_bytes + self.kept_for_snapshots();
-        self.consensus.trim(applied.min(needed), self.sizes.tail_bytes);
-        self.consensus.trim(applied, most);
     }
 }
 

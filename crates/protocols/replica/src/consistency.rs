@@ -273,7 +273,7 @@ impl Replica {
     pub(super) fn hash_if_asked(&mut self) {
         let Some((id, Stage::Awaiting(index))) = self.checker.own else { return };
         let applied = self.consensus.applied();
-        if applied == index && !self.checker.is_hashing {
+        if applied == index && !self.checker.is_hashing && !self.is_shelved() {
             (self.checker.is_hashing, self.checker.hashing_ticks) = (true, 0);
             self.checker.own = Some((id, Stage::Hashing));
             let state = Box::new(self.speculative.settled_state());

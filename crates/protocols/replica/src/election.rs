@@ -134,6 +134,7 @@ impl Replica {
             && self.configuration().names(self.me)
             && !self.consensus.log().is_blank()
             && !self.is_installing()
+            && !self.is_shelved()
             && self.is_flushed()
     }
 

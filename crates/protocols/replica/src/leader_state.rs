@@ -402,11 +402,11 @@ impl Replica {
         self.consensus.forget(node);
     }
 
-    /// The index after which entries must be kept, because some follower that answers still lacks
+    /// The index after which entries must be kept, because some follower that is not lost still lacks
     /// them.
     pub(super) fn oldest_needed(&self) -> u64 {
         let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
-        let present = followers.filter(|(_, follower)| follower.silent_ticks < ABSENCE_TICKS);
+        let present = followers.filter(|(_, follower)| follower.lost_ticks() < ABSENCE_TICKS);
         let needs = present.map(|(&node, _)| {
             let progress = self.consensus.progress(node);
             match progress.sending {

@@ -21,6 +21,7 @@
 //! - `timekeeping` counts the time for which the host has no leader;
 //! - `apply` applies committed entries, and `unpack` reads the mutations in those of another leader;
 //! - `stall` notices a log that has stopped committing, and `lag` a follower that is behind;
+//! - `room` and `shelving` keep the log and the state within a node's memory;
 //! - `writer` logs and saves, and holds back votes and acknowledgements until they are flushed;
 //! - `snapshot_transfer` streams a snapshot to a replica that the `log` in memory no longer reaches.
 //!
@@ -47,8 +48,10 @@ mod pairing;
 mod patience;
 mod peers;
 mod rejoin;
+mod room;
 pub mod rules;
 mod second_machine;
+mod shelving;
 mod skipping;
 mod slowness;
 mod snapshot_transfer;
@@ -84,7 +87,9 @@ use self::logging_out::Stops;
 use self::patience::Patience;
 use self::peers::Peers;
 use self::rejoin::Rejoin;
+use self::room::Memory;
 use self::second_machine::{Rescue, Spread};
+use self::shelving::Shelf;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
@@ -163,6 +168,8 @@ pub struct Replica {
     /// It is `Some` exactly while Raft says that this replica leads.
     leader_state: Option<LeaderState>,
     incoming: Option<Incoming>,
+    memory: Memory,
+    shelf: Shelf,
     /// How many elections in a row this replica has called that chose no leader.
     failed_elections: u32,
     /// For how many ticks a leader or its followers may be silent.
@@ -226,6 +233,8 @@ impl Replica {
             awaits_fetch: false,
             leader_state: None,
             incoming: None,
+            memory: Memory::default(),
+            shelf: Shelf::default(),
             failed_elections: 0,
             timeout_ticks: election::ELECTION_TIMEOUT_TICKS,
             patience: Patience::default(),
@@ -293,6 +302,7 @@ impl Replica {
             DiskEvent::Flushed(_, number) => self.handle_flushed(number),
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::Unsaved(_, point) => self.handle_unsaved(point),
+            DiskEvent::Loaded(_, snapshot) => self.handle_loaded(*snapshot),
             DiskEvent::Digested(_, check, digest) => self.handle_digested(check, digest),
             DiskEvent::WantSnapshot(_) => self.free_old_log(),
             DiskEvent::Fetched(..)
@@ -463,6 +473,7 @@ impl Replica {
         self.skip_if_due();
         self.ask_around();
         self.drop_abandoned_snapshot();
+        self.tick_shelf();
         self.tick_consistency();
         if self.leader_state.is_some() {
             self.tick_as_leader();
@@ -532,6 +543,7 @@ impl Replica {
             Body::TakeOver
                 if self.retiring || !self.may_campaign() || self.consensus.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
+            Body::Append { .. } if self.is_shelved() && self.is_installing() => {}
             // Raft assumes that these messages name an entry that it has, so check that first.
             Body::Heartbeat { commit: index, .. } | Body::Appended { index }
                 if term >= self.term() && index > self.end().index => {}

@@ -79,6 +79,11 @@ impl Log {
         self.base
     }
 
+    /// About how much memory the entries take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn end(&self) -> Point {
         self.entries.back().map_or(self.base, |entry| entry.point)
     }

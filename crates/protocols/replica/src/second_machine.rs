@@ -252,7 +252,7 @@ impl Replica {
 
 impl Spread {
     /// The highest `level` that enough voters have reached. It has no limit if any majority is enough.
-    fn reach(&self, level: impl Fn(NodeId) -> u64) -> u64 {
+    pub(super) fn reach(&self, level: impl Fn(NodeId) -> u64) -> u64 {
         let on_disks = self.disks.map_or(u64::MAX, |disks| {
             let mut levels = Vec::from_iter(self.voters.iter().map(|&(node, _)| level(node)));
             levels.sort_unstable();

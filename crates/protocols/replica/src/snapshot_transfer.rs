@@ -3,7 +3,8 @@
 //! The leader reads from a clone of its state and encodes a chunk only when the window has room, so
 //! commits go on meanwhile. The receiver builds a state beside its own, saves it, and only then
 //! switches to it and restarts its log. It counts the last chunk as received after that, so the
-//! leader's usual resending covers the whole exchange.
+//! leader's usual resending covers the whole exchange. A receiver that has no memory for both states
+//! [shelves](super::shelving) its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
@@ -12,9 +13,10 @@ use tessel_io::disk::Snapshot;
 use tessel_state::{SpeculativeState, State};
 use tessel_wire::log::{Mutation, Point};
 use tessel_wire::replica::{Body, Chunk};
-use tessel_wire::{NodeId, Term, frame};
+use tessel_wire::{Format, NodeId, Term, frame};
 
 use super::consensus::Sending;
+use super::shelving::Shelf;
 use super::{Replica, codec};
 use crate::timing::{LONGEST_RESEND_TICKS, RESEND_TICKS};
 
@@ -61,6 +63,13 @@ impl Outgoing {
         self.cut += 1;
         self.window.push_back(chunk.clone());
         Some(chunk)
+    }
+
+    /// Whether to start again for a receiver that has only so many chunks, and so has dropped some. The pause
+    /// grows with the snapshot, since the next may not fit either.
+    fn is_given_up(&self, chunks: u64) -> bool {
+        self.window.front().is_some_and(|oldest| chunks < oldest.number)
+            && u64::from(self.stalled_ticks) >= u64::from(LONGEST_RESEND_TICKS) + self.cut
     }
 
     /// The chunks to send again at this tick.
@@ -151,6 +160,12 @@ impl Replica {
         else {
             return;
         };
+        if snapshot_transfer.is_given_up(chunks) {
+            return self.forget_follower(from);
+        } else if chunks == 0 && snapshot_transfer.cut > 2 * WINDOW as u64 {
+            // It will be given up, so no entries are kept for it meanwhile.
+            return self.follower(from).into_iter().for_each(|it| it.snapshot_bytes = 0);
+        }
         let (mut installed, unanswered) = (false, snapshot_transfer.window.len());
         while let Some(chunk) = snapshot_transfer.window.pop_front_if(|chunk| chunk.number < chunks)
         {
@@ -205,6 +220,9 @@ impl Replica {
         self.consensus.set_silent_ticks(0);
         let (id, point) = ((self.term(), chunk.stream), chunk.point);
         self.incoming.take_if(|incoming| incoming.id < id);
+        if !self.make_room_for(point) {
+            return;
+        }
         let incoming = self.incoming.get_or_insert_with(|| Incoming {
             leader: from,
             id,
@@ -255,6 +273,16 @@ impl Replica {
         self.incoming.take_if(|incoming| incoming.id.0 < term && incoming.phase != Phase::Saving);
     }
 
+    /// Drops a leader's snapshot that there is no room for, if the leader will notice and send a later one.
+    pub(super) fn give_up_snapshot(&mut self) {
+        let (me, will_notice) = (self.me, self.format() >= Format::V0_4);
+        self.incoming.take_if(|it| will_notice && it.leader != me && it.phase != Phase::Done);
+    }
+
+    pub(super) fn is_receiving_snapshot(&self) -> bool {
+        self.incoming.as_ref().is_some_and(|it| it.point.index > self.end().index)
+    }
+
     /// Whether a snapshot is being installed. The replica does not stand for election meanwhile,
     /// because Raft lets only a follower take a snapshot.
     pub(super) fn is_installing(&self) -> bool {
@@ -279,8 +307,9 @@ impl Replica {
             self.applied_configuration = None;
             self.apply_configuration();
             self.writer.restart(point);
-            self.speculative = SpeculativeState::new(state);
+            (self.shelf, self.speculative) = (Shelf::InMemory, SpeculativeState::new(state));
         }
+        assert!(!self.is_shelved(), "a snapshot that replaces a shelved state is installed");
         if term == self.term() {
             self.tell(leader, Body::Received { stream, chunks });
         }

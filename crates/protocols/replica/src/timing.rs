@@ -62,6 +62,8 @@ pub const RETIRING_TICKS: usize = 80;
 pub const RESCUE_TICKS: usize = 400;
 /// A leader stops keeping entries for a follower that has been silent for this long.
 pub const ABSENCE_TICKS: usize = 60;
+/// A replica loads its shelved state once it has had no leader for 5 seconds, in case it must lead.
+pub const SHELF_TICKS: usize = 100;
 /// How long a successor must have kept up before the first try at transferring the lead to it.
 pub const STEADY_TICKS: u32 = ELECTION_TICKS;
 /// How long the first try at transferring the lead may take. Each later one gets a tick more.

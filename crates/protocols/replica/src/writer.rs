@@ -72,6 +72,11 @@ impl Writer {
         self.held.len() >= HELD_LIMIT
     }
 
+    /// Whether the snapshot on the disk is of the entry at `index`, and no other is on its way.
+    pub fn has_saved(&self, index: u64) -> bool {
+        self.saving == self.saved && self.saved.index == index
+    }
+
     /// Notes that the log continues from the snapshot at `point`, which is saved.
     pub fn restart(&mut self, point: Point) {
         self.records.push(Record::Restart(point));
@@ -191,11 +196,13 @@ impl Replica {
         self.install_if_awaited(point);
     }
 
-    /// A leader's snapshot is tried again. The replica's own is dropped, since a later one may be
-    /// smaller, and the disk goes on asking for one.
+    /// The snapshot is dropped if another will follow, since that may be smaller. Otherwise it is tried again.
     pub(super) fn handle_unsaved(&mut self, point: Point) {
         if self.writer.saving == point {
             self.writer.saving = self.writer.saved;
+            if self.is_installing() {
+                self.give_up_snapshot();
+            }
             self.awaited_snapshot().into_iter().for_each(|snapshot| self.save(snapshot));
         }
     }

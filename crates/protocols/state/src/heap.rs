@@ -65,6 +65,14 @@ pub struct Chores {
     pub freed_bytes: usize,
     /// What has left the heap. It is listed only while some snapshot may be keeping it.
     pub displaced: Option<Vec<Displaced>>,
+    /// About how much smaller the variables in memory are than they once were.
+    vacated_bytes: usize,
+}
+
+impl Chores {
+    fn note_replaced(&mut self, old_bytes: usize, new_bytes: usize) {
+        self.vacated_bytes = (self.vacated_bytes + old_bytes).saturating_sub(new_bytes);
+    }
 }
 
 impl Heap {
@@ -76,6 +84,11 @@ impl Heap {
     /// About how many bytes the variables in memory take.
     pub fn weight(&self) -> usize {
         self.live.weight()
+    }
+
+    /// About how much memory the variables have given up, and not taken again. The allocator may have kept it.
+    pub fn vacated_bytes(&self) -> usize {
+        self.chores.vacated_bytes
     }
 
     /// The arrays, bags, queues and tables that are in memory, in no order.
@@ -245,7 +258,9 @@ impl Heap {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
         let before = Pending::may_change(variable, key.index, cell).then(|| Pending::of(variable));
+        let new_bytes = cell.content.weight();
         variable.make_mut().swap_cell(key.index, cell)?;
+        self.chores.note_replaced(cell.content.weight(), new_bytes);
         let alarms = before.map(|before| (before, Pending::of(variable)));
         let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
         self.references.replace(key.var, variable.counted(&cell.content), new);
@@ -263,7 +278,11 @@ impl Heap {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         variable.items()?;
         let counted = new.as_ref().filter(|value| !value.refs().is_empty()).cloned();
+        let bytes =
+            |item: &Option<Value>| item.as_ref().map_or(0, |it| size_of::<Cell>() + it.weight());
+        let new_bytes = bytes(&new);
         let old = variable.make_mut().set_item(key.index, new);
+        self.chores.note_replaced(bytes(&old), new_bytes);
         let [was, is] = [&old, &counted].map(|item| item.as_ref().map_or(&[][..], Value::refs));
         self.references.replace(key.var, was, is);
         if let (Some(displaced), Some(item)) = (&mut self.chores.displaced, &old) {
@@ -288,6 +307,7 @@ impl Heap {
         let live = self.live.remove(&var).map(Place::Live);
         let place = live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))?;
         self.count(var, &place, false, allowance);
+        self.chores.note_replaced(place.live_weight(), 0);
         self.move_alarms(var, place.pending(), Pending::default());
         if self.has_dying(bag_of(var)) {
             self.references.suspect_cycle(bag_of(var));
@@ -303,6 +323,7 @@ impl Heap {
         let old =
             self.residence(var).ne(&Residence::Gone).then(|| self.take(var, allowance)).flatten();
         self.count(var, &place, true, allowance);
+        self.chores.note_replaced(0, place.live_weight());
         self.references.suspect(var);
         self.move_alarms(var, Pending::default(), place.pending());
         match place {
@@ -409,6 +430,10 @@ impl PartialEq for Heap {
 }
 
 impl Place {
+    fn live_weight(&self) -> usize {
+        if let Self::Live(live) = self { live.variable.weight() } else { 0 }
+    }
+
     fn pending(&self) -> Pending {
         match self {
             Self::Live(live) => Pending::of(&live.variable),

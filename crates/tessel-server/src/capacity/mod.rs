@@ -4,6 +4,7 @@
 mod memory;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -48,13 +49,14 @@ impl Default for Memory {
 /// See the [module](self). The thread ends when this is dropped.
 pub struct Capacity {
     latest: Arc<Mutex<Vec<Headroom>>>,
+    vacated_bytes: Arc<AtomicU64>,
     _stop: mpsc::Sender<()>,
 }
 
 impl Capacity {
     /// The first measurement is made at once, so a node that starts full accepts no growth.
     pub fn watch(disk: DiskGauge, memory: Memory, mailbox: Arc<Mailbox>) -> io::Result<Self> {
-        let latest = Arc::<Mutex<_>>::default();
+        let (latest, vacated_bytes) = (Arc::<Mutex<_>>::default(), Arc::<AtomicU64>::default());
         let mut watcher = Watcher {
             disk,
             memory: MemoryGauge::new(Path::new("/"), memory.limit_bytes),
@@ -63,6 +65,7 @@ impl Capacity {
             full_since: None,
             reported: Fullness::Roomy,
             latest: latest.clone(),
+            vacated_bytes: vacated_bytes.clone(),
             mailbox,
         };
         let (mut pause, (stop, stopped)) = (watcher.look(), mpsc::channel());
@@ -71,7 +74,12 @@ impl Capacity {
                 pause = watcher.look();
             }
         })?;
-        Ok(Self { latest, _stop: stop })
+        Ok(Self { latest, vacated_bytes, _stop: stop })
+    }
+
+    /// Notes how much memory the variables have given up.
+    pub fn set_vacated(&self, bytes: u64) {
+        self.vacated_bytes.store(bytes, Ordering::Relaxed);
     }
 
     pub fn latest(&self) -> Vec<Headroom> {
@@ -87,45 +95,65 @@ struct Watcher {
     full_since: Option<Instant>,
     reported: Fullness,
     latest: Arc<Mutex<Vec<Headroom>>>,
+    vacated_bytes: Arc<AtomicU64>,
     mailbox: Arc<Mailbox>,
+}
+
+#[derive(Clone, Copy)]
+struct MemoryUse {
+    headroom: Headroom,
+    /// The most memory that the node could have.
+    room_bytes: u64,
+    is_strained: bool,
 }
 
 impl Watcher {
     /// Measures, tells the core what it must know, and returns how long to wait before the next look.
     fn look(&mut self) -> Duration {
         let (now, mut memory) = (Instant::now(), self.measure_memory());
-        if memory.is_some_and(|(it, _)| it.is_short()) && self.give_back_at <= now {
+        if memory.is_some_and(|it| it.headroom.is_short()) && self.give_back_at <= now {
             (self.give_back)();
             (self.give_back_at, memory) = (now + LONGEST_PAUSE, self.measure_memory());
         }
-        let disk = self.disk.measure(memory.map_or(u64::MAX, |(_, room)| room));
+        let disk = self.disk.measure(memory.map_or(u64::MAX, |it| it.room_bytes));
         for host in self.disk.snapshots_wanted(disk.is_some_and(Headroom::is_short), now) {
             self.mailbox.post(Mail::Input(Input::Disk(DiskEvent::WantSnapshot(host))));
         }
         let is_full = disk.is_some_and(|disk| disk.free_bytes < LEAST_FREE_BYTES);
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
-        let all = Vec::from_iter(memory.map(|(it, _)| it).into_iter().chain(disk));
+        let all = Vec::from_iter(memory.map(|it| it.headroom).into_iter().chain(disk));
         let spare = all.iter().map(|it| it.spare_bytes()).min().unwrap_or(u64::MAX);
-        self.report(all, now);
+        self.report(all, memory.is_some_and(|it| it.is_strained), now);
         let lasts = Duration::from_secs_f64(spare as f64 / FASTEST_GROWTH_BYTES);
         lasts.clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
     }
 
-    /// Also returns the most memory that the node could have. The reserve includes half of what it
-    /// has now, since whatever changes during a snapshot, a backup or a collection is kept twice.
-    fn measure_memory(&self) -> Option<(Headroom, u64)> {
+    /// The reserve includes half of what the node has now, since whatever changes during a snapshot, a backup or
+    /// a collection is kept twice.
+    fn measure_memory(&self) -> Option<MemoryUse> {
         let rss = system::process_status().rss_bytes;
         let free_bytes = self.memory.free_bytes(rss)?;
         let own = rss.min(MEMORY_PER_STORED_BYTE * self.disk.stored_bytes());
-        let room = free_bytes.saturating_add(own);
-        let reserve_bytes = own / 2 + WORKING_BYTES.min(free_bytes.saturating_add(rss) / 4);
-        Some((Headroom { resource: Resource::Memory, free_bytes, reserve_bytes }, room))
+        let reserve = own / 2 + WORKING_BYTES.min(free_bytes.saturating_add(rss) / 4);
+        // Scattered deletions leave holes that the system does not get back, and that new data may fill. It may
+        // also be of other sizes, so the holes stand in for too little of the reserve to cause a strain.
+        let holes = self.vacated_bytes.load(Ordering::Relaxed).min(reserve / 4);
+        Some(MemoryUse {
+            headroom: Headroom {
+                resource: Resource::Memory,
+                free_bytes,
+                reserve_bytes: reserve - holes,
+            },
+            room_bytes: free_bytes.saturating_add(own),
+            is_strained: free_bytes < reserve / 2,
+        })
     }
 
-    fn report(&mut self, all: Vec<Headroom>, now: Instant) {
+    fn report(&mut self, all: Vec<Headroom>, is_strained: bool, now: Instant) {
         let short = all.iter().find(|it| it.is_short());
         let fullness = match self.full_since {
             Some(since) if now - since >= EXHAUSTED_AFTER => Fullness::Exhausted,
+            _ if is_strained => Fullness::Strained,
             _ => short.map_or(Fullness::Roomy, |it| Fullness::Short(it.resource)),
         };
         *self.latest.lock().expect("nothing panics under this lock") = all;
@@ -133,8 +161,11 @@ impl Watcher {
             return;
         }
         match fullness {
-            Fullness::Roomy => tracing::info!("there is room again, so growth is accepted"),
-            Fullness::Short(it) => tracing::warn!("the {it} is nearly full, so growth is refused"),
+            Fullness::Roomy => tracing::info!("there is room again"),
+            Fullness::Short(it) => tracing::warn!("the {it} is nearly full"),
+            Fullness::Strained => tracing::warn!(
+                "the memory is all but full, so snapshots end and writers are slowed"
+            ),
             Fullness::Exhausted => tracing::warn!("the disk is full, so other nodes take over"),
         }
         self.mailbox.post(Mail::Input(Input::Fullness(fullness)));

@@ -13,7 +13,7 @@
 //! make a later one small enough. They never use the last of the disk, which that snapshot needs.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel_wire::log::Record;
 
@@ -37,17 +37,22 @@ pub struct Pacer {
     limit: Limit,
     /// How much may be logged before the disk is measured again.
     credit_bytes: u64,
-    /// Whether a snapshot has been under way while this batch waited.
-    has_seen_saving: bool,
+    /// Since when the next batch has waited, and whether a snapshot has been under way since then.
+    wait: Option<(Instant, bool)>,
 }
 
 impl Pacer {
     pub fn new(path: PathBuf, ledger: SharedLedger, limit: Limit) -> Self {
-        Self { path, ledger, limit, credit_bytes: 0, has_seen_saving: false }
+        Self { path, ledger, limit, credit_bytes: 0, wait: None }
     }
 
-    /// Whether a batch that has `waited` so long may be logged now.
-    pub fn admits(&mut self, batch: &Batch, waited: Duration) -> bool {
+    /// Notes that no batch is waiting any more.
+    pub fn end_wait(&mut self) {
+        self.wait = None;
+    }
+
+    /// Whether the next batch may be logged now.
+    pub fn admits(&mut self, batch: &Batch) -> bool {
         let bytes = batch::packed_len(batch).next_multiple_of(BLOCK_BYTES as u64);
         if bytes <= self.credit_bytes || !has_data(batch) {
             self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
@@ -65,11 +70,10 @@ impl Pacer {
             progress: ledger.progress(),
         };
         self.credit_bytes = usage.spare_bytes().saturating_sub(bytes).min(CREDIT_BYTES);
-        self.has_seen_saving |= ledger.is_saving();
-        let is_vain = waited >= PATIENCE && !self.has_seen_saving;
-        let admits = usage.admits(bytes, if is_vain { Duration::MAX } else { waited });
-        self.has_seen_saving &= !admits;
-        admits
+        let (since, has_seen_saving) = self.wait.get_or_insert((Instant::now(), false));
+        *has_seen_saving |= ledger.is_saving();
+        let is_vain = since.elapsed() >= PATIENCE && !*has_seen_saving;
+        usage.admits(bytes, if is_vain { Duration::MAX } else { since.elapsed() })
     }
 }
 

@@ -62,6 +62,7 @@ impl Workload {
             DiskEvent::WantSnapshot(_)
             | DiskEvent::Unsaved(..)
             | DiskEvent::Fetched(..)
+            | DiskEvent::Loaded(..)
             | DiskEvent::Digested(..)
             | DiskEvent::Discarded(_)
             | DiskEvent::MapSaved(_)

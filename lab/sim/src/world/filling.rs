@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use tessel_io::disk::DiskEvent;
 use tessel_io::{Fullness, Input};
-use tessel_wire::NodeId;
+use tessel_wire::{HostId, NodeId};
 
-use super::World;
+use super::{Event, World};
+use crate::dice::{ms, us};
 
 /// The pause before a write that found the disk full is tried again.
 pub const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -31,6 +32,14 @@ impl World {
         if fullness != Fullness::Roomy {
             self.feed(node, Input::Fullness(fullness));
         }
+    }
+
+    pub(super) fn load_shelved(&mut self, node: NodeId, host: HostId) {
+        self.probes.hit("shelved state loaded");
+        let snapshot = self.machine(node).disk.durable_state.replicas[&host].snapshot.clone();
+        let event = DiskEvent::Loaded(host, snapshot.expect("a shelved state is saved").into());
+        let takes = self.dice.span(us(200), ms(30));
+        self.after_disk(node, takes, |node, life| Event::Fetched(node, life, event));
     }
 
     /// Ends the saving of the node's oldest snapshot, in one way or the other.

@@ -277,6 +277,7 @@ impl World {
                 self.machine(id).disk.start_save(host, *snapshot, encodes);
                 self.after_disk(id, takes, Event::Saved);
             }
+            Effect::Disk(DiskJob::Load(host)) => self.load_shelved(id, host),
             Effect::Disk(DiskJob::Runs(runs)) => {
                 let takes = self.dice.span(self.hardware.flush / 2, self.hardware.flush * 2);
                 let event = DiskEvent::RunsSaved(runs);

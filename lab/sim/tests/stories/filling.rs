@@ -23,9 +23,13 @@ fn refusal(world: &mut World, bag: Items) -> Verdict<Option<Shortage>> {
 
 #[test]
 fn a_short_leader_or_follower_stops_puts_and_not_takes_until_it_has_room() {
-    for (node, resource) in [(ONE, Resource::Memory), (NodeId(2), Resource::Disk)] {
+    let resources = [Resource::Memory, Resource::Disk].into_iter();
+    for (node, resource) in resources.flat_map(|it| [(ONE, it), (NodeId(2), it)]) {
         tell(|world| {
             let bag = bag_of_one(world)?;
+            if resource == Resource::Disk {
+                world.inflict(Fault::Fill(NodeId(3), Fullness::Short(resource)));
+            }
             world.inflict(Fault::Fill(node, Fullness::Short(resource)));
             for wait in [ms(20), ms(10_000)] {
                 world.run_for(wait);
@@ -41,11 +45,30 @@ fn a_short_leader_or_follower_stops_puts_and_not_takes_until_it_has_room() {
 }
 
 #[test]
+fn a_short_disk_stops_puts_only_once_the_host_needs_its_node() {
+    for (node, is_killed) in [(ONE, true), (NodeId(2), true), (NodeId(2), false)] {
+        tell(|world| {
+            let (bag, resource) = (bag_of_one(world)?, Resource::Disk);
+            world.inflict(Fault::Fill(node, Fullness::Short(resource)));
+            world.run_for(ms(1000));
+            assert_eq!(refusal(world, bag)?, None);
+            world.inflict(match is_killed {
+                true => Fault::Kill(NodeId(3)),
+                false => Fault::Fill(NodeId(3), Fullness::Exhausted),
+            });
+            world.run_for(ms(3000));
+            assert_eq!(refusal(world, bag)?, Some(Shortage { node, resource }));
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_shortage_outlasts_a_leader_and_not_its_own_node() {
     for (killed, is_refused) in [(ONE, true), (NodeId(2), false)] {
         tell(|world| {
             let bag = bag_of_one(world)?;
-            world.inflict(Fault::Fill(NodeId(2), Fullness::Short(Resource::Disk)));
+            world.inflict(Fault::Fill(NodeId(2), Fullness::Short(Resource::Memory)));
             world.run_for(ms(20));
             world.inflict(Fault::Kill(killed));
             assert!(refusal(world, bag)?.is_some());
@@ -77,7 +100,7 @@ fn the_others_go_on_without_a_node_whose_disk_is_exhausted() {
 fn known_issue_a_consumer_stores_its_result_on_another_host_that_is_short() {
     tell(|world| {
         let bag = bag_of_one(world)?;
-        world.inflict(Fault::Fill(ONE, Fullness::Short(Resource::Disk)));
+        world.inflict(Fault::Fill(ONE, Fullness::Short(Resource::Memory)));
         world.run_for(ms(20));
         let call = world.complete(2, [Pop(bag), Set(B)])?;
         let is_refused = matches!(the_call(world, call).end, Some((_, End::Error(Error::Full(_)))));

@@ -76,6 +76,7 @@ impl Participant {
         self.clock.raise(timestamp, step);
         self.record_commit(valid.proposal, step);
         self.room.note_accepted(valid.growth);
+        self.throttle.note_accepted(&valid.proposal.part, step.now);
         timestamp
     }
 

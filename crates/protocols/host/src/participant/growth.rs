@@ -101,7 +101,7 @@ impl Participant {
                 Some(Variable::One(_) | Variable::Timer(_)) => _ = keys.insert(var.head()),
                 Some(collection) => {
                     let bytes = collection.mutations(var).map(|it| frame::encoded_len(&it)).sum();
-                    growth.add(1, (bytes, SMALL_BYTES.max(bytes)));
+                    growth.add(1, (bytes, data_of(bytes)));
                     keys.extract_if(var.head()..=var.at(u64::MAX), |_| true).for_each(drop);
                 }
                 None => {}
@@ -139,7 +139,7 @@ fn size(key: Key, state: &State) -> Option<(usize, usize)> {
     let Some(cell) = variable.cell(key.index) else {
         let item = variable.items()?.items.get(&key.index)?;
         let bytes = frame::encoded_len(&Mutation::Item(key, Some(item.clone())));
-        return Some((bytes, item.weight().max(SMALL_BYTES)));
+        return Some((bytes, data_of(item.weight())));
     };
     let data = match (variable, &cell.content) {
         (_, content) if content.weight() == 0 => 0,
@@ -148,18 +148,23 @@ fn size(key: Key, state: &State) -> Option<(usize, usize)> {
             data_of_job(job)
         }
         (Variable::Timer(_), content) => {
-            content.weight().saturating_sub(Delivery::OVERHEAD_BYTES).max(SMALL_BYTES)
+            data_of(content.weight().saturating_sub(Delivery::OVERHEAD_BYTES))
         }
-        (_, content) => content.weight().max(SMALL_BYTES),
+        (_, content) => data_of(content.weight()),
     };
     Some((frame::encoded_len(&Mutation::Cell(key, cell.clone())), data))
+}
+
+/// The data of a value of this weight, with its index.
+fn data_of(weight: usize) -> usize {
+    weight.max(SMALL_BYTES) + size_of::<u64>()
 }
 
 fn data_of_job(job: Job) -> usize {
     let payload = match job.bytes.len() + size_of_val(job.refs) {
         // Its letter stands for the job.
         0 if matches!(job.stage, Stage::Dead { .. }) => 0,
-        weight => (weight + TRIES_BYTES).max(SMALL_BYTES),
+        weight => data_of(weight + TRIES_BYTES),
     };
     payload + job.id.len() + job.group.len() + job.reason.len().saturating_sub(SMALL_BYTES)
 }

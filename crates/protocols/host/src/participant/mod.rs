@@ -46,6 +46,7 @@ mod reclaim;
 mod recording;
 mod recovery;
 mod settling;
+mod throttle;
 mod timer_clocks;
 mod validate;
 mod vote;
@@ -82,6 +83,7 @@ pub use self::read::{ReadPolicy, passes_unvoted};
 use self::reclaim::Barrier;
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
 pub use self::settling::CutClocks;
+use self::throttle::Throttle;
 pub use self::timer_clocks::TimerClocks;
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
@@ -115,6 +117,7 @@ pub struct Participant {
     outbox: Outbox,
     pause: Pause,
     pub room: Room,
+    pub throttle: Throttle,
     barrier: Barrier,
     dooms: Dooms,
     enrolments: Enrolments,
@@ -155,6 +158,7 @@ impl Participant {
             outbox: Outbox::new(round),
             pause: Pause::default(),
             room: Room::default(),
+            throttle: Throttle::default(),
             barrier: Barrier::default(),
             dooms: Dooms::default(),
             enrolments: Enrolments::default(),

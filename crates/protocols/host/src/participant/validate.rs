@@ -38,7 +38,7 @@ pub enum Objection {
 
 /// Why a part is not accepted now.
 pub enum Obstacle {
-    /// A backup has paused commits.
+    /// A backup has paused commits, or the [throttle](super::throttle) holds this one back.
     Paused,
     Refuse(Refusal),
     /// The part may become valid later. If it cannot wait, it is refused with `Conflict`.
@@ -119,6 +119,9 @@ impl Participant {
             if proposal.id.session != firing::LEADER || rules::FiringWaitsForIntents.kept() {
                 self.check_intents(access, &preview)?;
             }
+        }
+        if self.throttle.holds_back(part, step.now) && proposal.id.session != firing::LEADER {
+            return Err(Obstacle::Paused);
         }
         let growth = self.check_growth(proposal, step)?;
         Ok(Valid { proposal, accesses, growth, votes: commit.votes, as_of: commit.as_of })

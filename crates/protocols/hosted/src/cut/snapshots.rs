@@ -2,7 +2,7 @@
 //!
 //! - An image lasts while some reader has a lease on it. It outlasts a change of leader, and its
 //!   replica too, except for the dormant variables that only the replica's files had.
-//! - The oldest images end once all of them pin too much memory.
+//! - The oldest images end once all of them pin too much memory, or more than the node can spare.
 //! - While an image lasts, each collection here counts as used every variable that the image refers
 //!   to where the live state no longer does. This is Yuasa's deletion barrier. So whatever a reader
 //!   can reach in the images is not reclaimed, as long as the replicas that took them lead. Later leaders
@@ -23,6 +23,8 @@ use super::images::{Images, Stage};
 use super::pinned::Pinned;
 use super::reading;
 use crate::{HostedReplica, timing};
+
+const PINNED_UNDER_STRAIN_BYTES: usize = 4 << 20;
 
 /// What a replica knows of its snapshots, besides their images.
 #[derive(Default)]
@@ -161,7 +163,16 @@ impl Images {
             unread.extend(leases.is_empty().then_some(cut));
         }
         unread.into_iter().for_each(|cut| self.remove(Owner::Snapshot(cut)));
-        while let Some(cut) = self.snapshots.pinned.oldest_if_over(limits::SNAPSHOT_BYTES) {
+        self.evict_down_to(limits::SNAPSHOT_BYTES);
+    }
+
+    /// Ends the images that pin any memory to speak of.
+    pub(crate) fn save_memory(&mut self) {
+        self.evict_down_to(PINNED_UNDER_STRAIN_BYTES);
+    }
+
+    fn evict_down_to(&mut self, bytes: usize) {
+        while let Some(cut) = self.snapshots.pinned.oldest_if_over(bytes) {
             self.remove(Owner::Snapshot(cut));
             self.snapshots.evicted.push_front(cut);
             self.snapshots.evicted.truncate(limits::SNAPSHOTS);

@@ -29,6 +29,8 @@ impl Image {
 pub struct Disk {
     pub image: Image,
     pub stalled: bool,
+    /// Whether no snapshot fits.
+    pub is_full: bool,
     /// How much longer each flush takes than on the other disks.
     pub extra_ms: u64,
     /// How many more appends it finishes, if there is a limit.
@@ -38,6 +40,7 @@ pub struct Disk {
     /// Each is due at its millisecond. The two queues overtake each other.
     appends: VecDeque<(u64, u64, Vec<Record>)>,
     snapshots: VecDeque<(u64, Snapshot)>,
+    is_loading: bool,
 }
 
 impl Disk {
@@ -49,13 +52,14 @@ impl Disk {
             DiskJob::Snapshot(_, snapshot) => {
                 self.snapshots.push_back((now + self.save_ms.unwrap_or(10 * takes), *snapshot))
             }
+            DiskJob::Load(_) => self.is_loading = true,
+            DiskJob::Dispose(_) => {}
             DiskJob::Map(_)
             | DiskJob::Runs(_)
             | DiskJob::Predecessors(_)
             | DiskJob::Spill(_)
             | DiskJob::Fetch(..)
             | DiskJob::Digest(..)
-            | DiskJob::Dispose(_)
             | DiskJob::Discard(_) => {
                 unreachable!("only a node asks for this")
             }
@@ -71,7 +75,13 @@ impl Disk {
             self.image.records.extend(records);
             return Some(DiskEvent::Flushed(HOST, number));
         }
+        if std::mem::take(&mut self.is_loading) {
+            return Some(DiskEvent::Loaded(HOST, self.image.snapshot.clone()?.into()));
+        }
         let (_, snapshot) = self.snapshots.pop_front_if(|job| job.0 <= now)?;
+        if self.is_full {
+            return Some(DiskEvent::Unsaved(HOST, snapshot.point));
+        }
         Some(DiskEvent::Saved(HOST, self.image.snapshot.insert(snapshot).point))
     }
 
@@ -79,7 +89,7 @@ impl Disk {
     pub fn crash(&mut self, lucky: usize) {
         self.image.records.extend(self.appends.drain(..).flat_map(|job| job.2).take(lucky));
         self.snapshots.clear();
-        self.stalled = false;
+        (self.stalled, self.is_loading) = (false, false);
     }
 
     pub fn is_idle(&self) -> bool {

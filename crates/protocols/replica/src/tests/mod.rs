@@ -14,6 +14,7 @@ mod moving;
 mod recoveries;
 mod seeded;
 mod slow_machines;
+mod strained;
 
 /// The home, and its two followers.
 const A: usize = 0;
