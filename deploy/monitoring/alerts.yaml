@@ -122,7 +122,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: 'The {{ $labels.resource }} of {{ $labels.instance }} is nearly full'
-          description: 'Transactions that would store more fail as `Full`. Drain a backlog, or give the node more.'
+          description: 'Transactions that would store more may fail as `Full`. Drain a backlog, or give the node more.'
 
       - alert: TesselConsumerBehind
         expr: tessel_feed_kept_bytes > tessel_feed_limit_bytes / 2 or tessel_feed_lost == 1

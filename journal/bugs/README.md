@@ -64,6 +64,17 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A torn batch came back after a second power cut](torn-batch-comes-back.md), which failed a test now and then.
 - [An older manifest silently shortened the log](older-manifest-shortens-the-log.md).
 
+### Full disks and memory
+
+- [Rewrites outran snapshots, and filled every disk](rewrites-outrun-snapshots.md).
+- [A full host went on growing](growth-was-estimated.md).
+- [Nodes used three times their memory limit](memory-limit-was-passed.md).
+- [One full disk refused growth for a majority with room](one-full-disk-refuses-growth.md).
+- [A full host refused removals from an ordered map](full-host-refuses-removals.md).
+- [A full host stopped a continuous backup](full-host-stops-continuous-backup.md).
+- [A shortage of memory outlasted the deletion of half the data](scattered-deletions-free-no-memory.md).
+- [A consumer cannot store its result on another short host](result-on-another-short-host.md).
+
 ### Handles
 
 - [Closing a connection during a call deleted its handles' variables](close-during-a-call.md).
