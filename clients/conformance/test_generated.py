@@ -135,3 +135,20 @@ def test_an_older_type_keeps_every_field_or_names_one_and_writes_nothing(languag
         else:
             stored["count"] += 1
         assert exact(t.atomically(var.read)) == exact(stored), reply
+
+
+@pytest.mark.parametrize("language", ["python", "typescript"])
+def test_a_take_is_undone_if_the_language_cannot_hold_its_value(language, everyone):
+    (_, drivers), name = everyone, f"undecodable in {language}"
+    value, queue, table = ["map", 1, "one", ["float", "1"], "other"], ["get", "q"], ["get", "m"]
+    make = ["list", ["let", "q", ["new.queue"]], ["let", "m", ["new.map"]]]
+    fill = [["queue.push", queue, 0], ["queue.push", queue, value], ["map.insert", table, 0, value]]
+    drivers["rust"].ask("atomically", ["do", ["name.register", name, ["new.var", make]], *fill, 0])
+    for at, it in enumerate("qm"):
+        found = ["item", ["var.read", ["name.lookup", name]], at]
+        drivers[language].ask("atomically", ["let", it, found])
+    takes = [["queue.pop", queue], ["queue.peek", queue], ["queue.pop", queue]]
+    takes += [["map.remove", table, 0], ["map.insert", table, 0, 0], ["map.get", table, 0]]
+    taken = drivers[language].ask("atomically", ["list", *(["try", it] for it in takes)])
+    assert taken == [0, *["WrongType"] * 5]
+    assert drivers[language].ask("atomically", ["queue.len", queue]) == 1

@@ -45,6 +45,13 @@ def word(draw):
     return Sample(text, text)
 
 
+def code(draw):
+    """Text that has the shape of a day or begins as a time does, but is neither."""
+    day = f"{draw.choice(['', '+', '-'])}{draw.choice([4420, 7495123])}-{draw.randint(13, 15)}-67"
+    text = draw.choice([day, day, f"01:02:03:0{draw.randrange(3)}"])
+    return Sample(text, text)
+
+
 def octets(draw):
     value = bytes(draw.choices([0, 1, 255], k=draw.randrange(4)))
     return Sample(value, value)
@@ -78,7 +85,7 @@ def decimal(draw):
     return Sample(str(value), value)
 
 
-KEYS = [number, word, octets, pair, instant, time_of_day]
+KEYS = [number, word, code, octets, pair, instant, time_of_day]
 NIL = Sample(None, None)
 
 

@@ -1,13 +1,15 @@
 """A call that is interrupted at any moment tells its caller the truth.
 
-Calls take items and count themselves, and are cancelled or run out of time at random moments. The
-outcomes that they report must match the data. Set $TESSEL_SEED for other calls.
+Calls take items and count themselves, or save a feed's position. At random moments they are
+cancelled, run out of time, or have their connection closed. The outcomes that they report must
+match the data. Set $TESSEL_SEED for other calls.
 """
 
 import os
 import random
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -31,40 +33,88 @@ def draw_call(dice: random.Random, timeout: float | None) -> list[Any]:
     return ["do", call, ["list", *(["result", ["get", take[1]]] for take in takes)]]
 
 
-def interrupt_a_call(driver: Driver, dice: random.Random, seconds: float) -> tuple[str, Any]:
-    """Returns how the call ended, and its items if it turns out to have been applied."""
-    is_cancelled = dice.random() < 0.5
-    id, future = driver.start(draw_call(dice, None if is_cancelled else seconds))
-    if is_cancelled:
-        time.sleep(seconds)
-        driver.start(["cancel", id])[1].result(PATIENCE)  # This fails if the call has ended.
-    reply = future.result(PATIENCE)
-    match ending := reply.get("error", "returned"):
-        case "returned":
-            return ending, from_wire(reply["value"])
-        case "InDoubt":
-            return ending, driver.ask("resolved", reply["message"])
-    assert ending == ("Cancelled" if is_cancelled else "Timeout"), reply
-    return ending, None
+class Interrupter:
+    """Keeps its interruptions close to the commit, however fast the machine is."""
+
+    def __init__(self, driver: Driver, address: str) -> None:
+        self.driver, self.address = driver, address
+        self.dice, self.endings, self._span = random.Random(SEED), Counter[str](), 0.002
+
+    def draw_seconds(self) -> float:
+        return self._span * self.dice.uniform(0.01, 1)
+
+    def run(self, call: list[Any], way: str) -> tuple[str, Any]:
+        """Returns how a call ended, with its value or its doubt. `way` is the error to cause."""
+        id, future = self.driver.start(call)
+        if way != "Timeout":
+            time.sleep(self.draw_seconds())
+            order = ["cancel", id] if way == "Cancelled" else ["close"]
+            self.driver.start(order)[1].result(PATIENCE)  # A cancel fails if the call has ended.
+        reply = future.result(PATIENCE)
+        if way == "Closed":
+            self.driver.ask("connect", self.address)
+        ending = reply.get("error", "returned")
+        assert ending in ("returned", "InDoubt", way), reply
+        self.endings[ending] += 1
+        self._span *= 0.8 if ending == "returned" else 1.1
+        return ending, from_wire(reply["value"]) if ending == "returned" else reply["message"]
+
+    def take_items(self, way: str) -> Any:
+        """Returns the items of a call, if it turns out to have been applied."""
+        timeout = self.draw_seconds() if way == "Timeout" else None
+        match self.run(draw_call(self.dice, timeout), way):
+            case "returned", items:
+                return items
+            case "InDoubt", id:
+                return self.driver.ask("resolved", id)
+        return None
+
+
+@pytest.fixture
+def interrupter(language: str, tmp_path: Path) -> Iterator[Interrupter]:
+    with cluster_of(1, tmp_path) as cluster, Driver(language) as driver:
+        driver.ask("connect", cluster.address)
+        yield Interrupter(driver, cluster.address)
 
 
 @pytest.mark.parametrize("language", LANGUAGES)
-def test_interrupted_calls_report_what_they_applied(language: str, tmp_path: Path) -> None:
-    dice, endings, applied, span = random.Random(SEED), Counter[str](), 0, 0.002
-    with cluster_of(1, tmp_path) as cluster, Driver(language) as driver:
-        driver.ask("connect", cluster.address)
-        driver.ask("atomically", ["let", "count", ["new.counter", 0]])
-        for queue in QUEUES:
-            driver.ask("atomically", ["let", queue[1], ["new.queue"]])
-            driver.ask("atomically", ["repeat", CALLS, ["queue.push", queue, ["get", "i"]]])
-        for _ in range(CALLS):
-            ending, items = interrupt_a_call(driver, dice, span * dice.uniform(0.01, 1))
-            endings[ending] += 1
-            # This keeps the interruptions close to the commit, however fast the machine is.
-            span *= 0.8 if ending == "returned" else 1.1
-            assert items in (None, [applied, applied]), ending
-            applied += items is not None
-            data = ["list", ["counter.get", COUNT[1]], *(["queue.len", it] for it in QUEUES)]
-            assert driver.ask("atomically", data) == [applied, *[CALLS - applied] * 2], ending
-    print(endings)
-    assert 0 < endings["returned"] < CALLS
+def test_interrupted_calls_report_what_they_applied(
+    language: str, interrupter: Interrupter
+) -> None:
+    driver, applied = interrupter.driver, 0
+    # Rust cannot close a connection while a call borrows it.
+    ways = ["Timeout", "Cancelled"] * 2 + ["Closed"] * (language != "rust")
+    driver.ask("atomically", ["let", "count", ["new.counter", 0]])
+    for queue in QUEUES:
+        driver.ask("atomically", ["let", queue[1], ["new.queue"]])
+        driver.ask("atomically", ["repeat", CALLS, ["queue.push", queue, ["get", "i"]]])
+    for way in interrupter.dice.choices(ways, k=CALLS):
+        items = interrupter.take_items(way)
+        assert items in (None, [applied, applied]), way
+        applied += items is not None
+        data = ["list", ["counter.get", COUNT[1]], *(["queue.len", it] for it in QUEUES)]
+        assert driver.ask("atomically", data) == [applied, *[CALLS - applied] * 2], way
+    print(interrupter.endings)
+    assert 0 < interrupter.endings["returned"] < CALLS
+
+
+# In Rust, a save can be cut short only by dropping it, which reports nothing.
+@pytest.mark.parametrize("language", [it for it in LANGUAGES if it != "rust"])
+def test_interrupted_saves_report_what_they_applied(
+    language: str, interrupter: Interrupter
+) -> None:
+    driver, count = interrupter.driver, COUNT[1]
+    driver.ask("atomically", ["let", "count", ["new.counter", 0]])
+    driver.ask("feed.open", "feed", "consumer", ["list", count])
+    saved = driver.ask("feed.position", "feed")
+    for number in range(CALLS // 5):
+        driver.ask("atomically", COUNT)
+        assert driver.ask("feed.read", "feed", 1) == [[["set", None, None, number + 1, number]]]
+        position = driver.ask("feed.position", "feed")
+        verb = interrupter.dice.choice(["feed.save", "feed.seek"])
+        ending, id = interrupter.run([verb, "feed", position], "Cancelled")
+        is_applied = driver.ask("resolve", id) if ending == "InDoubt" else ending == "returned"
+        # A saved position cannot go back.
+        assert (driver.ask("try", ["feed.save", "feed", saved]) == "FeedLost") == is_applied, ending
+        driver.ask("feed.seek", "feed", saved := position)
+    print(interrupter.endings)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"reflect"
+	"slices"
 )
 
 const (
@@ -48,15 +49,17 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 	}
 	var chunk []Entry[encoded, encoded]
 	length := firstChunk
+	defer func() { closeHandles(chunk) }()
 	flush := func() {
 		if length, err = m.store(ctx, c, chunk); err == nil {
+			closeHandles(chunk)
 			if loaded, chunk = loaded+len(chunk), chunk[:0]; progress != nil {
 				progress(loaded)
 			}
 		}
 	}
 	for key, value := range entries {
-		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(value).held()}
+		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(homed{keyOf(m.Handle), key, value}).held()}
 		if err := cmp.Or(entry.Key.err, entry.Value.err); err != nil {
 			return loaded, err
 		}
@@ -70,6 +73,15 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 		flush()
 	}
 	return loaded, err
+}
+
+// closeHandles closes the handles that a chunk has [encoded.held].
+func closeHandles(chunk []Entry[encoded, encoded]) {
+	for _, entry := range chunk {
+		for _, h := range slices.Concat(entry.Key.handles, entry.Value.handles) {
+			h.Close()
+		}
+	}
 }
 
 // store stores one chunk of a load, and returns how many entries the next should have.

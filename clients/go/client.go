@@ -91,7 +91,7 @@ func (c *Client) NewHost(ctx context.Context) (host Host, err error) {
 // gets [ErrForgotten] if the process that made the commit has been gone for some minutes.
 func (c *Client) Resolve(ctx context.Context, id string) (committed bool, err error) {
 	err = c.ask(ctx, &committed, "resolve", id)
-	return committed, err
+	return committed, stillInDoubt(id, err)
 }
 
 // Export writes a reference as text, and keeps its variable for life whoever else holds it.

@@ -24,6 +24,12 @@ func (e *exchange) decode(result any) error {
 	if found, ok := result.(*results); ok {
 		return found.decode(e)
 	}
+	if it, ok := result.(entryValue); ok {
+		result = e.inEntry(it.key, it.value)
+	}
+	if it, ok := result.(homed); ok {
+		return e.decodeHomed(it)
+	}
 	if maybe, ok := result.(ifItFits); ok {
 		reply, losses := e.reply, e.losses
 		if e.decode(maybe.pointer) == nil {
@@ -52,11 +58,8 @@ func (e *exchange) decode(result any) error {
 
 func (e *exchange) decodeValue(v reflect.Value) error {
 	code, err := e.decoder.PeekCode()
-	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8 && code != msgpcode.Nil {
-		e.noteForm(v, asList, isArray(code))
-	}
-	if kind := v.Kind(); kind == reflect.Slice || kind == reflect.Map {
-		e.noteForm(v, asNil, code == msgpcode.Nil)
+	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8 && isArray(code) {
+		e.noteForm(v, asList)
 	}
 	switch kind := v.Kind(); {
 	case err != nil:
@@ -65,6 +68,10 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 		if !isNilable(v.Type()) {
 			return fmt.Errorf("found nil in place of a %v", v.Type())
 		}
+		if kind == reflect.Slice || kind == reflect.Map {
+			e.noteForm(v, asNil)
+		}
+		e.noteForm(v, asPresent)
 		v.SetZero()
 		return e.decoder.DecodeNil()
 	case kind == reflect.Pointer:
@@ -275,7 +282,7 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 		return layout.flaw
 	}
 	count, err := e.decoder.DecodeMapLen()
-	fields := layout.fields
+	fields, sightings := layout.fields, e.count
 	found, hasLost := make([]bool, len(fields)), false
 	for left := count; left > 0 && err == nil; left-- {
 		var name string
@@ -309,9 +316,16 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 	}
 	// A zero in place of a field that is not stored would pass for one that was.
 	for i, f := range fields {
-		if !found[i] && !isNilable(v.FieldByIndex(f.index).Type()) {
+		if found[i] || f.name == unknownTag && layout.unknown != nil {
+			continue
+		}
+		if !isNilable(v.FieldByIndex(f.index).Type()) {
 			return fmt.Errorf("found no field %s of a %v; give it its stored name in a `tessel` tag, or make it a pointer if it may be absent", f.name, v.Type())
 		}
+		_ = e.inField(v, f, func(v reflect.Value) error { e.noteForm(v, asMissing); return nil })
+	}
+	if e.count > sightings {
+		e.records = append(e.records, v)
 	}
 	return nil
 }

@@ -282,6 +282,8 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		return e.encoder.EncodeNil()
 	case v.Type() == reflect.TypeFor[fieldOf]():
 		return e.encodeField(v.Interface().(fieldOf), depth)
+	case v.Type() == reflect.TypeFor[homed]():
+		return e.encodeHomed(v.Interface().(homed), depth)
 	case kind == reflect.Bool:
 		return e.encoder.EncodeBool(v.Bool())
 	case v.Type() == reflect.TypeFor[time.Duration]():
@@ -366,7 +368,10 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	if layout.flaw != nil {
 		return fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)
 	}
-	fields := layout.fields
+	outer := e.wanted
+	defer func() { e.wanted = outer }()
+	e.wanted = e.formsFor(v)
+	fields := e.storedFields(v, layout.fields)
 	if layout.isOpaque {
 		return fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
 	}

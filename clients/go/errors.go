@@ -43,6 +43,14 @@ func (e *InDoubtError) Error() string {
 	return "tessel: the transaction may or may not have committed; resolve " + e.ID + " to find out"
 }
 
+// stillInDoubt corrects the error of a resolve that was cut short, which would say that nothing was applied.
+func stillInDoubt(id string, err error) error {
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrClosed) {
+		return &InDoubtError{id}
+	}
+	return err
+}
+
 var errorKinds = map[string]error{
 	"Unreachable": ErrUnreachable, "Closed": ErrClosed, "NotFound": ErrNotFound,
 	"NameTaken": ErrNameTaken, "TooLarge": ErrTooLarge, "BadValue": ErrBadValue,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,8 @@ import (
 type Feed struct {
 	client *Client
 	number uint64
+	// How many times Next has returned transactions. Another goroutine's reply may be on its way.
+	returned atomic.Uint64
 }
 
 // A Position is a place in the feed. Positions sort as text.
@@ -117,12 +120,13 @@ func (f *Feed) Next(ctx context.Context) (transactions []Transaction, err error)
 			}
 		}
 	}
+	f.returned.Add(1)
 	return transactions, nil
 }
 
 // Position returns the place up to which every transaction has been returned.
 func (f *Feed) Position(ctx context.Context) (position Position, err error) {
-	err = f.client.ask(ctx, &position, "feed.position", f.number)
+	err = f.client.ask(ctx, &position, "feed.position", f.number, f.returned.Load())
 	return position, err
 }
 

@@ -1,17 +1,30 @@
 package tessel
 
-import "reflect"
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
 
-// Some Go values stand for two stored ones. A nil slice is usually stored as an empty list, but it is
-// also what nil is read as. So an attempt remembers where it has read the unusual form, and writes
-// that form there. A rewrite then leaves alone what the body did not change.
+// Some Go values stand for several stored ones. A nil slice is usually stored as an empty list, but it is
+// also what nil and a missing field are read as. So this package remembers the unusual forms that it has
+// read, and a rewrite leaves alone what the body did not change. A value is written in the forms of:
+//
+//   - the variable or entry that it replaces, as this process last read it;
+//   - for a struct, an equal one that the attempt has read;
+//   - for the fields of a struct that replaces nothing known, what the attempt has taken from anywhere.
 
 // An unusual form is one that a Go value is stored in only where it has been read from that.
 type unusual int
 
 const (
-	asNil  unusual = iota // A nil slice or map.
-	asList                // Bytes, as a list of numbers.
+	asNil     unusual = iota // A nil slice or map.
+	asList                   // Bytes, as a list of numbers.
+	asMissing                // A nil field, which is left out.
+	asPresent                // A nil field, which is not. This overrides asMissing, for a list that has both.
 )
 
 // A place is a field of a type of struct. The zero place is outside any struct.
@@ -27,32 +40,260 @@ type sighting struct {
 	form   unusual
 }
 
-// noteForm records whether v has been read from the unusual form. The attempt's latest reply decides,
-// and within that, any value in the unusual form.
-func (e *exchange) noteForm(v reflect.Value, form unusual, isSo bool) {
-	if e.sightings == nil {
+// forms are the sightings in one stored value. They do not change once that has been read.
+type forms map[sighting]bool
+
+// A home is a variable, or one entry of a map.
+type home struct {
+	variable packed
+	key      string
+}
+
+// A homed is a value to encode, or a pointer to decode into, with its variable and any key.
+type homed struct {
+	variable   packed
+	key, value any
+}
+
+func (h homed) home() home { return home{h.variable, string(encodeNow(mapKey{h.key}).bytes)} }
+
+// A likeness is a struct, as it would be stored in the usual forms.
+type likeness struct {
+	of    reflect.Type
+	bytes string
+}
+
+func likenessOf(v reflect.Value) likeness {
+	return likeness{v.Type(), string(encodeNow(reflected{v}).bytes)}
+}
+
+// attemptForms are those that one attempt has read.
+type attemptForms struct {
+	sync.Mutex
+	byHome   map[home]forms
+	byRecord map[likeness]forms
+	taken    forms
+}
+
+// rememberedHomes is how many homes with unusual forms the process remembers, at least.
+const rememberedHomes = 100_000
+
+// processForms are those that any attempt has read.
+var processForms struct {
+	sync.Mutex
+	hasAny       atomic.Bool
+	newer, older map[home]forms
+}
+
+func (a *attemptForms) remember(at home, found forms) {
+	a.Lock()
+	a.byHome = with(a.byHome, at, found)
+	a.Unlock()
+
+	p := &processForms
+	p.Lock()
+	defer p.Unlock()
+	delete(p.older, at)
+	if delete(p.newer, at); found == nil {
 		return
 	}
-	it := sighting{e.place, v.Type(), form}
-	if isSo {
-		e.sightings.Store(it, e.token)
-	} else if token, ok := e.sightings.Load(it); ok && token != e.token {
-		e.sightings.Delete(it)
+	if len(p.newer) == rememberedHomes {
+		p.older, p.newer = p.newer, nil
+	}
+	p.newer = with(p.newer, at, found)
+}
+
+func (a *attemptForms) recall(at home) (found forms, isKnown bool) {
+	a.Lock()
+	found, isKnown = a.byHome[at]
+	a.Unlock()
+
+	processForms.Lock()
+	defer processForms.Unlock()
+	for _, all := range []map[home]forms{processForms.newer, processForms.older} {
+		if !isKnown {
+			found, isKnown = all[at]
+		}
+	}
+	return found, isKnown
+}
+
+func with[M ~map[K]V, K comparable, V any](all M, key K, value V) M {
+	if all == nil {
+		all = M{}
+	}
+	all[key] = value
+	return all
+}
+
+// formCoder is the part of an exchange that finds and restores forms. It does nothing outside an attempt.
+type formCoder struct {
+	attempt *attemptForms
+	place   place
+	// The map that a request is about, and its keys if the reply has their positions.
+	table packed
+	keys  []any
+	// What is being written uses these forms.
+	wanted forms
+	// What is being read has these forms so far, in these structs.
+	found   forms
+	count   int
+	records []reflect.Value
+}
+
+// withHomes prepares for a request of an attempt. It gives each value of the request and its reply a home.
+func (c *formCoder) withHomes(a *attemptForms, verb string, result any, arguments []any) (any, []any) {
+	c.attempt = a
+	a.Lock()
+	c.wanted = a.taken
+	a.Unlock()
+	kind, action, _ := strings.Cut(verb, ".")
+	if len(arguments) == 0 || !slices.Contains([]string{"var", "mvar", "copied", "map"}, kind) {
+		return result, arguments
+	}
+	handle, _ := arguments[0].(Handle)
+	variable, last := keyOf(handle), len(arguments)-1
+	var key any
+	if given, ok := arguments[min(1, last)].(mapKey); ok {
+		key = given.key
+	}
+	switch action {
+	case "write", "put", "insert":
+		arguments[last] = homed{variable, key, arguments[last]}
+	case "read", "take", "get", "wait_for", "remove":
+		if result != nil {
+			result = homed{variable, key, result}
+		}
+	case "insert_many":
+		values := slices.Clone(arguments[last].([]any))
+		for i, key := range key.([]any) {
+			values[i] = homed{variable, key, values[i]}
+		}
+		arguments[last] = values
+	case "get_many":
+		c.table, c.keys = variable, key.([]any)
+	case "entries", "page", "range", "range_page", "first", "last":
+		c.table = variable
+	}
+	return result, arguments
+}
+
+// inEntry gives a home to the value of an entry that is being read, once its key has been.
+func (c *formCoder) inEntry(key, value any) any {
+	if c.table == (packed{}) {
+		return value
+	}
+	if c.keys != nil {
+		key = c.keys[*key.(*int)]
+	}
+	return homed{c.table, key, value}
+}
+
+// An entryValue is where the value of an [Entry] is decoded to. Both its parts are pointers.
+type entryValue struct{ key, value any }
+
+func (e *exchange) decodeHomed(it homed) error {
+	table := e.table
+	e.table, e.found, e.count = packed{}, nil, 0 // The value may have entries of its own.
+	err := e.decode(it.value)
+	if e.table = table; err == nil && processForms.hasAny.Load() {
+		e.attempt.remember(it.home(), e.endValue())
+	}
+	return err
+}
+
+// endValue returns the forms of the value that has just been read, and notes them for each of its structs.
+func (c *formCoder) endValue() forms {
+	if c.count == 0 {
+		return nil
+	}
+	for _, v := range c.records {
+		it := likenessOf(v)
+		c.attempt.Lock()
+		c.attempt.byRecord = with(c.attempt.byRecord, it, c.found)
+		c.attempt.Unlock()
+	}
+	c.records = nil
+	return c.found
+}
+
+// endReply follows a request that has succeeded. What it has taken is likely to be changed and stored elsewhere.
+func (c *formCoder) endReply(verb string) {
+	_, action, _ := strings.Cut(verb, ".")
+	if c.endValue() == nil || verb != "chan.read" && !slices.Contains([]string{"take", "pop", "remove"}, action) {
+		return
+	}
+	taken := maps.Clone(c.found)
+	maps.DeleteFunc(taken, func(it sighting, _ bool) bool { return it.within == place{} || it.form == asMissing })
+	c.attempt.Lock()
+	defer c.attempt.Unlock()
+	maps.Copy(taken, c.attempt.taken)
+	c.attempt.taken = taken
+}
+
+func (e *exchange) encodeHomed(it homed, depth int) error {
+	outer := e.wanted
+	defer func() { e.wanted = outer }()
+	if processForms.hasAny.Load() {
+		attempt := e.attempt
+		if attempt == nil {
+			attempt = new(attemptForms) // A load has none.
+		}
+		if found, isKnown := attempt.recall(it.home()); isKnown {
+			e.wanted = found
+		}
+	}
+	return e.encodeValue(reflect.ValueOf(it.value), depth)
+}
+
+// formsFor returns the forms in which to write a struct.
+func (c *formCoder) formsFor(v reflect.Value) forms {
+	if c.attempt == nil || !processForms.hasAny.Load() {
+		return c.wanted
+	}
+	it := likenessOf(v)
+	c.attempt.Lock()
+	defer c.attempt.Unlock()
+	if found, ok := c.attempt.byRecord[it]; ok {
+		return found
+	}
+	return c.wanted
+}
+
+// noteForm records that v is being read from an unusual form.
+func (c *formCoder) noteForm(v reflect.Value, form unusual) {
+	if c.attempt == nil {
+		return
+	}
+	if c.found = with(c.found, sighting{c.place, v.Type(), form}, true); form != asPresent {
+		c.count++
+		processForms.hasAny.Store(true)
 	}
 }
 
 // wasRead reports whether v is to be stored in the unusual form. A key always has one form.
-func (e *exchange) wasRead(v reflect.Value, form unusual) (isSo bool) {
-	if all := e.sightings; all != nil && !e.isInKey {
-		_, isSo = all.Load(sighting{e.place, v.Type(), form})
+func (e *exchange) wasRead(v reflect.Value, form unusual) bool {
+	return e.wanted != nil && !e.isInKey && e.wanted[sighting{e.place, v.Type(), form}]
+}
+
+// storedFields returns the fields of a struct, except those that were missing and are still nil.
+func (e *exchange) storedFields(v reflect.Value, fields []field) []field {
+	if e.wanted == nil {
+		return fields
 	}
-	return isSo
+	return slices.DeleteFunc(slices.Clone(fields), func(f field) (isMissing bool) {
+		_ = e.inField(v, f, func(v reflect.Value) error {
+			isMissing = v.IsZero() && e.wasRead(v, asMissing) && !e.wasRead(v, asPresent)
+			return nil
+		})
+		return isMissing
+	})
 }
 
 // inField encodes or decodes one field of a struct.
-func (e *exchange) inField(record reflect.Value, f field, code func(reflect.Value) error) error {
-	outer := e.place
-	defer func() { e.place = outer }()
-	e.place = place{record.Type(), f.name}
+func (c *formCoder) inField(record reflect.Value, f field, code func(reflect.Value) error) error {
+	outer := c.place
+	defer func() { c.place = outer }()
+	c.place = place{record.Type(), f.name}
 	return code(record.FieldByIndex(f.index))
 }

@@ -2,6 +2,7 @@ package tessel
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"testing"
 )
@@ -60,8 +61,78 @@ func TestAnIndexSortsADecimalByValue(t *testing.T) {
 	}
 }
 
-// Go has no expected failures. This test fails once the known issue is fixed, or shows in another way.
-func TestKnownIssueALaterTransactionKeepsNil(t *testing.T) {
+type shelf struct {
+	Count           int
+	Allowed, Absent []string
+	Note            *string
+}
+
+func storedShelf(count int64) map[string]any { return map[string]any{"Count": count, "Allowed": nil} }
+
+func TestALaterRewriteKeepsNilAndMissingFields(t *testing.T) {
+	c, ctx := connect(t), t.Context()
+	var m Map[string, shelf]
+	reads := map[string]func(*Tx) (shelf, error){
+		"WaitFor": func(tx *Tx) (shelf, error) { return m.WaitFor(tx, "key") },
+		"Entries": func(tx *Tx) (shelf, error) {
+			entry, _, err := optional(m.Entries(tx))
+			return entry.Value, err
+		},
+		"GetMany": func(tx *Tx) (shelf, error) {
+			values, _, err := m.GetMany(tx, []string{"key"})
+			value, _, err := optional(values, err)
+			return value, err
+		},
+	}
+	writes := map[string]func(shelf) error{
+		"Insert": func(it shelf) error {
+			return c.Atomically(ctx, func(tx *Tx) error { _, _, err := m.Insert(tx, "key", it); return err })
+		},
+		"InsertMany": func(it shelf) error {
+			return c.Atomically(ctx, func(tx *Tx) error { return errorOf(m.InsertMany(tx, []Entry[string, shelf]{{"key", it}})) })
+		},
+		"Load": func(it shelf) error { return errorOf(m.Load(ctx, c, maps.All(map[string]shelf{"key": it}), nil)) },
+	}
+	for reading, read := range reads {
+		for writing, write := range writes {
+			untyped := must(Atomically(ctx, c, NewMap[string, any]))
+			m = must(As[Map[string, shelf]](untyped))
+			must(untyped.Load(ctx, c, maps.All(map[string]any{"key": storedShelf(0)}), nil))
+			it := must(Atomically(ctx, c, read))
+			it.Count++
+			expectError(t, write(it), nil)
+			after := must(Atomically(ctx, c, func(tx *Tx) (any, error) { return untyped.WaitFor(tx, "key") }))
+			if !reflect.DeepEqual(after, storedShelf(1)) {
+				t.Errorf("%s and %s stored %#v", reading, writing, after)
+			}
+		}
+	}
+}
+
+// storedAfterReading returns how an attempt that has read stored as a T stores what change makes of it elsewhere.
+func storedAfterReading[T any](t *testing.T, stored any, change func(T) T) any {
+	return must(Atomically(t.Context(), connect(t), func(tx *Tx) (any, error) {
+		read := must(must(As[Var[T]](must(NewVar(tx, stored)))).Read(tx))
+		return must(As[Var[any]](must(NewVar(tx, change(read))))).Read(tx)
+	}))
+}
+
+func TestOnlyACopyTakesItsFormsToAnotherVariable(t *testing.T) {
+	fresh := map[string]any{"Count": int64(5), "Allowed": []any{}, "Absent": []any{}, "Note": nil}
+	for _, it := range [][2]any{
+		{storedAfterReading(t, nil, func([]string) []string { return nil }), []any{}},
+		{storedAfterReading(t, []int{1}, func([]byte) []byte { return []byte("PDF") }), []byte("PDF")},
+		{storedAfterReading(t, storedShelf(0), func(shelf) shelf { return shelf{Count: 5} }), fresh},
+		{storedAfterReading(t, storedShelf(0), func(it shelf) shelf { return it }), storedShelf(0)},
+	} {
+		if !reflect.DeepEqual(it[0], it[1]) {
+			t.Errorf("stored %#v, not %#v", it[0], it[1])
+		}
+	}
+}
+
+// Go has no expected failures. These tests fail once their known issues are fixed, or show in other ways.
+func TestKnownIssueALaterTransactionKeepsNilInAnotherVariable(t *testing.T) {
 	type bin struct{ Allowed []string }
 	c := connect(t)
 	read := must(readAs[bin](t, c, map[string]any{"Allowed": nil}))
@@ -70,5 +141,11 @@ func TestKnownIssueALaterTransactionKeepsNil(t *testing.T) {
 		t.Error("nil was kept, so remove the known issue")
 	case !reflect.DeepEqual(stored, []any{}):
 		t.Errorf("nil became %#v", stored)
+	}
+}
+
+func TestKnownIssueANamedIntegerIsStoredAsItsText(t *testing.T) {
+	if stored := must(readAs[any](t, connect(t), cents(1990))); stored != int64(1990) {
+		t.Errorf("stored %#v, so change the known issue", stored)
 	}
 }

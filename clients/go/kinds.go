@@ -55,11 +55,14 @@ func (v Var[T]) Modify(tx *Tx, change func(T) T) error {
 
 // ReadVars reads variables in one round, whichever hosts they are on.
 func ReadVars[T any](tx *Tx, vars ...Var[T]) ([]T, error) {
-	handles := make([]any, len(vars))
+	handles, values, places := make([]any, len(vars)), make([]T, len(vars)), make(tuple, len(vars))
 	for i, v := range vars {
-		handles[i] = v.Handle
+		handles[i], places[i] = v.Handle, homed{keyOf(v.Handle), nil, &values[i]}
 	}
-	return get[[]T](tx, "read_many", handles...)
+	if err := tx.do(places, "read_many", handles...); err != nil {
+		return nil, err
+	}
+	return values, nil
 }
 
 // A Counter is a count that is never negative, and that many transactions can change at once.
@@ -359,7 +362,7 @@ type Entry[K, V any] struct {
 	Value V
 }
 
-func (e *Entry[K, V]) fields() tuple { return tuple{&e.Key, &e.Value} }
+func (e *Entry[K, V]) fields() tuple { return tuple{&e.Key, entryValue{&e.Key, &e.Value}} }
 
 // A Cursor is where a page of a [Map] starts.
 type Cursor uint64

@@ -71,15 +71,13 @@ func openLibrary() (uintptr, error) {
 
 // An exchange has the buffers for one request and its reply.
 type exchange struct {
-	request   bytes.Buffer
-	encoder   *msgpack.Encoder
-	isInKey   bool
-	place     place
-	token     uint64
-	sightings *sync.Map // It is nil outside an attempt.
-	room      [replyRoom]byte
-	reply     bytes.Reader
-	decoder   *msgpack.Decoder
+	formCoder
+	request bytes.Buffer
+	encoder *msgpack.Encoder
+	isInKey bool
+	room    [replyRoom]byte
+	reply   bytes.Reader
+	decoder *msgpack.Decoder
 	// The structs that the request stores, and those of the reply, with or without all their fields.
 	written  []reflect.Value
 	whole    []reflect.Value
@@ -98,7 +96,7 @@ var exchanges = sync.Pool{New: func() any {
 
 func (e *exchange) release() {
 	clear(e.written)
-	e.sightings = nil
+	e.formCoder = formCoder{}
 	clear(e.handles)
 	e.suspects = nil
 	e.handles = e.handles[:0]

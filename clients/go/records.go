@@ -1,5 +1,10 @@
 package tessel
 
+import (
+	"math"
+	"reflect"
+)
+
 // A RecordMap is a [Map] of structs in which some fields are counters. Those are plain integers in
 // the struct, and many transactions can change one at once. Reading a whole record gives its exact
 // counts, and so conflicts with those changes.
@@ -21,8 +26,30 @@ func NewSpreadRecordMap[K, V any](tx *Tx, hosts []Host, counters []string) (Reco
 }
 
 // Add raises a counter field. A first attempt leaves it to the commit to find a missing record.
+// It fails with [ErrOverflow] if the field's type could not hold the sum.
 func (m RecordMap[K, V]) Add(tx *Tx, key K, field string, amount int64) error {
-	return tx.do(nil, "map.add", m.Handle, mapKey{key}, field, amount)
+	return tx.do(nil, "map.add", m.Handle, mapKey{key}, field, amount, mostIn[V](field))
+}
+
+// mostIn returns the largest count that this field of a V can hold.
+func mostIn[V any](name string) int64 {
+	t := pointee(reflect.TypeFor[V]())
+	if record := t; record.Kind() == reflect.Map {
+		t = record.Elem()
+	} else if record.Kind() == reflect.Struct {
+		for _, f := range layoutOf(record).fields {
+			if f.name == name {
+				t = record.FieldByIndex(f.index).Type
+			}
+		}
+	}
+	switch t = pointee(t); t.Kind() {
+	case reflect.Int8, reflect.Int16, reflect.Int32:
+		return 1<<(t.Bits()-1) - 1
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32:
+		return 1<<t.Bits() - 1
+	}
+	return math.MaxInt64
 }
 
 // Take lowers a counter field, or retries if it is less than amount.

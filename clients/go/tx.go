@@ -25,15 +25,15 @@ type Tx struct {
 
 // An attempt is one run of a body.
 type attempt struct {
-	client    *Client
-	call      uint64
-	ctx       context.Context
-	scope     uint64
-	number    int
-	reason    string
-	ended     atomic.Bool
-	writes    writeLocks
-	sightings sync.Map
+	client *Client
+	call   uint64
+	ctx    context.Context
+	scope  uint64
+	number int
+	reason string
+	ended  atomic.Bool
+	writes writeLocks
+	forms  attemptForms
 	// mayRerun is false for a snapshot, whose function may therefore run transactions.
 	mayRerun bool
 	slots    slots
@@ -233,9 +233,10 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	e := exchanges.Get().(*exchange)
 	defer e.release()
 	token := c.tokens.Add(1)
-	e.sightings, e.token = &tx.sightings, token
+	result, arguments = e.withHomes(&tx.forms, verb, result, arguments)
 	err := c.exchange(e, token, nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
 	if err == nil {
+		e.endReply(verb)
 		return report(e, tx.tell)
 	}
 	if errors.Is(err, ErrWrongType) {

@@ -12,9 +12,8 @@ the way. Go, Java and TypeScript also let a body call `save` or `seek`, which st
 A seek that ends in doubt has not moved its reader, so the feed fetches nothing more until a seek succeeds. At first the limit also
 stopped the read by which a failed `feed` undoes its subscription, which left the consumer behind.
 
-**What is open.** In Python, Ctrl-C or a task's cancellation still drops such a call with no doubt. It was not attempted.
-
-**Cost.** Such a call may return up to a second after its limit. Once `drop_feed` has committed, it waits for every host.
+**Cost.** `feed` may return up to a second after its limit. Once `drop_feed` has committed, it waits for every host.
+[Later fixes](feed-interrupted-in-python.md) cover Python's interruptions.
 
 **Tests.** `test_a_save_that_runs_out_of_time_says_truly_whether_it_was_applied`, and the case "a body cannot save a position apart
 from its transaction".

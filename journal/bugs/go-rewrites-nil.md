@@ -7,13 +7,18 @@ could not read a decimal that was a named integer. Java dropped a list's repeats
 
 **The cause.** Two stored forms are read as one value, which had only one form to be written in.
 
-**The fix.** An attempt remembers the fields that it has read from the unusual form, and writes that form there. Java refuses to
-read repeats as a set.
+**The fix.** The process remembers the unusual forms of each variable and entry that it has read, a missing field among them, and writes
+those forms there. `forms.go` has the two cases in which a form goes elsewhere.
 
-**What failed.** The memory first lasted as long as the process, and so turned lists that a body had emptied into nil. Storing a named
-integer as its text spoiled existing indexes, and was withdrawn. Always storing nil as nil would keep Rust and Python from reading
-the empty lists of existing Go programs.
+**What failed.** The memory was first kept by type for the whole process, and turned lists that a body had emptied into nil. Kept by type for
+one attempt, it still let a read of one variable change what was stored in others, as another outside test found. Always storing nil as nil
+would keep Rust and Python from reading the empty lists of existing Go programs.
 
-**What is left.** A later transaction still writes nil as empty, and a field that was missing is written as nil or empty.
+Storing a named integer as its text was built, and withdrawn. Release 0.3 stores numbers, so an index then held both forms, and its bounds
+and keys missed. Programs of 0.3 could not read the text, and a host cannot add to it. Nothing stored says which form a variable should have.
+
+**What is left.** A record that is stored in another variable loses its forms if a later transaction does that, or if it is a changed copy.
+
+**What it cost.** Once a process has read an unusual form, it encodes each struct that it writes once more for each level of nesting.
 
 **The tests.** `forms_test.go` and `ValuesTest.java`.

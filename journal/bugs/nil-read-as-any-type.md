@@ -14,3 +14,6 @@ keeps the arguments of a supertype.
 **What it cost.** A Python program that stores `None` elsewhere must declare it.
 
 **The tests.** `test_declared_types.py` and `ValuesTest.java`.
+
+**A later find.** The check at first refused `None` in a named tuple's field that has it as its default, as an outside test saw
+(`test_a_named_tuples_field_may_be_none_if_that_is_its_default`).

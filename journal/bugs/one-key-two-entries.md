@@ -11,6 +11,13 @@ decimal in Rust, and with `toISOString()` at a whole second.
 Rust knows `rust_decimal` by the file that calls `serialize_str`. Nothing shows whether a program's own serializer gives a
 decimal, so that case is still open.
 Refusing its new keys with trailing zeros was tried, and withdrawn, since it also refused a version such as `1.10`.
+A trial also looked for the type's name in a backtrace. It found `Decimal` in a debug build, and not in an optimised or a stripped one,
+so two builds of one program would have used different keys. Nothing else differs between `Price(Decimal)` and `Price(Version)`: each gives the
+serializer the outer type's name and one call of `serialize_str`.
+
+One `insertMany` of a time both with and without `.000` also made two entries, since each key looked only at what was stored before
+the batch. Each now finds the keys before it, and TypeScript looks for both spellings whichever it is given. Through the C ABI, a
+list of just one spelling was hashed with its mark (`a_key_with_one_spelling_is_that_spelling`).
 
 **What it cost.** A key with a second spelling reads a second cell, perhaps on another host. In an ordered map that goes for every
 instant at a whole second.

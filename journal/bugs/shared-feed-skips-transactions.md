@@ -17,3 +17,6 @@ installs a batch only if its number is new, and takes its position from the same
 **Test.** `test_readers_that_share_a_feed_get_every_transaction_between_them` and
 `test_a_batch_whose_reply_is_interrupted_comes_again` in python/tests/test_feed.py, and the tests of feeds in
 clients/typescript/test.
+
+**A later find.** TypeScript's `next` started its timeout again whenever another reader got the batch, as an outside test saw. It now
+keeps one deadline ("a feed's timeout does not start again when another reader has got the batch").

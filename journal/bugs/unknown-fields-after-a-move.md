@@ -12,8 +12,12 @@ go into an invoice. Old fingerprints go into a Bloom filter, which misses none.
 
 **What has no fix.** A record that a later transaction changes and stores elsewhere makes [the same calls as a new
 one](../unknown-fields.md#what-to-refuse), and a fresh record that equals a lossy one makes the same calls as a move. A decoder
-that renames a field can be told from one that ignores it only by withholding the field. A pickled time could keep its nanoseconds
-only by naming Tessel in the pickle, which a program without Tessel could not load.
+that renames a field can be told from one that ignores it only by withholding the field.
+
+A narrower rule was tried in Go: once a process has popped a record with a loss, it refuses every write of that type. That did
+refuse the changed record. It also refused `job{77}`, made from nothing, so an older worker that had met one newer job could make no
+more. No rule can do better. A program that pops `{Count: 1}` and pushes it with one added, and a program that pops it and pushes a
+constant `job{2}`, give the library the same calls with the same values, and only the first should be refused.
 
 **What it cost.** Rust may refuse an unrelated struct with the same run of names, in the attempt that lost a field. The filter
 takes 32 MiB once it is needed. With ten million records in it, it refuses one fresh record in 50,000, and more beyond that.

@@ -9,8 +9,19 @@
 **The fix.** The library notes the writes of each operation that returns what it removes, and undoes them if the client cannot
 decode the value. If another operation has written since, the attempt fails instead.
 
-**What is left.** A deferred take is decoded after its commit. Its host does not know the type, and a check in the worker would
-make every typed take a plain, conflicting one. The `Later` still has the item.
+Untyped Python and TypeScript at first missed a value that they cannot decode at all, such as one with the keys 1 and 1.0.
+They now undo that take too (`test_a_take_is_undone_if_the_language_cannot_hold_its_value`).
+
+**What is left.** A deferred take is decoded after its commit, and only the `Later` then has the item. Its host cannot check the type,
+since a decoder is any code of the program's. Two remedies were tried as Python prototypes, and neither was kept.
+
+- The worker decoded the item before taking it. That left the bad item in its queue. But 16 takers needed 1.1 to 1.3 s for 800 items
+  in place of 0.7 s, on one node of a busy machine. It is a plain `pop`, which programs can have already.
+- The client put the item back after the commit. It then came behind the later items, and existed twice if the body had stored
+  the result.
+
+Each also breaks a program that follows the guide of 0.3, which says that the call commits and that the `Later` gives the item untyped.
+Under the first, such a program's queue is blocked. Under the second, it handles the item again and again.
 
 **What it cost.** A queue with a bad item stays blocked until a handle with no type takes it.
 

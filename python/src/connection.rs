@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::call::Call;
+use crate::commit::Commit;
 use crate::errors::exception;
 use crate::local::Local;
 use crate::reference::Reference;
@@ -163,12 +164,12 @@ impl Connection {
     }
 
     /// See [`Feeds::ask`].
-    fn feed(&self, verb: &str, timeout: Option<f64>, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
+    fn feed(&self, verb: &str, timeout: Option<f64>, args: Vec<Bound<PyAny>>) -> PyResult<Commit> {
         let (session, args) = (self.session()?, crate::tx::arguments(&args)?);
         let work = session.feeds.ask(session.tessel()?.as_async().clone(), verb, args);
         let caller = Caller::new(session, timeout)?;
-        let work = caller.limit.clone().run_feed(verb, async { Ok(Reply::Value(work?.await?)) });
-        Ok(Task::new(caller, Box::pin(work)))
+        let work = caller.limit.clone().run_feed(verb, async { work?.await });
+        Commit::new(caller, Box::pin(work))
     }
 
     fn hosts(&self) -> PyResult<Task> {

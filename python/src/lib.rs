@@ -10,6 +10,7 @@
 
 mod bell;
 mod call;
+mod commit;
 mod connection;
 mod errors;
 mod local;
@@ -30,6 +31,7 @@ mod _native {
     use super::{
         bell::Bell,
         call::Call,
+        commit::Commit,
         connection::Connection,
         local::{after_fork, before_fork, forked, prepare_to_exit},
         pattern::Pattern,

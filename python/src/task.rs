@@ -18,7 +18,7 @@ use crate::connection::Session;
 use crate::errors::{exception, raise};
 use crate::local::Local;
 use crate::reference::Reference;
-use crate::tx::Tx;
+use crate::tx::{TOKEN, Tx};
 use crate::{lock, values, with_thread_locals};
 
 /// How often the main thread stops waiting to let Python's signal handlers run.
@@ -28,6 +28,8 @@ const SIGNAL_CHECK: Duration = Duration::from_millis(100);
 pub enum Reply {
     /// Any handles in it are held by the attempt that read it.
     Value(Dynamic),
+    /// As `Value`, for what an operation of this attempt has removed. That is undone if Python cannot hold it.
+    Taken(Dynamic, Arc<tessel::Tx>),
     Handle(AnyHandle),
     Results(Results),
     /// An attempt whose body is to be run.
@@ -146,6 +148,10 @@ impl Task {
     fn deliver(&self, py: Python, reply: Result<Reply, Fault>) -> PyResult<Py<PyAny>> {
         match reply.map_err(exception)? {
             Reply::Value(value) => values::to_python(py, value)?.into_py_any(py),
+            Reply::Taken(value, tx) => values::to_python(py, value)
+                // If this fails, the attempt cannot commit.
+                .inspect_err(|_| _ = binding::give_back(&tx, TOKEN))?
+                .into_py_any(py),
             Reply::Handle(handle) => Reference::new(handle).into_handle(py)?.into_py_any(py),
             Reply::Results(results) => values::to_python(py, results.to_dynamic())?.into_py_any(py),
             Reply::Attempt(tx) => Tx::new(tx, self.caller()?.clone()).into_py_any(py),

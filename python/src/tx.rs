@@ -14,7 +14,7 @@ use crate::task::{Caller, Reply, Task};
 use crate::{lock, values, with_thread_locals};
 
 /// Each result is decoded as soon as its operation ends, so all operations can share one token.
-const TOKEN: u64 = 0;
+pub const TOKEN: u64 = 0;
 
 #[pyclass(frozen, module = "tessel._native")]
 pub struct Tx(Local<(Arc<tessel::Tx>, Caller)>);
@@ -70,8 +70,10 @@ impl Tx {
     fn apply(&self, target: &Reference, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
         let (target, args) = (target.handle.clone(), arguments(&args)?);
         let is_deferred = verb == "add_later" || verb.ends_with("_result");
-        let task = self.task(|tx| async move {
-            operations::apply_under(&tx, TOKEN, &target, &verb, args).await
+        let task = self.replying(|tx| async move {
+            let value = operations::apply_under(&tx, TOKEN, &target, &verb, args).await?;
+            let is_taken = operations::takes(target.kind(), &verb);
+            Ok(if is_taken { Reply::Taken(value, tx) } else { Reply::Value(value) })
         })?;
         Ok(if is_deferred { task.seldom_waiting() } else { task })
     }
@@ -137,10 +139,17 @@ impl Tx {
     where
         F: Future<Output = Attempt<Dynamic>> + Send + 'static,
     {
+        self.replying(|tx| work(tx).map(|it| it.map(Reply::Value)))
+    }
+
+    fn replying<F>(&self, work: impl FnOnce(Arc<tessel::Tx>) -> F) -> PyResult<Task>
+    where
+        F: Future<Output = Attempt<Reply>> + Send + 'static,
+    {
         let (tx, caller) = self.0.get()?.clone();
         caller.limit.admit(&tx).map_err(exception)?;
         let work = work(tx);
-        Ok(Task::within(caller, async { Ok(Reply::Value(work.await?)) }))
+        Ok(Task::within(caller, async { Ok(work.await?) }))
     }
 }
 

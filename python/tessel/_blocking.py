@@ -10,9 +10,9 @@ from contextlib import contextmanager
 
 from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
-from ._client import Addresses, Client, Folder, give_up, routes
+from ._client import Addresses, Client, Folder, give_up, resolving, routes
 from ._errors import Misuse, TooLarge
-from ._feed import Feed, ask, listed
+from ._feed import Feed, commit, listed, open_feed
 from ._handle import Handle
 from ._iterators import Drawn
 from ._jobs import Claim, Target, TWorkQueue
@@ -390,11 +390,11 @@ class Tessel(Client):
         gets `FeedLost` if it falls further behind, or is opened again elsewhere.
         """
         of = listed(of)
-        return Feed(self, ask(self, "feed.open", timeout, name, of, keep_bytes), of)
+        return Feed(self, open_feed(self, name, of, keep_bytes, timeout), of)
 
     def drop_feed(self, name: str, *, timeout: float | None = None) -> None:
         """Ends the consumer with this name, if there is one, so that nothing is kept for it."""
-        ask(self, "feed.drop", timeout, name)
+        commit(self, "feed.drop", timeout, name)
 
     def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """Whether a commit that was left `InDoubt` was applied. Any process may ask, any number of
@@ -402,18 +402,20 @@ class Tessel(Client):
 
         Raises `Forgotten` if the process that made the commit has been gone for some minutes.
         """
-        return _block(self._connection().resolve(id, timeout))
+        with resolving(id):
+            return _block(self._connection().resolve(id, timeout))
 
     def resolve_with_results(
         self, id: str, *, timeout: float | None = None
     ) -> list[Later[Any]] | None:
         """As `resolve`, but gives None if the commit was not applied, and otherwise its `Later`s.
 
-        They are in the order in which the body made them, and `of` gives each its type. Ask the
-        connection that made the commit: any other may get an empty list.
+        They are in the order in which the body made them, and `of` gives each its type. Ask in
+        the process that made the commit: any other may get an empty list.
         """
         if (results := results_of_committed.get(id)) is None:
-            results = _block(self._connection().resolve_with_results(id, timeout))
+            with resolving(id):
+                results = _block(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 
     def close(self) -> None:

@@ -14,7 +14,8 @@ import sys
 import threading
 import weakref
 from abc import abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 from . import _arrival, _native
 from ._attempt import Attempt, Then
@@ -114,6 +115,15 @@ class Client(Variables):
     def _call(self, body: Callable[..., Any], timeout: float | None) -> _native.Call:
         return self._outside_body().call(timeout, _code_of(body))
 
+    def _commit(self, commit: _native.Commit, then: Callable[[Any], Any] | None = None) -> Any:
+        """Runs a request, and gives what `then` makes of its reply. An interruption is a doubt."""
+        try:
+            reply = self._wait(commit.task())
+            return then(reply) if then else reply
+        except BaseException as stop:
+            give_up(commit, stop)
+            raise
+
     def _outside_body(self) -> _native.Connection:
         if in_body():
             raise Misuse("a connection was used inside a transaction; use its `tx` instead")
@@ -188,10 +198,19 @@ def doubt_of(call: _native.Call) -> str | None:
     return id
 
 
-def give_up(call: _native.Call, stop: BaseException) -> None:
+@contextmanager
+def resolving(id: str) -> Iterator[None]:
+    """`Closed` would say that the commit was not applied, though it is still in doubt."""
+    try:
+        yield
+    except Closed as closed:
+        raise InDoubt(id) from closed
+
+
+def give_up(call: _native.Call | _native.Commit, stop: BaseException) -> None:
     """Ends a call that `stop` has cut short. If its commit may have been applied, raises an
     `InDoubt` that still stops the program if `stop` would have."""
-    id = doubt_of(call)
+    id = call.give_up() if isinstance(call, _native.Commit) else doubt_of(call)
     # A coroutine that is being closed may raise nothing else, and has no caller to tell.
     if id is None or isinstance(stop, GeneratorExit) or getattr(stop, "id", None) == id:
         return

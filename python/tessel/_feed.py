@@ -5,13 +5,15 @@ from __future__ import annotations
 import time
 from collections.abc import AsyncIterator, Iterable, Iterator
 
-from ._attempt import Attempt
+from ._attempt import Attempt, Then
 from ._client import Client
+from ._errors import InDoubt
 from ._handle import Handle
 from ._kinds import TMap
 from ._native import decode_job
 from ._typing import Any
-from ._values import frozen, revive
+from ._values import revive
+from ._values.keys import listed_key
 
 
 class Change:
@@ -38,7 +40,7 @@ class Change:
 
     def key_as(self, hint: Any) -> Any:
         """The key as this type. `key` has the type of the map's handle that the feed was given."""
-        return None if (key := decode_job(self._key)) is None else frozen(revive(key, hint))
+        return None if (key := decode_job(self._key)) is None else listed_key(revive(key, hint))
 
     @property
     def value(self) -> Any:
@@ -77,7 +79,25 @@ class Transaction:
 
 def ask(client: Client, verb: str, timeout: float | None, *args: Any) -> Any:
     """Makes a request about a feed. Under asyncio, the result must be awaited."""
-    return client._wait(client._outside_body().feed(verb, timeout, args))
+    return client._wait(client._outside_body().feed(verb, timeout, args).task())
+
+
+def commit(client: Client, verb: str, timeout: float | None, *args: Any, then: Then = None) -> Any:
+    """As `ask`, for a request that changes a consumer."""
+    return client._commit(client._outside_body().feed(verb, timeout, args), then)
+
+
+def open_feed(
+    client: Client,
+    name: str | None,
+    of: list[Handle],
+    keep_bytes: int | None,
+    timeout: float | None,
+) -> Any:
+    """Gives the feed's number. One that has no name commits nothing."""
+    if name is None:
+        return ask(client, "feed.open", timeout, name, of, keep_bytes)
+    return commit(client, "feed.open", timeout, name, of, keep_bytes)
 
 
 def listed(of: Handle | Iterable[Handle]) -> list[Handle]:
@@ -103,6 +123,10 @@ class _Open:
     def _save_in(self, tx: Attempt, position: str) -> Any:
         tx._admit_thread()
         return tx._wait(tx._native.save_feed([self._number, position]), "save_in", None)
+
+    def _seek(self, position: str, timeout: float | None, catch_up: Then) -> Any:
+        """After a doubt, the unread transactions may be on the wrong side of the position."""
+        return commit(self._client, "feed.seek", timeout, self._number, position, then=catch_up)
 
     def _fetch(self, deadline: float | None) -> Any:
         """Asks for the next batch, unless another reader has just done so."""
@@ -170,7 +194,7 @@ class Feed(_Open):
 
     def save(self, position: str, *, timeout: float | None = None) -> None:
         """Records that the consumer is done up to `position`, and is to resume there."""
-        ask(self._client, "feed.save", timeout, self._number, position)
+        commit(self._client, "feed.save", timeout, self._number, position)
 
     def save_in(self, tx: Attempt, position: str) -> None:
         """As `save`, as part of a transaction."""
@@ -178,8 +202,11 @@ class Feed(_Open):
 
     def seek(self, position: str, *, timeout: float | None = None) -> None:
         """Saves `position` and goes on from there. It may be a snapshot's, or be kept elsewhere."""
-        ask(self._client, "feed.seek", timeout, self._number, position)
-        self._keep(self._latest())
+        try:
+            self._seek(position, timeout, lambda _: self.position())
+        except InDoubt:
+            del self._batch[1][:]
+            raise
 
     def close(self) -> None:
         """Stops reading. A consumer that has a name stays, until `Tessel.drop_feed`."""
@@ -216,7 +243,7 @@ class AsyncFeed(_Open):
 
     async def save(self, position: str, *, timeout: float | None = None) -> None:
         """See `tessel.Feed.save`."""
-        await ask(self._client, "feed.save", timeout, self._number, position)
+        await commit(self._client, "feed.save", timeout, self._number, position)
 
     def save_in(self, tx: Attempt, position: str) -> Any:
         """See `tessel.Feed.save_in`. It must be awaited."""
@@ -224,8 +251,11 @@ class AsyncFeed(_Open):
 
     async def seek(self, position: str, *, timeout: float | None = None) -> None:
         """See `tessel.Feed.seek`."""
-        await ask(self._client, "feed.seek", timeout, self._number, position)
-        self._keep(await self._latest())
+        try:
+            await self._seek(position, timeout, lambda _: self.position())
+        except InDoubt:
+            del self._batch[1][:]
+            raise
 
     async def close(self) -> None:
         """See `tessel.Feed.close`."""

@@ -39,11 +39,11 @@ import tessel
 from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
-from ._client import Addresses, Client, Folder, doubt_of, give_up, routes, transactional
+from ._client import Addresses, Client, Folder, doubt_of, give_up, resolving, routes, transactional
 from ._deferred import Deferred
 from ._errors import Closed, InDoubt, TooLarge
 from ._feed import AsyncFeed as Feed
-from ._feed import ask, listed
+from ._feed import commit, listed, open_feed
 from ._handle import Handle
 from ._iterators import Drawn
 from ._jobs import Claim, Target, TWorkQueue
@@ -406,10 +406,7 @@ class Tessel(Client):
             give_up(call, stop)
             raise
         finally:
-            if isinstance(sys.exc_info()[1], InDoubt):
-                unsettled.add(InDoubt)
-                watch_anyio()
-            unsettled.remove(id(call))
+            _note_ending(call)
 
     @asynccontextmanager
     async def snapshot(
@@ -454,22 +451,24 @@ class Tessel(Client):
     ) -> Feed:
         """See `tessel.Tessel.feed`."""
         of = listed(of)
-        return Feed(self, await ask(self, "feed.open", timeout, name, of, keep_bytes), of)
+        return Feed(self, await open_feed(self, name, of, keep_bytes, timeout), of)
 
     async def drop_feed(self, name: str, *, timeout: float | None = None) -> None:
         """See `tessel.Tessel.drop_feed`."""
-        await ask(self, "feed.drop", timeout, name)
+        await commit(self, "feed.drop", timeout, name)
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
-        return await complete(self._connection().resolve(id, timeout))
+        with resolving(id):
+            return await complete(self._connection().resolve(id, timeout))
 
     async def resolve_with_results(
         self, id: str, *, timeout: float | None = None
     ) -> list[Later[Any]] | None:
         """See `tessel.Tessel.resolve_with_results`."""
         if (results := results_of_committed.get(id)) is None:
-            results = await complete(self._connection().resolve_with_results(id, timeout))
+            with resolving(id):
+                results = await complete(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 
     async def close(self) -> None:
@@ -497,6 +496,25 @@ class Tessel(Client):
 
     def _wait(self, task: _native.Task) -> Any:
         return complete(task)
+
+    async def _commit(self, commit: _native.Commit, then: Then = None) -> Any:
+        refuse_anyio_3()
+        unsettled.add(id(commit))
+        try:
+            reply = await complete(commit.task())
+            return await _settle(then(reply)) if then else reply
+        except BaseException as stop:
+            give_up(commit, stop)
+            raise
+        finally:
+            _note_ending(commit)
+
+
+def _note_ending(call: _native.Call | _native.Commit) -> None:
+    if isinstance(sys.exc_info()[1], InDoubt):
+        unsettled.add(InDoubt)
+        watch_anyio()
+    unsettled.remove(id(call))
 
 
 async def _withdraw(task: _native.Task, tx: Tx) -> None:

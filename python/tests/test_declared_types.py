@@ -4,9 +4,10 @@ import contextlib
 from dataclasses import dataclass, make_dataclass
 from datetime import date, datetime, timezone
 from decimal import Decimal
-from typing import Literal
+from typing import Annotated, Literal, NamedTuple
 from uuid import UUID
 
+import pydantic
 import pytest
 
 import tessel
@@ -141,22 +142,81 @@ def test_a_load_replaces_an_entry_of_another_type(t):
     assert t.atomically(refunds.get_many, [0, 1]) == [Refund(TEN)] * 2
 
 
+@pytest.mark.parametrize("bound", [ID, str(ID)])
+def test_a_bound_finds_a_uuid_that_is_stored_as_text(t, bound):
+    refunds = t.ordered_map(indexes={"by": ["by"], "both": ["at", "by"]}, of=(int, Refund))
+    ids = [str(ID), ID, str(UUID(int=8)), UUID(int=8)]
+    t.load(refunds.of(), {key: {"at": TEN, "by": id} for key, id in enumerate(ids)})
+    for index, equal in [("by", bound), ("both", (TEN, bound))]:
+        for reverse in (False, True):
+            found = t.atomically(refunds.range, index=index, equal=equal, reverse=reverse)
+            assert [key for key, _ in found] == sorted([0, 1], reverse=reverse)
+
+
+NANOSECOND = "2031-05-01T10:00:00.000000001Z"
+
+
+def test_a_listed_key_with_nanoseconds_never_finds_its_neighbour(t):
+    scans = t.ordered_map(of=(tuple[datetime, int], str))
+    t.load(scans.of(), {(TEN, 0): "neighbour", (NANOSECOND, 0): "own"})
+    key, _ = t.atomically(scans.last)
+    assert [t.atomically(scans.remove, key) for _ in range(2)] == ["own", None]
+    assert t.atomically(scans.insert, key, "again") is None
+
+
+def test_keys_that_are_given_as_text_keep_their_nanoseconds(t):
+    scans, entries = t.map(of=(datetime, int)), {NANOSECOND: 1, NANOSECOND.replace("1Z", "2Z"): 2}
+    t.load(scans, entries)
+    assert dict(t.atomically(scans.of().items)) == entries
+
+
+def test_a_bound_is_converted_from_any_text_that_a_time_is(t):
+    refunds = t.ordered_map(indexes={"at": ["at"]}, of=(datetime, Refund))
+    times = [f"2031-02-03 {hour}:00:00" for hour in (11, 12, 13)]
+    t.load(refunds, {it: {"at": it} for it in times})
+    for index in (None, "at"):
+        for edge, hour in [("before", 11), ("equal", 12), ("after", 13)]:
+            found = t.atomically(refunds.range, index=index, **{edge: times[1]})
+            assert [key.hour for key, _ in found] == [hour]
+
+
+def test_a_bound_is_serialized_as_its_field_is(t):
+    class Offer(pydantic.BaseModel):
+        price: Annotated[
+            Decimal,
+            pydantic.PlainSerializer(lambda it: int(100 * it)),
+            pydantic.BeforeValidator(lambda it: Decimal(it) / 100 if type(it) is int else it),
+        ]
+
+    offers = t.ordered_map(indexes={"price": ["price"]}, of=(int, Offer))
+    t.load(offers, {it: Offer(price=Decimal(it)) for it in (10, 100)})
+    for start in (Decimal(50), 5000):
+        assert [key for key, _ in t.atomically(offers.range, index="price", start=start)] == [100]
+
+
+def test_a_named_tuples_field_may_be_none_if_that_is_its_default(t):
+    class Visit(NamedTuple):
+        left: datetime = None
+
+    assert t.atomically(t.var(Visit(), of=Visit).read) == Visit()
+
+
 class Mismatched(Exception):
     """A key or bound has missed its own entry, or found another."""
 
 
 @pytest.mark.xfail(strict=True, raises=Mismatched)
-def test_known_issue_a_bound_finds_a_uuid_that_is_stored_as_text(t):
+def test_known_issue_a_range_of_uuids_finds_one_that_is_stored_as_text(t):
     refunds = t.ordered_map(indexes={"by": ["by"]}, of=(int, Refund))
     t.atomically(refunds.of().insert, 0, {"at": TEN, "by": str(ID)})
-    if not t.atomically(refunds.range, index="by", equal=str(ID)):
+    if not t.atomically(refunds.range, index="by", start=str(ID)):
         raise Mismatched
 
 
 @pytest.mark.xfail(strict=True, raises=Mismatched)
-def test_known_issue_a_key_with_nanoseconds_never_finds_its_neighbour(t):
+def test_known_issue_a_values_time_with_nanoseconds_never_finds_its_neighbour(t):
     scans = t.map(of=(datetime, str))
     t.atomically(scans.insert, TEN, "neighbour")
-    key = t.atomically(t.var("2031-05-01T10:00:00.000000001Z").of(datetime).read)
+    key = t.atomically(t.var(NANOSECOND).of(datetime).read)
     if t.atomically(scans.get, key) == "neighbour":
         raise Mismatched

@@ -1,5 +1,7 @@
 """Ordered maps with Python's own types. The conformance suite has the rest."""
 
+import itertools
+from concurrent import futures
 from dataclasses import dataclass
 from datetime import date, datetime, timedelta, timezone
 
@@ -59,3 +61,24 @@ def test_a_wait_on_a_range_ends_with_a_delay_or_a_timeout(t):
     assert t.atomically(lambda tx: tx.or_else(wait, lambda tx: [delay.wait(tx)])) == [None]
     with pytest.raises(tessel.Timeout):
         t.atomically(wait, timeout=0.05)
+
+
+class WokenByNothing(Exception):
+    """A parked call has rerun, though nothing in its range had changed."""
+
+
+@pytest.mark.xfail(strict=True, raises=WokenByNothing)
+def test_known_issue_a_prefix_is_not_woken_by_a_time_that_is_spelled_in_another_zone(t):
+    events, key = t.ordered_map(), "2031-02-04T01:00:00+09:00"
+
+    def wait(tx):
+        if tx.reason == "woken":
+            raise WokenByNothing
+        tx.check(bool(events.range(tx, prefix="2031-02-03")))
+
+    with futures.ThreadPoolExecutor() as pool:
+        waiting, values = pool.submit(t.atomically, wait, timeout=30), itertools.count()
+        while not futures.wait([waiting], timeout=0.1).done:
+            t.atomically(events.insert, key, next(values))
+        with pytest.raises(tessel.Timeout):
+            waiting.result()

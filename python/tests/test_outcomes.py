@@ -1,6 +1,8 @@
 """An error means that nothing was applied, in the calls that are not `atomically` too."""
 
 import asyncio
+import contextlib
+import itertools
 import random
 import sys
 
@@ -92,29 +94,70 @@ def test_a_body_cannot_take_a_transaction_that_its_feed_has_fetched(t):
                 t.atomically(read)
 
 
-class HiddenCommit(Exception):
-    """A call was applied, though it ended as if it had not been."""
-
-
-@pytest.mark.xfail(strict=True, raises=HiddenCommit)
 @asynchronous
-async def test_known_issue_a_cancelled_save_is_in_doubt_if_it_may_be_applied(t, lone):
+async def test_a_cancelled_save_is_in_doubt_if_it_may_be_applied(t, lone):
     var, dice, span = await t.var(0), random.Random(0), 0.002
     feed = await t.feed("cancelled", var)
     saved = await feed.position()
-    for number in range(1, 2000):
+    for number in range(1, 300):
         await t.atomically(var.write, number)
         position = (await feed.next())[-1].position
-        saving = asyncio.create_task(feed.save(position))
+        saving = asyncio.create_task(dice.choice([feed.save, feed.seek])(position))
         await asyncio.sleep(span * dice.random())
         span *= 1.2 if saving.cancel() else 0.8
         try:
-            await saving
+            is_applied = await saving is None
+        except tessel.InDoubt as doubt:
+            is_applied = await t.resolve(doubt.id)
+        except asyncio.CancelledError:
+            is_applied = False
+        with pytest.raises(tessel.FeedLost) if is_applied else contextlib.nullcontext():
+            await feed.save(saved)  # A saved position cannot go back.
+        await feed.seek(saved := position)
+
+
+@asynchronous
+async def test_a_cancelled_drop_is_in_doubt_if_it_may_be_applied(t, lone):
+    var, dice, span = await t.var(0), random.Random(0), 0.002
+    for _ in range(100):
+        feed = await t.feed("dropped", var)
+        try:
+            await asyncio.wait_for(t.drop_feed("dropped"), span * dice.random())
+            span *= 0.8
         except tessel.InDoubt as doubt:
             await t.resolve(doubt.id)
-        except asyncio.CancelledError:
+        except asyncio.TimeoutError:
+            span *= 1.2
+            await feed.save(await feed.position())
+        await t.drop_feed("dropped")
+
+
+def test_a_feed_gives_nothing_from_before_a_seek_that_is_in_doubt(t):
+    var, dice, limit = t.var(0), random.Random(0), 0.002
+    with t.feed("adrift", var) as feed:
+        for number in itertools.count(1, 3):
+            for step in range(3):
+                t.atomically(var.write, number + step)
+            with t.snapshot() as s:
+                position = s.position()
+            next(feed)
             try:
-                await feed.save(saved)
-            except tessel.FeedLost as lost:
-                raise HiddenCommit from lost
-        await feed.save(saved := position)
+                feed.seek(position, timeout=limit * dice.random())
+                limit *= 0.8
+            except tessel.Timeout:
+                limit *= 1.2
+                feed.seek(position)
+            except tessel.InDoubt:
+                break
+        with pytest.raises(tessel.Misuse, match="seek again"):
+            next(feed)
+
+
+def test_a_seek_that_has_applied_nothing_leaves_its_feed_usable(lone):
+    with tessel.connect(lone.address) as t, t.feed(of=(var := t.var(0))) as feed:
+        t.atomically(var.write, 1)
+        with t.snapshot() as s:
+            position = s.position()
+        with lone.paused(), pytest.raises(tessel.Timeout):
+            feed.seek(position, timeout=0.1)
+        assert next(feed).changes[0].value == 1

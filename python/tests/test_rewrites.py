@@ -5,6 +5,8 @@ import copy
 import enum
 import multiprocessing
 import pickle
+import subprocess
+import sys
 from collections import defaultdict
 from dataclasses import dataclass, make_dataclass, replace
 from datetime import date, datetime, time, timedelta
@@ -383,17 +385,16 @@ def test_so_does_a_time_that_goes_to_another_process_and_back(t):
     assert (same, same.fold) == (ordinary, 1)
 
 
-class NanosecondsLost(Exception):
-    """A time was stored with its microseconds alone."""
-
-
-@pytest.mark.xfail(strict=True, raises=NanosecondsLost)
-def test_known_issue_a_pickled_time_keeps_its_nanoseconds(t):
-    read = t.atomically(t.var(NANOS).of(datetime).read)
-    stored = t.atomically(t.var(pickle.loads(pickle.dumps(read))).of().read)
-    if stored == read.isoformat() and stored[:26] == NANOS[:26]:
-        raise NanosecondsLost
-    assert stored == NANOS
+@pytest.mark.parametrize("protocol", [0, 2, pickle.HIGHEST_PROTOCOL])
+def test_so_does_a_pickled_time_which_a_program_without_tessel_can_still_load(t, protocol):
+    first = [NANOS, {"secs": 1, "nanos": 5}]
+    read = t.atomically(t.var(first).of(tuple[datetime, timedelta]).read)
+    pickled = pickle.dumps(read, protocol)
+    for again in (pickle.loads(pickled), list(map(copy.copy, read))):
+        assert t.atomically(t.var(again).of().read) == first
+    load = "import pickle, sys; sys.modules['tessel'] = None; print(pickle.load(sys.stdin.buffer))"
+    shown = subprocess.check_output([sys.executable, "-c", load], input=pickled)
+    assert shown.decode().strip() == repr(read)
 
 
 class Labelled(str, enum.Enum):

@@ -45,3 +45,10 @@
     - nodes: collect
     - do: [connect, <address>]
     - { tx: [var.read, $x], gives: 7 }
+
+- case: a load keeps no variable once it has returned
+  cluster: reclaiming
+  steps:
+    - tx: [do, [let, m, [new.map]], [let, x, [new.counter, 7]], null]
+    - do: [do, [load, $m, 1, 1, $x], [release, x], [release, m], null]
+    - live_variables: 0

@@ -90,3 +90,18 @@
     - tx: [ordered-map.insert, [let, m, [new.ordered_map, [schema, {}, [list]]]], [list, "2031-05-01T10:00:00Z"], 1]
     - tx: [insert_many, $m, [list, [list, [list, "2031-05-01T10:00:00.000Z"], 2], [list, "2031-05-01T11:00:00.000Z", 3]]]
     - { tx: [ordered-map.range, $m, [range, {}]], gives: [["2031-05-01T11:00:00.000Z", 3], [["2031-05-01T10:00:00Z"], 2]] }
+
+- case: text that only looks like a day sorts as text
+  steps:
+    - tx: [let, m, [new.ordered_map, [schema, {}, [list]]]]
+    - tx: [insert_many, $m, [list, [list, "+7495123-45-67", 1], [list, "+4420-07-16", 2], [list, "4420-07-16", 3]]]
+    - { tx: [ordered-map.range, $m, [range, { start: "+7", before: "+8" }]], gives: [["+7495123-45-67", 1]] }
+    - { tx: [ordered-map.range, $m, [range, { equal: "4420-07-16" }]], gives: [["4420-07-16", 3]] }
+
+- case: both of JavaScript's spellings of a whole second are one key
+  except: { rust: &text text is never respelled, python: *text, go: *text, java: *text }
+  steps:
+    - tx: [let, m, [new.ordered_map, [schema, {}, [list]]]]
+    - tx: [insert_many, $m, [list, [list, "2031-02-03T12:00:00Z", 1], [list, "2031-02-03T12:00:00.000Z", 2]]]
+    - tx: [insert_many, $m, [list, [list, "2031-02-03T13:00:00.000Z", 3], [list, "2031-02-03T13:00:00Z", 4]]]
+    - { tx: [ordered-map.range, $m, [range, {}]], gives: [["2031-02-03T12:00:00Z", 2], ["2031-02-03T13:00:00.000Z", 4]] }

@@ -80,3 +80,15 @@
     - nodes: resume
     - { finish: urgent, below: 4500 }
     - finish: backlog
+
+- case: a commit is still in doubt if its resolve is cut short before it starts
+  cluster: one node
+  except: { rust: a connection cannot be used once it is closed }
+  steps:
+    - tx: [let, c, [new.counter, 0]]
+    - nodes: pause
+    - { tx: [counter.add, $c, 1], timeout: 0.2, fails: InDoubt }
+    - nodes: resume
+    - do: [close]
+    - { do: [resolve, $doubt], fails: InDoubt }
+    - { do: [resolved, $doubt], fails: InDoubt }

@@ -1,5 +1,5 @@
 import { Call, refuseNesting } from "./call.js";
-import { TesselError } from "./errors.js";
+import { TesselError, stillInDoubt } from "./errors.js";
 import "./classes.js";
 import { Feed } from "./feed.js";
 import { FloatsRead } from "./floats.js";
@@ -177,15 +177,17 @@ export class Tessel {
    * `ForgottenError` if the process that made the commit has been gone for some minutes.
    */
   resolve(id: string, options?: Options): Promise<boolean> {
-    return this.#ask(options, "resolve", id);
+    return this.#ask<boolean>(options, "resolve", id).catch(stillInDoubt(id));
   }
 
   /**
    * As `resolve`, but gives `null` if the commit was not applied, and otherwise its `Later`s, in the
-   * order in which the body made them. Ask the connection that made the commit: any other may get none.
+   * order in which the body made them. Ask in the process that made the commit: any other may get none.
    */
   async resolveWithResults(id: string, options?: Options): Promise<Later<unknown>[] | null> {
-    const results = await this.#ask<Results | null>(options, "resolve_with_results", id);
+    const results = await this.#ask<Results | null>(options, "resolve_with_results", id).catch(
+      stillInDoubt(id),
+    );
     return (
       results && received(results).map((it) => new Later<unknown>(0, it[2] ? claimOf : itemOf, it))
     );

@@ -67,3 +67,15 @@ export function errorOf(kind: string, message: string): Error {
   if (kind === "Internal") return new Error(message);
   return new TesselError(kind as ErrorCode, message);
 }
+
+/** @internal The errors that a call itself is sure to end with, once an operation has had them. */
+export const LIMITS = ["Timeout", "Cancelled", "Closed"];
+
+/** @internal Rethrows the error of a `resolve`. A limit must not say that nothing was applied. */
+export function stillInDoubt(id: string): (error: unknown) => never {
+  return (error) => {
+    throw error instanceof TesselError && LIMITS.includes(error.code)
+      ? new InDoubtError(id)
+      : error;
+  };
+}

@@ -1,5 +1,6 @@
 import { refuseNesting } from "./call.js";
 import type { Options } from "./client.js";
+import { InDoubtError } from "./errors.js";
 import { readReply } from "./native.js";
 import type { Tx } from "./tx.js";
 
@@ -71,7 +72,12 @@ export class Feed {
   /** Waits for the next transactions, through outages too. A timeout or an abort loses nothing. */
   async next(options?: Options): Promise<Transaction[]> {
     refuseNesting();
-    while (this.#unread.length === 0) await this.#fetch(options, this.#batch + 1);
+    const start = performance.now();
+    while (this.#unread.length === 0) {
+      // Another reader may get the batch, and the time must not start again then.
+      const timeout = options?.timeout && options.timeout - (performance.now() - start);
+      await this.#fetch({ ...options, timeout }, this.#batch + 1);
+    }
     return this.#unread.splice(0).reverse();
   }
 
@@ -110,7 +116,13 @@ export class Feed {
   /** Saves `position` and goes on from there. It may be a snapshot's, or be kept elsewhere. */
   async seek(position: string, options?: Options): Promise<void> {
     refuseNesting();
-    await this.#ask(options, "feed.seek", this.#number, position);
+    try {
+      await this.#ask(options, "feed.seek", this.#number, position);
+    } catch (error) {
+      // They may be on the wrong side of the position.
+      if (error instanceof InDoubtError) this.#unread = [];
+      throw error;
+    }
     await this.#fetch(undefined, 0);
   }
 

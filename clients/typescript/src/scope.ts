@@ -1,17 +1,17 @@
 // Keeping count of a body's operations, so that one that was never awaited fails the attempt.
 
-import { Retry, TesselError } from "./errors.js";
+import { LIMITS, Retry, TesselError } from "./errors.js";
 import { FloatsRead } from "./floats.js";
 import type { Result } from "./later.js";
 import type { Connection, Waiter } from "./native.js";
 import { hideUnwinding, noteUnwinding } from "./unwinding.js";
 import { withSpellings } from "./spellings.js";
 
-/** The errors that the call itself is sure to end with, once an operation has had them. */
-const LIMITS = ["Timeout", "Cancelled", "Closed"];
-
 /** The requests that may write a plain variable at any moment, on the native library's thread. */
 const LATE_WRITES = new Set(["var.add_later", "var.write_result"]);
+
+/** The requests that may return what they remove or replace. */
+const TAKES = /\.(take|pop|insert|insert_many|remove)$|^chan\.read$/;
 
 /** How a body or a branch ended, in the native library's words, with its value or error. */
 export type Ending<T> =
@@ -90,7 +90,9 @@ export class Scope {
     });
     const sent = withSpellings(verb, this.#floats.restore(verb, args));
     const waiter = LATE_WRITES.has(verb) ? this.#asWriting(operation) : operation;
-    this.connection.start([verb, this.call, this.number, ...sent], waiter);
+    const token = this.connection.newToken();
+    const request = [verb, this.call, this.number, ...sent];
+    this.connection.start(request, TAKES.test(verb) ? this.#undoing(waiter, token) : waiter, token);
     operation.started();
     return operation;
   }
@@ -175,6 +177,19 @@ export class Scope {
       this.#isStarting = false;
       this.#heldBack?.(returned);
     }
+  }
+
+  /** Gives back what a request has removed, if JavaScript cannot hold that. */
+  #undoing(waiter: Waiter, token: number): Waiter {
+    const reject = (error: unknown) => {
+      if (error instanceof TesselError && error.code === "WrongType") {
+        // If this fails, the attempt cannot commit.
+        const ignoring = { resolve() {}, reject() {} };
+        this.connection.start(["give_back", this.call, this.number, token], ignoring);
+      }
+      waiter.reject(error);
+    };
+    return { resolve: (value) => waiter.resolve(value), reject };
   }
 
   #asWriting(waiter: Waiter): Waiter {

@@ -2,7 +2,7 @@
 
 import { Mark } from "./msgpack.js";
 
-const WHOLE_SECOND = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.000Z$/;
+const WHOLE_SECOND = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.000)?Z$/;
 const ON_MANY_KEYS = ["map.get_many", "map.insert_many", "map.field_many"];
 
 /**
@@ -17,15 +17,17 @@ export function withSpellings(verb: string, args: readonly unknown[]): readonly 
 }
 
 function spell(key: unknown): unknown {
-  const short = shortened(key, new Set());
-  return short === key ? key : [new Mark("o"), key, short, key];
+  const others = ["Z", ".000Z"]
+    .map((end) => respelled(key, end, new Set()))
+    .filter((it) => !Object.is(it, key));
+  return others.length === 0 ? key : [new Mark("o"), key, ...others, key];
 }
 
 /** It leaves an array that holds itself for the encoder to refuse. */
-function shortened(key: unknown, within: Set<unknown>): unknown {
-  if (typeof key === "string") return WHOLE_SECOND.test(key) ? key.replace(".000", "") : key;
+function respelled(key: unknown, end: string, within: Set<unknown>): unknown {
+  if (typeof key === "string") return WHOLE_SECOND.test(key) ? key.replace(/(\.000)?Z$/, end) : key;
   if (!Array.isArray(key) || within.has(key)) return key;
-  const items = key.map((item) => shortened(item, within.add(key)));
+  const items = key.map((item) => respelled(item, end, within.add(key)));
   within.delete(key);
   return items.every((item, at) => Object.is(item, key[at])) ? key : items;
 }

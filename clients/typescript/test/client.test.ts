@@ -6,6 +6,7 @@ import { execFileSync } from "node:child_process";
 import { stat } from "node:fs/promises";
 import { after, test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import { Feed } from "../src/feed.js";
 import { type Body, Tessel, type Tx } from "../src/index.js";
 import { Over } from "../src/msgpack.js";
 
@@ -391,4 +392,15 @@ test("an iterator that is refilled does not give its old items", async () => {
     return [await insert("a"), await insert("b")];
   });
   assert.deepEqual(added, [1, 1]);
+});
+
+test("a feed's timeout does not start again when another reader has got the batch", async () => {
+  const timeouts: number[] = [];
+  const ask = async (options?: { timeout?: number }): Promise<any> => {
+    const batch = timeouts.push(options!.timeout!);
+    await sleep(5);
+    return [batch, "", "", batch === 1 ? [] : [["", 0, []]]];
+  };
+  await new Feed(ask, 0).next({ timeout: 1000 });
+  assert.ok(timeouts[1]! < timeouts[0]!);
 });

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tessel::feed::{Change, Feed, Options, Position, Transaction};
-use tessel::{Attempt, Dynamic, Error, Tessel, Tx};
+use tessel::{Attempt, Dynamic, Error, Tessel, Tx, binding};
 
 use crate::reply::{self, Reply};
 use crate::{Arguments, Fault};
@@ -26,7 +26,8 @@ struct Open {
     /// Held from the start of a fetch or a seek until `batch` shows its result.
     turn: tokio::sync::Mutex<()>,
     batch: Mutex<Batch>,
-    /// Whether a seek has been cut short. It may have saved its position, but the reader has not moved.
+    given: Mutex<Given>,
+    /// Whether a seek has ended in doubt. It may have saved its position, but the reader has not moved.
     is_adrift: AtomicBool,
 }
 
@@ -37,17 +38,46 @@ struct Batch {
     transactions: Vec<Dynamic>,
 }
 
+/// What `feed.next` has replied with. A reply may still be on its way when the client asks for its position.
+struct Given {
+    replies: u64,
+    /// The position after all of those.
+    after: Position,
+    /// A position up to which the client has returned every transaction.
+    returned: Position,
+}
+
 impl Open {
     fn new(feed: Feed) -> Self {
         let batch = Batch { number: 0, span: [feed.position(); 2], transactions: Vec::new() };
-        Self { feed, turn: ().into(), batch: batch.into(), is_adrift: false.into() }
+        let given = Given { replies: 0, after: feed.position(), returned: feed.position() }.into();
+        Self { feed, given, turn: ().into(), batch: batch.into(), is_adrift: false.into() }
+    }
+
+    fn refuse_if_adrift(&self) -> Result<(), Error> {
+        if self.is_adrift.load(Ordering::Relaxed) {
+            return Err(Error::Misuse("this feed's last seek ended in doubt; seek again".into()));
+        }
+        Ok(())
     }
 
     async fn poll(&self) -> Result<Vec<Transaction>, Error> {
-        if self.is_adrift.load(Ordering::Relaxed) {
-            return Err(Error::Misuse("this feed's last seek was cut short; seek again".into()));
+        self.refuse_if_adrift()?;
+        let transactions = self.feed.poll().await?;
+        let given = &mut *self.given.lock();
+        given.replies += u64::from(!transactions.is_empty());
+        given.after = self.feed.position();
+        Ok(transactions)
+    }
+
+    /// The position of a client that has `returned` this many replies to its program.
+    fn position(&self, returned: Option<u64>) -> Result<Position, Error> {
+        self.refuse_if_adrift()?;
+        let given = &mut *self.given.lock();
+        if returned.is_none_or(|it| it >= given.replies) {
+            given.returned = given.after;
         }
-        self.feed.poll().await
+        Ok(given.returned)
     }
 
     /// Asks the hosts once, unless there is a batch after the one that the client `has`.
@@ -68,13 +98,17 @@ impl Open {
     /// A seek makes an empty batch, which replaces whatever the client has not handed out.
     async fn seek<E>(&self, seek: impl Future<Output = Result<(), E>>) -> Result<(), E> {
         let _turn = self.turn.lock().await;
-        let if_dropped = scopeguard::guard((), |()| self.is_adrift.store(true, Ordering::Relaxed));
+        let if_dropped = scopeguard::guard((), |()| {
+            _ = self.is_adrift.fetch_or(binding::is_in_doubt(), Ordering::Relaxed)
+        });
         let sought = seek.await;
         scopeguard::ScopeGuard::into_inner(if_dropped);
         sought?;
         self.is_adrift.store(false, Ordering::Relaxed);
         let (batch, span) = (&mut *self.batch.lock(), [self.feed.position(); 2]);
         *batch = Batch { number: batch.number + 1, span, transactions: Vec::new() };
+        let given = &mut *self.given.lock();
+        [given.returned, given.after] = span;
         Ok(())
     }
 }
@@ -126,7 +160,8 @@ impl Feeds {
                 async move { feeds.batch(number, has, wants).await }.boxed()
             }
             "feed.position" => {
-                let position = self.get(args.number()?)?.feed.position();
+                let position =
+                    self.get(args.number()?)?.position(args.optional(Arguments::number)?)?;
                 async move { Ok(position.to_string().into()) }.boxed()
             }
             "feed.save" => {
@@ -155,7 +190,9 @@ impl Feeds {
     /// Looks the feed up for each poll, so that closing it ends the wait.
     async fn next(&self, number: u64) -> Reply {
         loop {
-            let transactions = self.get(number)?.poll().await?;
+            let open = self.get(number)?;
+            let _turn = open.turn.lock().await;
+            let transactions = open.poll().await?;
             if !transactions.is_empty() {
                 return Ok(transactions.into_iter().map(transaction).collect());
             }
@@ -169,6 +206,7 @@ impl Feeds {
         }
         loop {
             let open = self.get(number)?;
+            open.refuse_if_adrift()?;
             if let Some(batch) = Some(open.batch.lock()).filter(|it| it.number >= wants) {
                 return Ok(batch.to_dynamic(has));
             }

@@ -56,11 +56,15 @@ impl Limit {
         F: Future<Output = Result<T, Fault>>,
     {
         let commits = ["feed.open", "feed.save", "feed.seek", "feed.drop"].contains(&verb);
+        let cleans_up = verb == "feed.open";
         async move {
             if !commits {
                 return self.run(work).await;
             }
-            match binding::until(self.reached(), work).await.unwrap_or_else(|it| Err(it.into())) {
+            match binding::until(self.reached(), cleans_up, work)
+                .await
+                .unwrap_or_else(|it| Err(it.into()))
+            {
                 Err(Fault { kind: ErrorKind::Cancelled, .. }) => Err(self.error().into()),
                 result => result,
             }

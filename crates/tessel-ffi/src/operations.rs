@@ -336,7 +336,11 @@ macro_rules! field_verbs {
             mut args: Arguments,
         ) -> Attempt<Dynamic> {
             match verb {
-                "add" => map.add(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
+                "add" => {
+                    let (key, field, amount) = (args.value(), args.text()?, args.number()?);
+                    let most = args.optional(Arguments::number)?.unwrap_or(i64::MAX);
+                    map.add_within(tx, key, &field, amount, most).await.map(nil)
+                }
                 "take" => map.take(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
                 "deduct" => {
                     map.deduct(tx, args.value(), &args.text()?, args.number()?).await.map(nil)

@@ -23,7 +23,7 @@ pub use crate::kinds::spread::place_of as part_of_spread_map;
 pub use crate::later::dynamic::{
     add_later, number_result, numbered_result, numbered_results, park_before,
 };
-pub use crate::limited::until;
+pub use crate::limited::{is_in_doubt, until};
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 pub use crate::load::{Loader, next_chunk_len};

@@ -10,6 +10,8 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
+use tokio::task::coop::unconstrained;
+
 use crate::{DoubtId, Error, Failure};
 
 /// How long the work goes on after its limit, to undo what it has prepared. It can commit no more.
@@ -28,8 +30,11 @@ struct Limit {
 
 /// Runs `work` until `stop` completes. Its transactions then fail with [`Error::Cancelled`], unless one has
 /// a commit on the way, which ends the work in doubt. No more than one of them may write.
+///
+/// Work that `cleans_up` gets a moment more. Any other ends at once, unless it has committed.
 pub async fn until<T>(
     stop: impl Future<Output = ()>,
+    cleans_up: bool,
     work: impl Future<Output = T>,
 ) -> Result<T, Failure> {
     let limit = Arc::<Limit>::default();
@@ -43,11 +48,21 @@ pub async fn until<T>(
         () = stop => limit.is_reached.store(true, Ordering::Relaxed),
         result = &mut work => return result,
     }
-    match tokio::time::timeout(CLEAN_UP, &mut work).await {
-        Ok(result) => result,
-        Err(_) if limit.is_lifted.load(Ordering::Relaxed) => work.await,
-        Err(_) => Err(Error::Cancelled.into()),
+    match unconstrained(poll_fn(|cx| Poll::Ready(pin!(&mut work).poll(cx)))).await {
+        Poll::Ready(result) => return result,
+        Poll::Pending if cleans_up => {
+            if let Ok(result) = tokio::time::timeout(CLEAN_UP, &mut work).await {
+                return result;
+            }
+        }
+        Poll::Pending => {}
     }
+    if limit.is_lifted.load(Ordering::Relaxed) { work.await } else { Err(Error::Cancelled.into()) }
+}
+
+/// Whether the calling work has ended in doubt. Work can ask that as [`until`] drops it.
+pub fn is_in_doubt() -> bool {
+    LIMIT.try_with(|it| it.doubt.get().is_some()).unwrap_or(false)
 }
 
 /// Lets the calling work run to its end whatever its limit, because it has committed.

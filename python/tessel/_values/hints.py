@@ -148,7 +148,8 @@ def item_hints(count: int, kind: Any, parts: tuple[Any, ...]) -> tuple[Any, ...]
 def items_of(kind: Any, parts: tuple[Any, ...]) -> tuple[tuple[Any, ...], bool]:
     """The types of a collection's items, and whether that is one type for any number of them."""
     if hasattr(kind, "_fields"):
-        return tuple(hints_of(kind, parts).get(name) for name in kind._fields), False
+        hints, defaults = hints_of(kind, parts), getattr(kind, "_field_defaults", {})
+        return tuple(type_with(hints.get(it), defaults.get(it, ...)) for it in kind._fields), False
     parts = _contents(kind, parts)
     if not issubclass(kind, tuple) or not parts or parts[-1] is ...:
         return (parts[0] if parts else None,), True

@@ -3,17 +3,29 @@
 from __future__ import annotations
 
 import operator
+import sys
 from collections.abc import Iterator
 from types import UnionType
 
 from .. import _native
+from .._running import is_from_signal
 from .._typing import Any
 from .codecs import mark_of_codec
-from .hints import hints_of, is_plain_type, is_record, is_typed_dict, item_hints, split
+from .hints import (
+    SCALARS,
+    hints_of,
+    is_model,
+    is_plain_type,
+    is_record,
+    is_typed_dict,
+    item_hints,
+    split,
+)
 from .overwriting import read_aside
+from .parts import frozen
 from .simple import is_simple
-from .storing import Spellings, mark_of
-from .unchanged import precise_form
+from .storing import Spellings
+from .unchanged import note_in_key, precise_form, was_in_key
 
 
 def converted(value: Any, hint: Any) -> Any:
@@ -30,8 +42,24 @@ def spelled(key: Any, hint: Any) -> Any:
     An entry is also found if an earlier release has stored its key as it was given, or if another
     language has stored the nanoseconds that the key was read with.
     """
-    given, own = _precise(key), converted(key, hint)
-    return key if given is own else Spellings(given, own)
+    given, own = _precise(key), _unrounded(key, converted(key, hint))
+    return given if given is own else Spellings(given, own)
+
+
+def listed_key(key: Any) -> Any:
+    """A key that was read from a map, in a hashable form that finds only its own entry."""
+    note_in_key(key := frozen(key))
+    return key
+
+
+def _unrounded(given: Any, own: Any) -> Any:
+    """`own`, but with the nanoseconds of each time that was given as text or read from a key."""
+    if _is_tuple(given) and _is_tuple(own) and len(given) == len(own):
+        items = list(map(_unrounded, given, own))
+        return own if all(map(operator.is_, items, own)) else items
+    if type(given) is str:
+        return precise_form(own) or own
+    return precise_form(given) if was_in_key(given) else own
 
 
 def bound_on_keys(bound: Any, hint: Any) -> Any:
@@ -45,12 +73,44 @@ def bound_on_keys(bound: Any, hint: Any) -> Any:
 
 
 def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
-    """Each field of a record for which a bound or one of its items is converted, from and to."""
+    """Each field of a record for which a bound or one of its items is converted, from and to.
+
+    A second conversion gives the form in which a record that was not converted may be stored.
+    """
     given = [bound, *bound] if _is_tuple(bound) else [bound]
     for name, field in _fields(hint):
         for part in given:
-            if _is_stored_otherwise(part, own := bound_on_keys(part, field)):
-                yield name, _precise(part), own
+            own = _serialized(part, bound_on_keys(part, field), hint, name)
+            text = str(part) if _is_uuid(part) else _precise(part)
+            if _is_stored_otherwise(part, own) or _is_uuid(part):
+                yield from ((name, _precise(part), form) for form in (own, text))
+
+
+def _is_uuid(value: Any) -> bool:
+    return isinstance(value, getattr(sys.modules.get("uuid"), "UUID", ()))
+
+
+def _serialized(bound: Any, own: Any, hint: Any, name: str) -> Any:
+    """What a pydantic model's own serializer makes of a bound on this field, or else `own`.
+
+    A bound that is plain data stands for the stored form already.
+    """
+    if (
+        type(bound) in SCALARS
+        or _is_tuple(bound)
+        or not (isinstance(hint, type) and is_model(hint))
+    ):
+        return own
+    model: Any = hint
+    try:
+        record = model.model_construct()
+        vars(record)[name] = bound
+        stored = record.model_dump(include={name}, by_alias=False, warnings=False)[name]
+        return stored if _native.as_stored(stored) != _native.as_stored(bound) else own
+    except Exception as error:  # The bound may be for another field.
+        if is_from_signal(error):
+            raise
+        return own
 
 
 def _fields(hint: Any) -> list[tuple[str, Any]]:
@@ -62,10 +122,12 @@ def _fields(hint: Any) -> list[tuple[str, Any]]:
 
 
 def _is_stored_otherwise(given: Any, own: Any) -> bool:
-    """Whether a conversion changes more than the spelling of a time or a decimal."""
+    """Whether a conversion changes more than the spelling of a decimal."""
     if _is_tuple(given) and _is_tuple(own):
         return any(map(_is_stored_otherwise, given, own))
-    if given is own or (mark_of(own) and type(_native.as_stored(given)) is str):
+    if given is own or (
+        mark_of_codec(type(own)) == "decimal" and type(_native.as_stored(given)) is str
+    ):
         return False
     return bool(_native.as_stored(given) != _native.as_stored(own))
 

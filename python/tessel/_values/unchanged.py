@@ -19,14 +19,16 @@ from .. import _native
 from .._running import is_from_signal
 from .._typing import Any
 from .caches import per_type
+from .pickles import with_optional_note
 from .unknown import Trial
 
 #: This changes with each inexact reading, in any thread.
 inexact_readings = 0
 
-#: By its id, each time that was read without its nanoseconds, and its stored form. A time can have
-#: no weak reference, so those that only this refers to are removed whenever it has doubled.
-_precise: dict[int, tuple[Any, Any]] = {}
+#: By its id, each time that was read without its nanoseconds, its stored form, and whether that
+#: was in a map's key. A time can have no weak reference, so those that only this refers to are
+#: removed whenever it has doubled.
+_precise: dict[int, tuple[Any, Any, bool]] = {}
 _sweep_at = 1024
 #: During a merge, the text of each set that has been stored. Its items cannot be paired with the
 #: old ones, which may be in another order.
@@ -48,24 +50,26 @@ def note_precise(time: Any, stored: Any) -> None:
     if _merging.get() is not None:
         return
     if len(_precise) >= _sweep_at:
-        unused = _count_references((object(), None))
+        unused = _count_references((object(), None, False))
         for key, entry in _precise.copy().items():
             if _count_references(entry) <= unused:
                 _precise.pop(key, None)
         _sweep_at = 1024 + 2 * len(_precise)
-    _precise[id(time)] = time, stored
+    _precise[id(time)] = time, stored, False
     _keep_notes_in_copies(type(time))
 
 
 @per_type
 def _keep_notes_in_copies(kind: type) -> None:
-    """Has `deepcopy` return times as they are, and `multiprocessing` send their notes along."""
+    """Has `deepcopy` return times as they are, and pickles carry their notes."""
     import copy
+    import copyreg
     from multiprocessing.reduction import ForkingPickler
 
     if kind.__module__ == "datetime":
         getattr(copy, "_deepcopy_dispatch", {}).setdefault(kind, lambda time, _: time)
         ForkingPickler.register(kind, _reduce_with_note)
+        copyreg.dispatch_table.setdefault(kind, _reduce_for_any_program)
 
 
 def _reduce_with_note(time: Any) -> Any:
@@ -78,13 +82,40 @@ def _restore_with_note(kind: type, arguments: tuple[Any, ...], stored: Any) -> A
     return time
 
 
-def _count_references(entry: tuple[Any, Any]) -> int:
+def _reduce_for_any_program(time: Any) -> Any:
+    plain, stored = time.__reduce_ex__(4), precise_form(time)
+    if not stored:
+        return plain
+    note = tuple(stored.items()) if isinstance(stored, dict) else stored
+    return with_optional_note(time, plain, note, _restore_if_imported)
+
+
+def _restore_if_imported(note: Any, time: Any) -> Any:
+    """Stored pickles name this function."""
+    note_precise(time, dict(note) if isinstance(note, tuple) else note)
+    return time
+
+
+def _count_references(entry: tuple[Any, Any, bool]) -> int:
     return sys.getrefcount(entry[0])
 
 
 def precise_form(time: Any) -> Any:
     """What this very object was read from, if that had nanoseconds."""
     return (entry := _precise.get(id(time))) and entry[1]
+
+
+def note_in_key(key: Any) -> None:
+    """Notes that the times in `key` were read from a map's key."""
+    if entry := _precise.get(id(key)):
+        _precise[id(key)] = key, entry[1], True
+    elif _precise and isinstance(key, tuple):
+        for part in key:
+            note_in_key(part)
+
+
+def was_in_key(time: Any) -> bool:
+    return (entry := _precise.get(id(time))) is not None and entry[2]
 
 
 def merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:

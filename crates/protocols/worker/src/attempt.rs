@@ -228,6 +228,23 @@ impl Attempt {
         Ok(())
     }
 
+    /// Fails unless a counter field is at most `most`. Its cell holds one more than the field does.
+    pub fn require_field_at_most(&mut self, key: Key, most: i64) -> Result<(), Halt> {
+        let max = most.saturating_add(1).saturating_sub(self.added(key)?);
+        let bounds = Bounds { max, ..Bounds::ANY };
+        let is_unseen = self.view.known(key).is_none() && self.changes.created(key.var).is_none();
+        if self.may_presume && is_unseen && most >= 0 {
+            let presumed = self.presumed.entry(key).or_insert(bounds);
+            *presumed = presumed.and(bounds);
+            return Ok(());
+        }
+        self.check_presumed(key)?;
+        match self.require(key, bounds, i64::MAX) {
+            Err(Halt::Stop(Stop::Retry)) => Err(Error::Overflow(key).into()),
+            checked => checked,
+        }
+    }
+
     pub fn count(&self, key: Key) -> Result<i64, Halt> {
         let added = self.added(key)?;
         let Some(stored) = self.stored_count(key)? else { return ask(key, Want::Exact) };

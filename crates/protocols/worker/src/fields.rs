@@ -61,6 +61,26 @@ impl Tx {
         .await
     }
 
+    /// As [`FieldChange::Add`], but it fails with [`Error::Overflow`] if the field would be over `most`. The check
+    /// is by escrow too, so additions still do not conflict while there is room.
+    pub async fn add_to_field_within(
+        &self,
+        record: RecordKey<impl Fn(&Value) -> bool>,
+        key: Key,
+        amount: i64,
+        most: i64,
+    ) -> Result<bool, Stop> {
+        self.run(|attempt| {
+            let exists = attempt.has_record(&record, key, FieldChange::Add(amount))?;
+            if exists {
+                attempt.require_field_at_most(key, most.saturating_sub(amount))?;
+                attempt.change_field(key, FieldChange::Add(amount))?;
+            }
+            Ok(exists)
+        })
+        .await
+    }
+
     /// Leaves it to the commit to check that a cell begins with `start`, and that the record after that
     /// has a whole number within `bounds` in its field `name`. Returns false if the body must instead
     /// read the record and check for itself.

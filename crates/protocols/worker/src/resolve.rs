@@ -67,7 +67,8 @@ impl Worker {
         Ok((resolution, Vec::new()))
     }
 
-    fn adopt_result(&self, result: &Returned) -> Later {
+    /// Holds what a result refers to, though another session may have got it.
+    pub fn adopt_result(&self, result: &Returned) -> Later {
         let vars = result.handles();
         let later = Later::default();
         later.finalise(result.clone(), vars.map(|var| self.adopt(var)).collect());

@@ -159,8 +159,9 @@ impl Canonical {
     pub fn in_cluster(cluster: ClusterId, key: &impl Serialize) -> Result<Self> {
         let marked = value::encode(&marking::Marked::<_, true>(key), cluster)?;
         let given: Dynamic = value::parse(&marked).map_err(crate::Error::Unencodable)?;
+        let is_plain = has_one_form(&given);
         let (others, given) = spellings::split(given);
-        let (key, stored, identity, marked) = if others.is_empty() && has_one_form(&given) {
+        let (key, stored, identity, marked) = if is_plain {
             (given, marked.clone(), marked, None)
         } else {
             let key = in_form(cluster, &given, Form::Canonical)?;

@@ -29,7 +29,8 @@ pub(crate) fn may_begin_one(prefix: &str) -> bool {
 /// `prefix` without what follows a time's seconds, since that part is respelled for sorting.
 pub(crate) fn stem(prefix: &str) -> &str {
     let clock = after(prefix.as_bytes(), "0000-00-00T").unwrap_or(prefix.as_bytes());
-    let rest = after(clock, "00:00:00").filter(|_| may_begin_one(prefix));
+    let may_end_one = |rest: &&[u8]| rest.first().is_some_and(|it| b".Z+-".contains(it));
+    let rest = after(clock, "00:00:00").filter(may_end_one).filter(|_| may_begin_one(prefix));
     &prefix[..prefix.len() - rest.map_or(0, <[u8]>::len)]
 }
 
@@ -44,6 +45,11 @@ fn in_any_year(text: &str) -> Option<String> {
     let year = i64::from(
         year.parse::<i32>().ok().filter(|_| digits == 4 || digits > 4 && year.len() > digits)?,
     );
+    // Only a year that needs a sign has one. Other text of this shape, such as a phone number, is no day.
+    let is_far = if text.starts_with('+') { year > 9999 } else { year < 0 };
+    if unsigned != text && !(is_far && is_day_of(year, rest)) {
+        return None;
+    }
     // The calendar repeats every 400 years.
     let like = 2000 + year.rem_euclid(400);
     let time = format!("{like}{rest}");
@@ -54,6 +60,18 @@ fn in_any_year(text: &str) -> Option<String> {
         year @ 10_000.. => format!("9999-~{year:010}{rest}"),
         year => format!("{year:04}{rest}"),
     })
+}
+
+/// Whether `text` begins with a month and a day that this year has, as in `-02-28`.
+fn is_day_of(year: i64, text: &str) -> bool {
+    let number = |at: usize| text.get(at..at + 2).and_then(|it| it.parse::<u8>().ok());
+    let days = match number(1) {
+        Some(2) => 28 + u8::from(year % 4 == 0 && (year % 100 != 0 || year % 400 == 0)),
+        Some(4 | 6 | 9 | 11) => 30,
+        Some(1..=12) => 31,
+        _ => return false,
+    };
+    number(4).is_some_and(|day| (1..=days).contains(&day))
 }
 
 /// A time of day, which UTC may put in the day before or the day after.
@@ -89,4 +107,10 @@ fn after<'a>(text: &'a [u8], pattern: &str) -> Option<&'a [u8]> {
     let fits =
         |(&byte, wanted): (&u8, u8)| byte == wanted || (wanted == b'0' && byte.is_ascii_digit());
     start.iter().zip(pattern.bytes()).all(fits).then_some(rest)
+}
+
+#[test]
+fn a_prefix_is_cut_only_where_a_time_could_go_on() {
+    let stems = ["01:02:03.5", "01:02:03+0", "01:02:03:04", "01:02:034"].map(stem);
+    assert_eq!(stems, ["01:02:03", "01:02:03", "01:02:03:04", "01:02:034"]);
 }

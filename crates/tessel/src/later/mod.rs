@@ -1,19 +1,19 @@
 //! Operations that a host runs at the commit. This is the typed wrapper of the worker's deferred steps.
 
 pub(crate) mod dynamic;
+mod own;
 mod take;
 mod update;
 
-use std::collections::HashMap;
 use std::fmt;
 
-use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::deferred::Returned;
-use tessel_wire::{HostId, TxId, VarId};
+use tessel_wire::{HostId, VarId};
 use tessel_worker::{self as worker, Items, Store};
 
+pub(crate) use self::own::OwnResults;
 pub use self::take::Source;
 pub use self::update::Integer;
 pub(crate) use self::update::bounds;
@@ -224,14 +224,11 @@ impl fmt::Debug for AnyResult {
     }
 }
 
-/// For each commit that was left in doubt, the results that the connection had worked out itself.
-pub(crate) type OwnResults = Mutex<HashMap<TxId, Vec<worker::Later>>>;
-
 impl Tessel {
     /// As [`resolve`](Self::resolve). If the commit was applied, it also gives the results of its
     /// [`Later`] operations, in the order in which the body made them.
     ///
-    /// Ask the connection that made the commit. Any other gets no results if the worker ran the
+    /// Ask in the process that made the commit. Any other gets no results if the worker ran the
     /// operations itself, as it does when a host cannot.
     pub async fn resolve_with_results(&self, id: &DoubtId) -> Result<(Outcome, Vec<AnyResult>)> {
         let worker = &self.link().worker;
@@ -240,9 +237,9 @@ impl Tessel {
             Box::pin(worker.resolve_with_results(&id.0)).await.map_err(Error::from_core)?;
         let outcome = Outcome::of(resolution);
         if outcome == Outcome::NotApplied {
-            self.own_results().lock().remove(&id.0.id);
+            self.own_results().forget(id.0.id);
         } else if outcome == Outcome::Committed && results.is_empty() {
-            results = self.own_results().lock().get(&id.0.id).cloned().unwrap_or_default();
+            results = self.own_results().get(id.0.id, worker);
         }
         let untyped = |later: worker::Later| {
             Some(AnyResult {

@@ -66,3 +66,20 @@ async fn a_doubt_is_resolved_while_the_host_of_a_handle_in_its_result_is_down() 
     let (_, results) = in_time(behind.resolve_with_results(&id)).await.unwrap();
     assert_eq!(results[0].get::<TVar<u8>>().unwrap().id(), far.id());
 }
+
+#[tokio::test]
+async fn an_item_that_the_worker_took_outlasts_its_connection() {
+    let (node, _folder) = listening(Duration::from_secs(60)).await;
+    let cable = Cable::to(node.address().unwrap()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let queue = node.queue::<u8>().await.unwrap();
+    node.atomically(async |tx| queue.push(tx, 7).await).await.unwrap();
+    let take = async |tx: &Tx| {
+        queue.len(tx).await?;
+        tx.take_later(&[&queue]).await.map(drop)
+    };
+    let id = applied_in_doubt((&cable, &behind, &node), take).await;
+    behind.close().await;
+    let (_, results) = in_time(node.resolve_with_results(&id)).await.unwrap();
+    assert_eq!(Vec::from_iter(results.iter().map(|it| it.get::<u8>().unwrap())), [7]);
+}

@@ -170,3 +170,16 @@ async fn known_issue_a_wrapped_decimal_of_the_programs_own_is_one_key() {
     let is_one = are_one(&tessel, Price(Decimal("19.90")), Price(Decimal("19.9"))).await;
     assert!(is_one, "equal decimals made two entries");
 }
+
+#[tokio::test]
+async fn a_key_with_one_spelling_is_that_spelling() {
+    let (tessel, _folder) = alone().await;
+    let body = async |tx: &Tx| {
+        let map = tx.ordered_map::<Dynamic, u8>(&tessel::Schema::new())?;
+        let spelled =
+            Dynamic::Array(vec![tessel::binding::Mark::Spellings.to_dynamic(), "tea".into()]);
+        map.insert(tx, spelled, 1).await?;
+        map.get(tx, Dynamic::from("tea")).await
+    };
+    assert_eq!(tessel.atomically(body).await.unwrap(), Some(1));
+}

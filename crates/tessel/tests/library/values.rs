@@ -177,11 +177,18 @@ async fn known_issue_an_item_of_the_wrong_type_stays_after_a_deferred_take() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the count has outgrown its type")]
-async fn known_issue_a_counter_field_stays_within_its_type() {
+async fn a_counter_field_stays_within_its_type() {
+    #[derive(Serialize, Deserialize)]
+    struct Bin {
+        sku: String,
+        count: u8,
+    }
     let (t, _folder) = alone().await;
-    let bins = t.record_map::<u8, BTreeMap<String, u8>>(&["count"]).await.unwrap();
-    t.load(&bins, [(0, BTreeMap::from([("count".into(), u8::MAX)]))], drop).await.unwrap();
-    let added = t.atomically(async |tx| bins.add(tx, 0, "count", 1).await).await;
-    assert!(added.is_err(), "the count has outgrown its type");
+    let bins = t.record_map::<u8, Bin>(&["count"]).await.unwrap();
+    t.load(&bins, [(0, Bin { sku: "tea".into(), count: 200 })], drop).await.unwrap();
+    let add = |_| t.atomically(async |tx| bins.add(tx, 0, "count", 1).await);
+    let results = futures_util::future::join_all((0..100).map(add)).await;
+    let refused = results.iter().filter(|it| matches!(it, Err(Error::Overflow(_))));
+    assert_eq!(refused.count(), 45, "the count has outgrown its type");
+    assert_eq!(t.atomically(async |tx| bins.wait_for(tx, 0).await).await.unwrap().count, u8::MAX);
 }

@@ -1,7 +1,7 @@
 //! Choosing the [`Collation`] of a new ordered map. The newest must wait until an upgrade is finalised.
 //!
 //! Creating a variable cannot wait for an answer. So it goes by what the connection has last heard, and that is
-//! checked once the body has returned.
+//! checked once the body has ended.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -54,15 +54,23 @@ impl Tx {
 
 impl Tessel {
     /// The last step of a body that has created an ordered map. If the attempt has presumed wrongly, it is rerun.
-    pub(crate) fn check_new_orders(&self, tx: &Tx) -> Option<impl Future<Output = Attempt<()>>> {
+    pub(crate) fn check_new_orders(
+        &self,
+        tx: &Tx,
+        has_returned: bool,
+    ) -> Option<impl Future<Output = Attempt<()>>> {
         let presumed = tx.notes.lock().new_orders.take()?;
+        // A body may have failed only because the older order refuses more.
+        if !has_returned && presumed.collation != Collation::V0_3 {
+            return None;
+        }
         Some(Box::pin(async move {
             let heard = &tx.directories.format;
             is_finalised(tx).await?;
             if presumed.collation != heard.collation() {
                 return Err(tx.core.rerun().into());
             }
-            if presumed.has_numbers && presumed.collation == Collation::V0_3 {
+            if has_returned && presumed.has_numbers && presumed.collation == Collation::V0_3 {
                 let why = "an index on a decimal or other declared number needs format 0.4; finalise the upgrade first";
                 return Err(Error::Invalid(why.into()).into());
             }

@@ -94,12 +94,8 @@ impl OrderedLayout {
 }
 
 impl Order {
-    pub(super) fn entry_for(
-        &self,
-        key: &Dynamic,
-        hash: u64,
-        record: &Dynamic,
-    ) -> Result<(VarId, Entry)> {
+    /// The entry that a record has in this order, with its tree.
+    pub fn entry_for(&self, key: &Dynamic, hash: u64, record: &Dynamic) -> Result<(VarId, Entry)> {
         let mut entry = match &self.fields[..] {
             [] => Entry::new(),
             _ => short_form(|out| self.write_indexed(record, out)).map_err(|why| {

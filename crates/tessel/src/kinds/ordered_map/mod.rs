@@ -137,10 +137,11 @@ impl Schema {
 /// gives their key or keys as that map has them.
 macro_rules! as_in_a_record_map {
     ($spell:ident: $(
-        $name:ident $(<$T:ident: $bound:ident $(+ $more:ident)?>)?
+        $(#[$attribute:meta])? $name:ident $(<$T:ident: $bound:ident $(+ $more:ident)?>)?
         ($key:ident: $given:ty $(, $arg:ident: $type:ty)*) -> $result:ty;
     )*) => {$(
         #[doc = concat!("See [`TRecordMap::", stringify!($name), "`].")]
+        $(#[$attribute])?
         pub fn $name$(<$T: $bound $(+ $more)?>)?(
             &self, tx: &Tx, $key: $given, $($arg: $type),*
         ) -> impl Future<Output = Attempt<$result>> {
@@ -172,6 +173,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         get(key: impl AsKey<K>) -> Option<V>;
         wait_for(key: impl AsKey<K>) -> V;
         add(key: impl AsKey<K>, field: &str, amount: i64) -> ();
+        #[doc(hidden)] add_within(key: impl AsKey<K>, field: &str, amount: i64, most: i64) -> ();
         take(key: impl AsKey<K>, field: &str, amount: i64) -> ();
         deduct(key: impl AsKey<K>, field: &str, amount: i64) -> ();
         check_field<N: Integer>(key: impl AsKey<K>, field: &str, range: impl RangeBounds<N>) -> ();

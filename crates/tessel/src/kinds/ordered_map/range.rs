@@ -98,7 +98,8 @@ impl Range {
     }
 
     /// Has a bound that is `given` for this field stand for `converted`. A binding that knows the types of fields
-    /// uses it, since only the map knows which fields an index has.
+    /// uses it, since only the map knows which fields an index has. If it gives a second form for the same bound, a
+    /// search for equal fields finds both.
     #[doc(hidden)]
     pub fn converting(mut self, field: String, given: Dynamic, converted: Dynamic) -> Self {
         self.conversions.push((field, given, converted));

@@ -22,6 +22,8 @@ pub(super) struct Search<'a> {
     spelled: Vec<String>,
     /// The spans that all the other bounds allow.
     unspelled: Vec<Span>,
+    /// Whether bounds are taken in the last of their [forms](Range::converting), and not the first.
+    uses_last_forms: bool,
 }
 
 impl<'a> Search<'a> {
@@ -33,9 +35,18 @@ impl<'a> Search<'a> {
             wide::settle(order.collation, &marked, &mut bound);
             bounds.push((*edge, bound));
         }
-        let mut search =
-            Self { range, order, spans: Vec::new(), spelled: Vec::new(), unspelled: Vec::new() };
+        let mut search = Self {
+            range,
+            order,
+            spans: Vec::new(),
+            spelled: Vec::new(),
+            unspelled: Vec::new(),
+            uses_last_forms: false,
+        };
         search.spans = search.spans_within(&bounds)?;
+        if !range.conversions.is_empty() && is_one_value(&bounds) {
+            search.add_last_forms(&bounds);
+        }
         let is_spelled = |(edge, bound): &mut (Edge, Dynamic)| {
             matches!(edge, Edge::Prefix) && bound.as_str().is_some_and(times::may_begin_one)
         };
@@ -45,6 +56,19 @@ impl<'a> Search<'a> {
             search.unspelled = search.spans_within(&bounds)?;
         }
         Ok(search)
+    }
+
+    /// Also finds the records that were stored without being converted. The spans of two values never overlap in part.
+    fn add_last_forms(&mut self, bounds: &[(Edge, Dynamic)]) {
+        self.uses_last_forms = true;
+        // No record has a form that the order refuses.
+        self.spans.extend(self.spans_within(bounds).unwrap_or_default());
+        self.uses_last_forms = false;
+        self.spans.sort_by(|a, b| a.start.cmp(&b.start));
+        self.spans.dedup_by(|next, first| next.start < first.end);
+        if self.range.is_reverse {
+            self.spans.reverse();
+        }
     }
 
     /// The first `most` entries of the range.
@@ -189,10 +213,22 @@ impl<'a> Search<'a> {
     }
 
     fn converted<'b>(&'b self, nth: usize, bound: &'b Dynamic) -> &'b Dynamic {
-        let mut conversions = self.range.conversions.iter();
-        let found = conversions
-            .find(|(field, given, _)| self.order.fields.get(nth) == Some(field) && given == bound);
+        let conversions = self.range.conversions.iter();
+        let mut forms = conversions.filter(|(field, given, _)| {
+            self.order.fields.get(nth) == Some(field) && given == bound
+        });
+        let found = if self.uses_last_forms { forms.next_back() } else { forms.next() };
         found.map_or(bound, |(_, _, converted)| converted)
+    }
+}
+
+/// Whether the bounds ask for the fields to equal something.
+fn is_one_value(bounds: &[(Edge, Dynamic)]) -> bool {
+    match bounds {
+        [(Edge::Start, one), (Edge::Through, other)]
+        | [(Edge::Through, one), (Edge::Start, other)] => one == other,
+        [(Edge::Prefix, fields)] => items_of(fields).is_some(),
+        _ => false,
     }
 }
 

@@ -94,7 +94,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
     ) -> Attempt<Vec<Option<V>>> {
         let (layout, records) = self.open::<Dynamic>(tx).await?;
         let keys = layout.keys(&Vec::from_iter(entries.iter().map(|it| it.0)))?;
-        let slots = Slot::all(tx, &records.erase(), &keys).await?;
+        let slots = Slot::all_to_write(tx, &records.erase(), &keys).await?;
         let changes =
             slots.iter().zip(entries).map(|(slot, it)| Change::new(tx, &layout, slot, it.1));
         let changes = changes.collect::<Result<Vec<_>>>()?;

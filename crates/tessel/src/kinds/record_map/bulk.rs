@@ -26,19 +26,10 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         keys: &[impl AsKey<K>],
     ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
         tx.operation("`TRecordMap::get_many`", async move {
-            let slots = self.read_slots(tx, keys.iter().collect()).await?;
+            let slots = Slot::all(tx, &self.any, keys).await?;
+            Slot::read_all(tx, &slots).await?;
             slots.iter().map(|slot| Ok(self.record_of(tx, &slot.reload()?)?)).collect()
         })
-    }
-
-    /// Reads the records and counts for these keys, so that each slot can be reloaded.
-    async fn read_slots<'a>(
-        &self,
-        tx: &'a Tx,
-        keys: Vec<&impl Serialize>,
-    ) -> Attempt<Vec<Slot<'a>>> {
-        let slots = Slot::all(tx, &self.any, &keys).await?;
-        Slot::read_all(tx, &slots).await.map(|()| slots)
     }
 }
 
@@ -52,8 +43,9 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TRecordMap<K, V> {
         entries: &[(impl Serialize, impl Borrow<V>)],
     ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
         tx.operation("`TRecordMap::insert_many`", async move {
-            let keys = entries.iter().map(|(key, _)| key).collect();
-            let slots = self.read_slots(tx, keys).await?;
+            let keys = Vec::from_iter(entries.iter().map(|(key, _)| key));
+            let slots = Slot::all_to_write(tx, &self.any, &keys).await?;
+            Slot::read_all(tx, &slots).await?;
             for slot in &slots {
                 slot.drop_stray_counts().await?;
             }

@@ -5,6 +5,7 @@ pub(crate) mod layout;
 pub(super) mod slot;
 #[cfg(test)]
 mod spoilt_tests;
+mod width;
 
 use std::borrow::Borrow;
 use std::collections::BTreeSet;
@@ -65,14 +66,34 @@ typed_handle!([K, V] TRecordMap<K, V>, Kind::RecordMap);
 impl<K, V> TRecordMap<K, V> {
     /// Raises a counter field. Like [`deduct`](Self::deduct), a first attempt leaves it to the commit
     /// to find out whether the record exists.
+    ///
+    /// It fails with [`Error::Overflow`] if the field's type could not hold the sum.
     pub fn add(
         &self,
         tx: &Tx,
         key: impl AsKey<K>,
         field: &str,
         amount: i64,
+    ) -> impl Future<Output = Attempt<()>>
+    where
+        V: DeserializeOwned,
+    {
+        self.add_within(tx, key, field, amount, width::most_in::<V>(field))
+    }
+
+    /// As [`add`](Self::add), for a binding whose type of field holds at `most` this.
+    #[doc(hidden)]
+    pub fn add_within(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        field: &str,
+        amount: i64,
+        most: i64,
     ) -> impl Future<Output = Attempt<()>> {
-        tx.operation("`TRecordMap::add`", self.change(tx, key, field, FieldChange::Add(amount)))
+        tx.operation("`TRecordMap::add`", async move {
+            Slot::of(tx, &self.any, &key).await?.change(field, FieldChange::Add(amount), most).await
+        })
     }
 
     /// Lowers a counter field, or [retries](Tx::retry) if it is less than `amount`.
@@ -150,7 +171,7 @@ impl<K, V> TRecordMap<K, V> {
         field: &str,
         change: FieldChange,
     ) -> Attempt<()> {
-        Slot::of(tx, &self.any, &key).await?.change(field, change).await
+        Slot::of(tx, &self.any, &key).await?.change(field, change, i64::MAX).await
     }
 
     fn typed<T: Serialize + DeserializeOwned>(&self, tx: &Tx, value: &Dynamic) -> Result<T> {

@@ -1,5 +1,6 @@
 //! Finding, reading and replacing one record of a record map, whatever its type.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -65,7 +66,7 @@ impl<'a> Slot<'a> {
     pub async fn of(tx: &'a Tx, map: &AnyHandle, key: &impl Serialize) -> Attempt<Self> {
         let mut slot = [Self::new(tx, map.id(), tx.layout_of(map).await?, key)?];
         if !slot[0].key.others.is_empty() {
-            Box::pin(Self::respell(tx, &mut slot)).await?;
+            Box::pin(Self::respell(tx, &mut slot, false)).await?;
         }
         let [slot] = slot;
         Ok(slot)
@@ -73,14 +74,32 @@ impl<'a> Slot<'a> {
 
     /// As [`Self::of`], for many keys.
     pub async fn all(tx: &'a Tx, map: &AnyHandle, keys: &[impl Serialize]) -> Attempt<Vec<Self>> {
+        Self::find(tx, map, keys, false).await
+    }
+
+    /// As [`Self::all`], for keys that are to be written in this order. Each finds the records of those before it.
+    pub async fn all_to_write(
+        tx: &'a Tx,
+        map: &AnyHandle,
+        keys: &[impl Serialize],
+    ) -> Attempt<Vec<Self>> {
+        Self::find(tx, map, keys, true).await
+    }
+
+    async fn find(
+        tx: &'a Tx,
+        map: &AnyHandle,
+        keys: &[impl Serialize],
+        are_written: bool,
+    ) -> Attempt<Vec<Self>> {
         let layout = tx.layout_of(map).await?;
         let slots = keys.iter().map(|key| Self::new(tx, map.id(), layout.clone(), key));
         let mut slots = slots.collect::<Result<Vec<_>>>()?;
-        Box::pin(Self::respell(tx, &mut slots)).await.map(|()| slots)
+        Box::pin(Self::respell(tx, &mut slots, are_written)).await.map(|()| slots)
     }
 
     /// Moves each slot to the first of its key's other spellings that has a record, if any has.
-    async fn respell(tx: &'a Tx, slots: &mut [Self]) -> Attempt<()> {
+    async fn respell(tx: &'a Tx, slots: &mut [Self], are_written: bool) -> Attempt<()> {
         let mut others = Vec::new();
         for (nth, slot) in slots.iter().enumerate() {
             let spelled =
@@ -95,10 +114,17 @@ impl<'a> Slot<'a> {
         }
         let cells = Vec::from_iter(others.iter().map(|(_, other)| other.cell));
         let stored = tx.core.read_many(&cells).await?;
-        for ((nth, other), stored) in others.into_iter().zip(stored).rev() {
-            if other.parse(&stored)?.0.is_some() {
-                slots[nth] = other;
+        let (mut others, mut written) = (others.into_iter().zip(stored).peekable(), HashSet::new());
+        for (nth, slot) in slots.iter_mut().enumerate() {
+            let mut is_found = false;
+            while let Some(((_, other), stored)) = others.next_if(|((of, _), _)| *of == nth) {
+                if !is_found
+                    && (written.contains(&other.hash()) || other.parse(&stored)?.0.is_some())
+                {
+                    (*slot, is_found) = (other, true);
+                }
             }
+            written.extend(are_written.then(|| slot.hash()));
         }
         Ok(())
     }
@@ -135,11 +161,17 @@ impl<'a> Slot<'a> {
         Ok(self.cell.var.at(RecordLayout::count_index(self.key.hashed.bytes(), name)))
     }
 
-    /// Changes a counter field.
-    pub async fn change(&self, name: &str, change: FieldChange) -> Attempt<()> {
+    /// Changes a counter field, whose type holds at `most` this.
+    pub async fn change(&self, name: &str, change: FieldChange, most: i64) -> Attempt<()> {
         let is_in = |stored: &Value| matches!(self.parse(stored), Ok((Some(_), _)));
         let record = RecordKey { cell: self.cell, start: self.start(), is_in };
-        let exists = self.tx.core.change_field(record, self.counter(name)?, change).await?;
+        let (core, counter) = (&self.tx.core, self.counter(name)?);
+        let exists = match change {
+            FieldChange::Add(amount) if most < i64::MAX => {
+                core.add_to_field_within(record, counter, amount, most).await?
+            }
+            _ => core.change_field(record, counter, change).await?,
+        };
         if exists { Ok(()) } else { Err(self.missing().into()) }
     }
 

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Gives every committed change to some variables, as whole transactions, in an order that replays
@@ -23,26 +24,36 @@ public final class Feed implements AutoCloseable {
   private final Tessel tessel;
   private final long number;
 
+  /** How many times {@link #next} has returned. Another thread's reply may be on its way. */
+  private final AtomicLong returned;
+
   Feed(Tessel tessel, long number) {
+    this(tessel, number, new AtomicLong());
+  }
+
+  private Feed(Tessel tessel, long number, AtomicLong returned) {
+    this.returned = returned;
     this.tessel = tessel;
     this.number = number;
   }
 
   /** The same feed, but each call through it gives up after {@code timeout}. */
   public Feed within(Duration timeout) {
-    return new Feed(tessel.within(timeout), number);
+    return new Feed(tessel.within(timeout), number, returned);
   }
 
   /** Waits for the next transactions, through outages too. A timeout or interrupt loses nothing. */
   public List<Transaction> next() {
     Tessel.refuseNesting();
     List<List<?>> reply = tessel.ask(List.class, "feed.next", number);
-    return reply.stream().map(Feed::transaction).toList();
+    List<Transaction> transactions = reply.stream().map(Feed::transaction).toList();
+    returned.incrementAndGet();
+    return transactions;
   }
 
   /** Every transaction up to here has been returned. It advances while nothing changes, too. */
   public String position() {
-    return tessel.ask(String.class, "feed.position", number);
+    return tessel.ask(String.class, "feed.position", number, returned.get());
   }
 
   /** Records that the consumer is done up to {@code position}, and is to resume there. */

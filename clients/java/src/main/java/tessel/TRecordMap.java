@@ -2,6 +2,8 @@ package tessel;
 
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * A map of records in which some fields are counters. Those are plain integers in the record, and
@@ -12,13 +14,38 @@ import java.util.List;
  * there is no such record or field.
  */
 public sealed class TRecordMap<K, V> extends TMap<K, V> permits TOrderedMap {
+  private static final Map<Type, Number> NARROW =
+      Map.of(
+          byte.class, Byte.MAX_VALUE,
+          Byte.class, Byte.MAX_VALUE,
+          short.class, Short.MAX_VALUE,
+          Short.class, Short.MAX_VALUE,
+          int.class, Integer.MAX_VALUE,
+          Integer.class, Integer.MAX_VALUE);
+
   TRecordMap(byte[] bytes, Type type) {
     super(bytes, type);
   }
 
-  /** Raises a counter field. A first attempt leaves it to the commit to find a missing record. */
+  /**
+   * Raises a counter field. A first attempt leaves it to the commit to find a missing record. It
+   * fails with {@code OVERFLOW} if the field's type could not hold the sum.
+   */
   public void add(Tx tx, K key, String field, long amount) {
-    tx.ask(Object.class, "map.add", this, new Encoder.Key(key), field, amount);
+    tx.ask(Object.class, "map.add", this, new Encoder.Key(key), field, amount, mostIn(field));
+  }
+
+  /** The largest count that this field's type can hold. */
+  private long mostIn(String field) {
+    Type record = content(1);
+    Type type = Decoder.raw(record) == Map.class ? Decoder.argument(record, 1) : Object.class;
+    if (Decoder.raw(record).isRecord()) {
+      RecordShape shape = RecordShape.of(Decoder.raw(record));
+      int at = shape.names().indexOf(field);
+      type = at < 0 ? type : shape.accessors().get(at).getGenericReturnType();
+    }
+    Type number = Decoder.raw(type) == Optional.class ? Decoder.argument(type, 0) : type;
+    return NARROW.containsKey(number) ? NARROW.get(number).longValue() : Long.MAX_VALUE;
   }
 
   /** Lowers a counter field, or retries if it is less than {@code amount}. */

@@ -183,13 +183,21 @@ public final class Tessel implements AutoCloseable {
     int length = FIRST_CHUNK;
     for (var rest = entries.iterator(); rest.hasNext(); ) {
       List<Map.Entry<Encoded, Encoded>> chunk = new ArrayList<>();
-      while (chunk.size() < length && rest.hasNext()) {
-        Map.Entry<K, V> entry = rest.next(); // An iterator may refill this, or any part of it.
-        chunk.add(
-            Map.entry(Encoded.of(new Encoder.Key(entry.getKey())), Encoded.of(entry.getValue())));
+      try {
+        while (chunk.size() < length && rest.hasNext()) {
+          Map.Entry<K, V> entry = rest.next(); // An iterator may refill this, or any part of it.
+          chunk.add(
+              Map.entry(Encoded.of(new Encoder.Key(entry.getKey())), Encoded.of(entry.getValue())));
+        }
+        Tessel timed =
+            timeout == null ? this : within(timeout.minusNanos(System.nanoTime() - start));
+        length = timed.store(map, chunk);
+      } finally {
+        for (var entry : chunk) {
+          entry.getKey().handles().forEach(Handle::close);
+          entry.getValue().handles().forEach(Handle::close);
+        }
       }
-      Tessel timed = timeout == null ? this : within(timeout.minusNanos(System.nanoTime() - start));
-      length = timed.store(map, chunk);
       loaded += chunk.size();
       progress.accept(loaded);
     }
@@ -277,16 +285,28 @@ public final class Tessel implements AutoCloseable {
    * @throws ForgottenException if the process that made the commit has been gone for some minutes
    */
   public boolean resolve(String id) {
-    return ask(Boolean.class, "resolve", id);
+    return resolving(Boolean.class, "resolve", id);
+  }
+
+  /** An interrupt or a closed connection must not say that the commit was not applied. */
+  private <T> T resolving(Class<T> result, String verb, String id) {
+    try {
+      return ask(result, verb, id);
+    } catch (TesselException e) {
+      throw switch (e.kind()) {
+        case TIMEOUT, CANCELLED, CLOSED -> new InDoubtException(id);
+        default -> e;
+      };
+    }
   }
 
   /**
    * As {@link #resolve}, but empty if the commit was not applied. Otherwise it has the results of
-   * the commit's {@link Later} operations, in the order in which the body made them. Ask the
-   * connection that made the commit: any other may get an empty list.
+   * the commit's {@link Later} operations, in the order in which the body made them. Ask in the
+   * process that made the commit: any other may get an empty list.
    */
   public Optional<List<Result>> resolveWithResults(String id) {
-    List<?> reply = ask(List.class, "resolve_with_results", id);
+    List<?> reply = resolving(List.class, "resolve_with_results", id);
     return Optional.ofNullable(reply).map(Result::listOf);
   }
 

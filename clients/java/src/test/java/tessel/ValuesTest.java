@@ -33,6 +33,16 @@ class ValuesTest {
   }
 
   @Test
+  void aCounterFieldStaysWithinItsType() {
+    record Bin(int count) {}
+    var bins = tessel.atomically(tx -> tx.recordMap(String.class, Bin.class, List.of("count")));
+    tessel.run(tx -> bins.insert(tx, "tea", new Bin(Integer.MAX_VALUE - 1)));
+    tessel.run(tx -> bins.add(tx, "tea", "count", 1));
+    assertFails(
+        TesselException.Kind.OVERFLOW, () -> tessel.run(tx -> bins.add(tx, "tea", "count", 1)));
+  }
+
+  @Test
   void aLoadKeepsUnknownFields() {
     record Older(int count) {}
     TMap<String, Object> stored = tessel.atomically(tx -> tx.map(String.class, Object.class));
