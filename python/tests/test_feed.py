@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import itertools
 import os
 import random
 import signal
@@ -184,23 +185,60 @@ def test_a_typed_maps_keys_are_those_of_a_snapshot(t, kind, key):
     assert change.key == key
 
 
-class SkippedError(Exception):
-    pass
+def change_items(tx, items, n):
+    put, take = (
+        (items.push, items.pop) if isinstance(items, tessel.TQueue) else (items.put, items.take)
+    )
+    take(tx) if n % 3 == 2 else put(tx, n % 4)
 
 
-@pytest.mark.xfail(strict=True, raises=SkippedError)
-def test_known_issue_watch_prints_each_change_of_a_whole_collection(t, cluster):
-    queue = t.queue()
-    command = [BUILD / "tessel", "watch", queue.id, "--address", cluster.address]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+def change_entries(tx, map, n):
+    if n % 4 == 3:
+        map.remove(tx, (n - 3) % 7)
+    elif n % 4 == 2 and hasattr(map, "add"):
+        map.add(tx, (n - 1) % 7, "count", 1)
+    else:
+        map.insert(tx, n % 7, {"day": -n, "count": n})
+
+
+COLLECTIONS = {
+    "queue": (lambda t: t.queue(), change_items),
+    "bag": (lambda t: t.bag(), change_items),
+    "array": (lambda t: t.array(3, -1), lambda tx, it, n: it[n % 3].write(tx, n)),
+    "counters": (
+        lambda t: t.spread_counters(None, 3),
+        lambda tx, it, n: it.at(tx, n % 3).add(tx, 1),
+    ),
+    "map": (lambda t: t.spread_map(), change_entries),
+    "records": (lambda t: t.record_map(["count"]), change_entries),
+    "ordered": (
+        lambda t: t.ordered_map(indexes={"day": ["day"]}, counters=["count"]),
+        change_entries,
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", COLLECTIONS)
+def test_watch_prints_each_change_of_a_whole_collection(t, cluster, kind):
+    make, change = COLLECTIONS[kind]
+    collection = make(t)
+    words = [collection.id, "--address", cluster.address, "--limit", "3"]
+
+    def after(n):
+        t.atomically(change, collection, n)
+        return subprocess.check_output([BUILD / "tessel", "get", *words], text=True)
+
+    _, first = after(0), after(1)
+    with subprocess.Popen(
+        [BUILD / "tessel", "watch", *words], stdout=subprocess.PIPE, text=True
+    ) as watch:
         try:
-            assert '"length":0' in watch.stdout.readline()
+            assert watch.stdout.readline() == first
             watch.send_signal(signal.SIGSTOP)
             os.waitpid(watch.pid, os.WUNTRACED)
-            for item in range(3):
-                t.atomically(queue.push, item)
+            states = [state for state, _ in itertools.groupby([first, *map(after, range(2, 12))])]
             watch.send_signal(signal.SIGCONT)
-            if '"length":3' in watch.stdout.readline():
-                raise SkippedError
+            for state in states[1:]:
+                assert watch.stdout.readline() == state
         finally:
             watch.kill()

@@ -94,8 +94,7 @@ impl Place {
             Self::Variable(handle) => handle,
             Self::Part(_, value) => return Ok(to_json(value)),
         };
-        let most =
-            limit.unwrap_or(if is_array(handle.kind()) { SHOWN_ELEMENTS } else { SHOWN_ITEMS });
+        let most = shown_members(handle.kind(), limit);
         if handle.kind() == Kind::WorkQueue {
             return work_queue(tx, handle, most).await;
         }
@@ -122,6 +121,11 @@ pub fn nothing_at(step: &Step) -> Abort {
         }
         _ => format!("there is nothing at {step}"),
     })
+}
+
+/// How many members of a collection are shown.
+pub fn shown_members(kind: Kind, limit: Option<usize>) -> usize {
+    limit.unwrap_or(if is_array(kind) { SHOWN_ELEMENTS } else { SHOWN_ITEMS })
 }
 
 pub fn is_array(kind: Kind) -> bool {

@@ -1,13 +1,17 @@
 //! `tessel watch`. It takes each new value from the feed, since a transaction that parks sees only the latest.
 
+mod members;
+
 use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::Value;
 use tessel::feed::{Change, Feed, Op, Options};
 use tessel::{AnyHandle, Attempt, Dynamic, Error, Kind, Tessel, Tx, binding};
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
+use self::members::{Listing, Members, is_collection};
 use crate::client::Client;
 use crate::json::from_json;
 use crate::output::note;
@@ -16,6 +20,9 @@ use crate::place::{self, Place};
 use crate::variables::{Sight, Target};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// The feed of a collection is polled for this long after a change, and then only once in each `REST`.
+const ALERT: Duration = Duration::from_millis(300);
+const REST: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Watch {
@@ -46,6 +53,8 @@ struct Mirror {
     value: Option<Dynamic>,
     /// The rest of the path, within the value.
     steps: Vec<Step>,
+    /// If the path ends in a whole collection, these take the place of the value, once the feed is open.
+    members: Option<Members>,
 }
 
 impl Watch {
@@ -119,14 +128,21 @@ impl Watch {
             let feed = tessel
                 .feed_with(Options { of: vec![variable.clone()], ..Options::default() })
                 .await?;
-            let (sight, mirror, position) = tessel
+            let (sight, mirror, listing, position) = tessel
                 .snapshot(async |tx| {
                     let sight = self.target.look(tessel, tx, self.limit).await?;
-                    Ok((sight, Mirror::of(&self.target, tessel, tx).await?, tx.position().await?))
+                    let mirror = Mirror::of(&self.target, tessel, tx).await?;
+                    let mirror = mirror.filter(|it| it.variable == variable);
+                    let listing = match mirror.as_ref().is_some_and(Mirror::is_of_collection) {
+                        true => Some(Listing::of(tx, &variable, self.limit).await?),
+                        false => None,
+                    };
+                    Ok((sight, mirror, listing, tx.position().await?))
                 })
                 .await?;
             feed.seek(position).await?;
-            Ok((feed, sight, mirror.filter(|it| it.variable == variable)))
+            let members = listing.map(|it| Members::new(it, tessel)).transpose()?;
+            Ok((feed, sight, mirror.map(|it| Mirror { members, ..it })))
         };
         timeout(self.client.timeout, open)
             .await
@@ -141,12 +157,21 @@ impl Watch {
         printed: &mut Printed,
     ) -> Result<()> {
         let Some(mut mirror) = mirror else { return Ok(()) };
-        let mut moved = std::pin::pin!(self.await_move(tessel, mirror.variable.clone()));
+        let (stirring, mut stirred) = watch::channel(Instant::now());
+        let mut moved = std::pin::pin!(self.await_move(tessel, mirror.variable.clone(), &stirring));
         let mut end = None;
         while !self.is_done(printed) && end.is_none_or(|end| feed.position() < end) {
+            let rests = mirror.members.is_some() && stirred.borrow_and_update().elapsed() > ALERT;
+            let poll = async {
+                if rests {
+                    _ = timeout(REST, stirred.changed()).await;
+                }
+                feed.poll().await
+            };
             tokio::select! {
                 position = &mut moved, if end.is_none() => end = Some(position?),
-                transactions = feed.poll() => for transaction in transactions? {
+                transactions = poll => for transaction in transactions? {
+                    stirring.send_replace(Instant::now());
                     transaction.changes.into_iter().try_for_each(|it| mirror.apply(it, tessel))?;
                     mirror.sight().map(|sight| self.print(sight, printed)).transpose()?;
                 },
@@ -156,18 +181,22 @@ impl Watch {
     }
 
     /// Waits until the path no longer ends in this variable, and returns a position from after then.
+    /// Meanwhile it tells `stirring` when the variable was last seen to change.
     async fn await_move(
         &self,
         tessel: &Tessel,
         variable: AnyHandle,
+        stirring: &watch::Sender<Instant>,
     ) -> Result<tessel::feed::Position> {
         let has_moved = async |tx: &Tx| {
-            if self.target.last_variable(tessel, tx).await?.0 != variable {
+            stirring.send_replace(Instant::now());
+            let (last, steps) = self.target.last_variable(tessel, tx).await?;
+            if last != variable {
                 return Ok(());
             }
             // This read lets `tessel why` and `status` list the watch among the variable's waiters.
-            if variable.kind() == Kind::Var {
-                place::stored(tx, variable.id()).await?;
+            if variable.kind() == Kind::Var || steps.is_empty() {
+                Place::Variable(last).content(tx, self.limit).await?;
             }
             tx.retry()
         };
@@ -181,6 +210,8 @@ impl Watch {
                     note(format_args!("still watching, but {error}"));
                     sleep(RETRY_AFTER).await;
                 }
+                // An id leads to the same variable for ever.
+                Err(Error::EmptyRetry) => std::future::pending().await,
                 position => return Ok(position?),
             }
         }
@@ -200,7 +231,7 @@ impl Watch {
 }
 
 impl Mirror {
-    /// Returns `None` if the target is shown as a summary, as a whole collection is.
+    /// Returns `None` if the target is of a kind whose summary the feed cannot give, such as a work queue.
     async fn of(target: &Target, tessel: &Tessel, tx: &Tx) -> Attempt<Option<Self>> {
         let (variable, mut steps) = target.last_variable(tessel, tx).await?;
         let (key, value) = match (variable.kind(), steps.first()) {
@@ -221,12 +252,22 @@ impl Mirror {
                 let Some(Place::Part(_, value)) = entry else { return Ok(None) };
                 (Some(key), Some(value))
             }
+            (kind, None) if is_collection(kind) && !variable.id().variable().is_inborn() => {
+                (None, None)
+            }
             _ => return Ok(None),
         };
-        Ok(Some(Self { variable, key, value, steps }))
+        Ok(Some(Self { variable, key, value, steps, members: None }))
+    }
+
+    fn is_of_collection(&self) -> bool {
+        self.key.is_none() && is_collection(self.variable.kind())
     }
 
     fn apply(&mut self, change: Change, tessel: &Tessel) -> tessel::Result<()> {
+        if let Some(members) = &mut self.members {
+            return members.apply(&change, tessel);
+        }
         if self.key.is_some() && self.key != Some(identity_of(&change.key, tessel)?) {
             return Ok(());
         }
@@ -243,6 +284,9 @@ impl Mirror {
     /// What `get` would show, with null for what is missing. Returns `None` if the path now leads elsewhere.
     fn sight(&self) -> Option<Sight> {
         let id = self.variable.id();
+        if let Some(members) = &self.members {
+            return Some(Sight { id, value: members.summary() });
+        }
         if self.key.is_none() && self.steps.is_empty() {
             return Some(Sight { id, value: place::shown(id.kind(), self.value.as_ref()) });
         }
