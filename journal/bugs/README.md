@@ -198,6 +198,16 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [One key made two entries](one-key-two-entries.md).
 - [Nil, or another tag, was read as the declared type](nil-read-as-any-type.md).
 - [Go rewrote nil as empty](go-rewrites-nil.md).
+- [An interruption hid the commit of a feed](feed-interrupted-in-python.md).
+- [A feed's position passed a reply on its way](position-passes-a-reply.md).
+- [A `resolve` that could not start said that nothing was applied](resolve-refused-before-it-starts.md).
+- [Closing a connection lost the item of a deferred take](close-loses-a-deferred-item.md).
+- [A pickled time lost its nanoseconds](pickle-drops-nanoseconds.md).
+- [A counter field outgrew its type](counter-outgrows-its-type.md).
+- [Text was taken for a day or a time](text-taken-for-a-time.md).
+- [Python's keys and bounds missed what was stored](python-bound-misses-its-field.md).
+- [A connection never heard that its cluster was finalised](finalising-is-never-heard.md).
+- [A load kept variables whose handles had been closed](load-keeps-closed-handles.md).
 - [Rust read values as others](rust-does-not-read-back.md).
 - [An index came from another encoding than its record](index-from-another-encoding.md).
 - [Writing back the same `HashMap` woke parked calls](hash-map-wakes-calls.md).
