@@ -36,10 +36,12 @@ import judge
 import languages
 import laters
 import load
+import repairs
 import restarts
 import stops
 import twins
 import upgrade
+import visitors
 from cluster import TESSEL, Cluster, Machine, SetupFailed, private_scratch, try_machine
 from contention import run as contention
 
@@ -51,9 +53,11 @@ RECLAIM_LIMIT, RECOVERY_LIMIT, CALL_LIMIT, UNTIMED_LIMIT = 300, 90, 90, 900
 SCENARIOS = faults.SCENARIOS | twins.SCENARIOS | joins.SCENARIOS
 SCENARIOS |= detours.SCENARIOS | restarts.SCENARIOS | stops.SCENARIOS
 SCENARIOS |= filling.SCENARIOS | dead_nodes.SCENARIOS | elastic.SCENARIOS
+SCENARIOS |= repairs.SCENARIOS | visitors.SCENARIOS
 FAULTS = {fault.__name__: fault for deck in SCENARIOS.values() for fault in deck}
 SPECIAL = SCENARIOS["absence"] + SCENARIOS["stops"] + SCENARIOS["growth"]
 SPECIAL += SCENARIOS["pairs"] + SCENARIOS["five"] + SCENARIOS["elastic"]
+SPECIAL += SCENARIOS["repairs"] + SCENARIOS["zones"] + SCENARIOS["visitors"]
 SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault not in SPECIAL]
 DECKS = SCENARIOS | {name: [fault] for name, fault in FAULTS.items()}
 

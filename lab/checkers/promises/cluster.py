@@ -95,7 +95,7 @@ class Node:
     def __init__(self, number, machine, disk, port):
         self.number, self.machine, self.disk, self.port = number, machine, disk, port
         self.name, self.process, self.has_joined = f"node{number}", None, False
-        self.folder = disk.path / self.name
+        self.folder, self.zone = disk.path / self.name, f"zone{number % 3}"
 
     @property
     def address(self):
@@ -119,6 +119,7 @@ class Cluster:
         )
         self.has_swapped_folder = False
         self.redirected = set()
+        self.has_zones = bool({"zones", "lose_zone"} & set(options.scenarios))
         self.visitors = []  # Replacements at new addresses, which stay only during one fault.
         self.guest_machines = []
         create_switch()
@@ -209,6 +210,7 @@ class Cluster:
             "--machine",
             f"m{node.number}",
             *["--join" if node.has_joined else "--peers", peers] * bool(peers),
+            *["--zone", node.zone] * self.has_zones,
             *self.flags,
             *flags,
             *([] if self.tls else ["--insecure"]),
