@@ -5,6 +5,7 @@ loop device.
 import fcntl
 import itertools
 import json
+import math
 import os
 import random
 import re
@@ -117,7 +118,10 @@ class Cluster:
             itertools.count(7401),
             itertools.count(count + 1),
         )
-        self.has_swapped_folder = False
+        # The nodes that have had another folder, or been started, since the cluster was healthy.
+        self.swapped: set[int] = set()
+        self.started: set[int] = set()
+        self.first_override = math.inf
         self.redirected = set()
         self.has_zones = bool({"zones", "lose_zone"} & set(options.scenarios))
         self.visitors = []  # Replacements at new addresses, which stay only during one fault.
@@ -198,6 +202,7 @@ class Cluster:
         return {"TESSEL_TLS": f"{self.folder}/certs/{role}"} if self.tls and role else {}
 
     def start(self, node, *flags, under=(), release=None):
+        self.started.add(node.number)
         peers = ",".join(other.address for other in self.nodes if other.number != node.number)
         command = [
             *under,
@@ -231,6 +236,9 @@ class Cluster:
     def command(self, *words, role="operator", limit=120):
         env = {name: value for name, value in os.environ.items() if name != "TESSEL_TLS"}
         env.update(self.identity(role), TESSEL_ADDRESS=",".join(self.addresses()))
+        is_order = words[0] == "override" and {"--accept-data-loss", "--stopped"} & set(words)
+        if is_order and role == "operator":
+            self.first_override = min(self.first_override, time.monotonic())
         try:
             return subprocess.run(
                 [TESSEL, *map(str, words)], env=env, capture_output=True, text=True, timeout=limit
@@ -250,15 +258,20 @@ class Cluster:
         while not (status := self.ask("status")).get(key) and time.monotonic() < deadline:
             said = str(status.get("problems"))
             # Only a pair needs an operator for one swapped folder.
-            if self.has_swapped_folder and "logged out" in said and "`tessel override`" in said:
-                self.override()
+            if self.swapped and "logged out" in said and "`tessel override`" in said:
+                self.attend_to_pair()
             time.sleep(0.1)
-        self.has_swapped_folder &= not status.get("healthy")
+        if status.get("healthy"):
+            self.swapped, self.started = set(), set()
         return status
 
+    def attend_to_pair(self) -> None:
+        """Gives only what the manual says is due, so that a pair which asks for more stays down."""
+        self.override(*["--accept-data-loss"] * is_loss_due(self.swapped, self.started))
+
     def override(self, *flags: object) -> None:
-        """Accepts every risk that `tessel override` names."""
-        order = ["override", "--accept-data-loss", *flags]
+        """Gives an override, and the word that each process which it names has stopped."""
+        order = ["override", *flags]
         for processes in re.findall(r"--stopped ([\w,]+)", self.command(*order).stderr):
             self.command(*order, "--stopped", processes)
 
@@ -310,6 +323,11 @@ class Cluster:
                 for a, b in (ends, ends[::-1])[: 1 + both_ways]
             ]
         )
+
+
+def is_loss_due(swapped: set[int], started: set[int]) -> bool:
+    """One of a pair on another folder may ask for a loss only if its partner has restarted."""
+    return any(started - {node} for node in swapped)
 
 
 def try_machine():

@@ -97,7 +97,7 @@ class Trouble:
 
     def swap_folder(self, node, old):
         self.say("old folder" if old else "empty folder", [node])
-        self.cluster.has_swapped_folder = True
+        self.cluster.swapped.add(node.number)
         shutil.rmtree(node.folder, ignore_errors=True)
         if old:
             shutil.copytree(old, node.folder)

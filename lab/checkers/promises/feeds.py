@@ -5,6 +5,7 @@ counts it. Meanwhile the check takes snapshots, and in the end replays the journ
 """
 
 import json
+import math
 import os
 import random
 import re
@@ -25,8 +26,10 @@ import tessel
 
 CONSUMER, TALLY, KEEP_BYTES = "audit", "feed-tally", 1 << 30
 ITEMS = tessel.TBag | tessel.TBoundedBag | tessel.TQueue
-#: The faults after which the documents allow a consumer to be lost.
-MAY_LOSE = ("override", "fill", "full")
+#: The steps of faults after which a host may keep less than `KEEP_BYTES`.
+FILLING = re.compile("(full|fill the) (disk|memory)")
+#: The reasons for `FeedLost` that only an override can bring about.
+LOST_HISTORY = re.compile("an override|has dropped it|has lost its part|an earlier state")
 
 
 def followed(part: Any) -> Iterator[tessel.Handle]:
@@ -115,10 +118,18 @@ def faults_in(batches: list[Any], snapshots: list[Any], tally: int | None) -> It
         start = end
 
 
-def may_lose(log: str, faults: list[dict[str, Any]]) -> bool:
-    """Whether the consumer was first lost only after a fault that allows it had begun."""
-    lost = min(map(float, re.findall(r"FeedLost at ([\d.]+):", log)), default=0)
-    return any(it["began"] < lost and word in it["name"] for it in faults for word in MAY_LOSE)
+def may_lose(log: str, faults: list[dict[str, Any]], first_override: float) -> bool:
+    """Whether each loss of the consumer gives a reason that had by then been brought about."""
+    fillings = (it["began"] for it in faults if any(map(FILLING.match, it["details"])))
+    first_filling = min(fillings, default=math.inf)
+
+    def allowed_from(reason: str) -> float:
+        if "fell further behind" in reason:
+            return first_filling
+        return first_override if LOST_HISTORY.search(reason) else math.inf
+
+    losses = re.findall(r"FeedLost at ([\d.]+): (.*)", log)
+    return bool(losses) and all(allowed_from(reason) < float(at) for at, reason in losses)
 
 
 class Audit:
@@ -196,8 +207,11 @@ class Audit:
         self.consumer.kill()
         self.consumer.wait()
         said = (self.run.folder / "consumer.log").read_text()
-        has_ended_well = may_lose(said, faults) if "FeedLost" in said else has_caught_up
-        self.run.expect("F2", has_ended_well, f"the consumer did not keep up: {said[-400:]}")
+        if may_lose(said, faults, self.run.cluster.first_override):
+            self.run.record("unreached", what="the feed after its consumer was rightly lost")
+        else:
+            has_kept_up = has_caught_up and "FeedLost" not in said
+            self.run.expect("F2", has_kept_up, f"the consumer did not keep up: {said[-400:]}")
         snapshots = self.snapshots[:1] + [it for it in self.snapshots[1:] if it[0] <= reached]
         found = list(faults_in(batches, snapshots, tally if has_caught_up else None))
         for fault in found + [None] * len(snapshots[1:]):

@@ -1005,6 +1005,8 @@ def report(folder, shown=4):
             broken["contention"].append("see its violations")
     else:
         print(json.dumps(totals), "; ".join(record.notes), sep="\n")
+    for what, times in Counter(event["what"] for event in record.events["unreached"]).items():
+        print(f"NOT REACHED {times} times: {what}")
     failures = " ".join(promise for promise in broken if broken[promise])
     print(
         f"seed {record.events['run'][0]['seed']}: "

@@ -1,5 +1,7 @@
 """The check of the feed fails on planted records."""
 
+from math import inf
+
 import pytest
 from feeds import faults_in, may_lose
 
@@ -27,7 +29,25 @@ def test_a_gap_a_part_a_repeat_or_a_swap_is_found(batches, tally, words):
     assert words in " ".join(faults_in(batches, SNAPSHOTS, tally))
 
 
-def test_only_an_earlier_override_or_full_node_excuses_a_lost_consumer():
-    log = "FeedLost at 5.0: behind\nFeedLost at 9.0: behind\n"
-    assert may_lose(log, [{"name": "full_disk", "began": 4}])
-    assert not may_lose(log, [{"name": "full_disk", "began": 6}, {"name": "kill_one", "began": 4}])
+BEHIND = "FeedLost at 5.0: it fell further behind than host 1 keeps changes for\n"
+OVERRIDDEN = "FeedLost at 5.0: an override may have lost some changes of host 1\n"
+TAKEN_OVER = "FeedLost at 9.0: it has been opened again elsewhere, or dropped\n"
+
+
+@pytest.mark.parametrize(
+    ("log", "filled", "overridden", "is_excused"),
+    [
+        (BEHIND, 4, inf, True),
+        (BEHIND, 6, 4, False),
+        (OVERRIDDEN, inf, 4, True),
+        (OVERRIDDEN, 4, 6, False),
+        (BEHIND + TAKEN_OVER, 4, 4, False),
+        ("", 4, 4, False),
+    ],
+)
+def test_a_consumer_may_be_lost_only_for_what_has_happened(log, filled, overridden, is_excused):
+    faults = [
+        {"details": ["kill [1]"], "began": 1},
+        {"details": ["full disk [2]"], "began": filled},
+    ]
+    assert may_lose(log, faults, overridden) == is_excused

@@ -8,6 +8,7 @@ a name in DNS does: each machine's new connections go to one process or the othe
 connections stay where they are. No fault here lets two folders be short of data at once.
 """
 
+import re
 import shutil
 import signal
 import time
@@ -15,6 +16,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from cluster import Node, sh
+from faults import Trouble
 
 PAGE, READY_LIMIT, REFUSAL_LIMIT, EXIT_LIMIT = "127.0.0.1:7480", 60, 15, 30
 
@@ -97,20 +99,34 @@ class Twins:
         self.f.wait(1, 2)
         return self.is_rebuilt
 
-    def end_original_if_paired(self) -> None:
-        """A clean stop beside a silent node may leave a pair, in which a replacement rightly waits
-        for an operator to say that the original has stopped.
+    def end_original_if_paired(self, partner: Node) -> None:
+        """A clean stop of `partner` beside a silent node may pair it with the original. Only then
+        may the replacement wait for an operator to say that the original has stopped.
         """
 
         def is_paired() -> bool:
             said = str(self.cluster.ask("status").get("problems"))
-            return "logged out" in said and "earlier process may be running" in said
+            pairs = re.findall(r"needs both of nodes (\d+) and (\d+)", said)
+            ours = {str(self.original.number), str(partner.number)}
+            return ours in map(set, pairs) and "`tessel override`" in said
 
         is_ready = partial(self.cluster.is_ready, self.replacement, PAGE)
         if self.f.comes_true(lambda: is_ready() or is_paired(), REFUSAL_LIMIT) and is_paired():
             self.f.kill([self.original])
             self.was_original_killed = True
-            self.f.comes_true(lambda: self.cluster.override() or is_ready(), REFUSAL_LIMIT)
+            self.cluster.swapped.add(self.original.number)
+            self.f.comes_true(lambda: self.cluster.attend_to_pair() or is_ready(), REFUSAL_LIMIT)
+
+    def empty_beside_original(self, peer: Node) -> None:
+        """The peer returns with an empty folder, and can reach only the original, which wakes."""
+        self.f.kill([peer])
+        self.f.swap_folder(peer, None)
+        with self.cut_off(self.original, peer):
+            self.lead_to_original([self.original.machine, peer.machine, self.run.machines[-1]])
+            self.wake(self.original)
+            self.f.wait(0, 3)
+            self.f.start([peer])
+            self.f.wait(7, 10)
 
     def restart(self, peer, how):
         self.f.terminate(peer) if how == "stop" else self.f.kill([peer])
@@ -161,7 +177,7 @@ class Twins:
         self.cluster.redirect(self.original, self.replacement, [])
         self.cluster.visitors.clear()
         if kept is self.replacement:
-            self.cluster.has_swapped_folder = True
+            self.cluster.swapped.add(kept.number)
             shutil.rmtree(self.original.folder)
             sh(f"mv {kept.folder} {self.original.folder}; sync -f {self.original.folder}")
         shutil.rmtree(self.replacement.folder, ignore_errors=True)
@@ -233,7 +249,7 @@ def twin_answers(f):
 
 
 def twin_keeps_note(f):
-    """A peer stops cleanly, and leaves its note with the original. Much later it returns with an
+    """A peer stops cleanly, and only the original hears of it. Much later it returns with an
     empty folder, and can reach only the original.
     """
     with twins_of(f) as t:
@@ -246,16 +262,26 @@ def twin_keeps_note(f):
         f.wait(1, 3)
         f.start([stopped])
         began = time.monotonic()
-        t.end_original_if_paired()
+        t.end_original_if_paired(stopped)
         if t.await_replacement(began) and not t.was_original_killed:
-            f.kill([stopped])
-            f.swap_folder(stopped, None)
-            with t.cut_off(t.original, stopped):
-                t.lead_to_original([t.original.machine, stopped.machine, f.run.machines[-1]])
-                t.wake(t.original)
-                f.wait(0, 3)
-                f.start([stopped])
-                f.wait(7, 10)
+            t.empty_beside_original(stopped)
+        else:
+            f.run.record("unreached", what="the second half of `twin_keeps_note`")
+
+
+def twin_outlasts_pair(f: Trouble) -> None:
+    """The same, but the third is taken back before the original is replaced. So no operator is due,
+    and the original lives to meet the emptied peer.
+    """
+    with twins_of(f) as t:
+        stopped, other = t.peers
+        t.pause(other)
+        t.restart(stopped, "stop")
+        t.wake(other)
+        f.await_health()
+        t.start_replacement()
+        if t.await_replacement():
+            t.empty_beside_original(stopped)
 
 
 def twin_soup(f):
@@ -287,6 +313,7 @@ SCENARIOS = {
         twin_majorities,
         twin_answers,
         twin_keeps_note,
+        twin_outlasts_pair,
         twin_soup,
     ]
 }
