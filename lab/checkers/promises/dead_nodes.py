@@ -27,7 +27,7 @@ def blackout(f: Trouble, promise: str, old: object, overrides: bool = False) -> 
         if f.rng.random() < 0.7:
             f.swap_folder(f.nodes[1], f.rng.choice([old, None]))
     if overrides:
-        gone = ("--gone", f.nodes[0].number)
+        gone = ("--gone", f.nodes[0].number, "--accept-data-loss")
         f.comes_true(
             lambda: f.cluster.override(*gone) or f.cluster.ask("status").get("served"),
             SERVED_WITHIN,
