@@ -79,7 +79,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [bugs](bugs/README.md) | every bug that was found, and how | current; open bugs are marked, and its last section lists what is not explained |
 | [small-print](small-print.md) | where the documents have caveats, and which of those no fix can remove | current |
 | [planted-bugs](planted-bugs.md) | 24 bugs planted outside the commit protocol, and which tests caught them | current |
-| [loosened-checks](loosened-checks.md) | a second reader's verdict on each check that 0.3 loosened | current |
+| [loosened-checks](loosened-checks.md) | a second reader's verdict on each check that 0.3 loosened or 0.4 changed | current |
 | [simulator](simulator.md) | judging a seeded run in milliseconds | current |
 | [model-check](model-check.md) | every order of a commit, on the shipped code | current |
 | [torture](torture.md) | checking the promises from outside | current |

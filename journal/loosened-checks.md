@@ -1,4 +1,6 @@
-# A second reading of the checks that 0.3 loosened
+# Second readings of changed checks
+
+## The checks that 0.3 loosened
 
 Seven changes let a check accept more than it had. Someone who wrote none of them read each one beside the promises and today's code.
 The question was whether the check now accepts only what a user was told to expect. These verdicts come from reading, not from runs.
@@ -14,5 +16,29 @@ The question was whether the check now accepts only what a user was told to expe
 | `79d67e2e` | The model no longer searches a stored take under both a failover and a move. | **A gap, but no excuse.** The search never finished, so it had proved nothing and had found nothing. That pair of faults is left to the simulator's `--deferred --grow` and `--deferred --reshape`, which only sample it. |
 | [run 5117](promises-of-0.3.md) | When `status` says that a pair waits, `twin_keeps_note` kills the original and gives `override --stopped`. | **Not as strict.** Waiting is the safe thing for the cluster to do. But the fault takes the cluster's word that it must wait, so a needless wait would pass too. It then skips its second half, in which the original meets an emptied peer, and that half was its purpose. No report says that it was skipped. |
 
-Room [is no longer presumed](bugs/presumed-room.md). So two things are left to do: narrow the check of timers, and have `twin_keeps_note` reach its
-second half or report that it did not.
+Room [is no longer presumed](bugs/presumed-room.md). `twin_keeps_note` now [reports what it skips](bugs/outside-check-excused-too-much.md),
+and another fault reaches that half. The check of timers is still to be narrowed.
+
+## Tests and checks that changed in 0.4
+
+A reader who wrote none of these changes compared each with what it replaced, from `fbb85d3c` on. These verdicts too come from reading.
+
+| change | what changed | verdict |
+| --- | --- | --- |
+| `fbb85d3c` | In the replay's test of dead letters, the letter that is far ahead is the backup's, and no longer the feed's. | **Sound.** The assertion is the same. The old case needs a feed that puts a queue's items out of order, which the simulator has refused since `ea30abf1`. |
+| `b450e391` | The tests of overridden copies stop their first node only once it has the whole log. | **Sound.** An override may lose what that node lacks, so the set-up itself could be lost. The fault and the assertions are the same. |
+| `d80e3ce1` | Five tests of seeds became expected failures. | **Sound, and since undone.** Each named its seed and the number of failures, so another would have shown. |
+| `0867e018` | The simulator's operator overrides only hosts that wait, and no longer restarts a node that waits for a removed seed. | **Stricter, but still too wide.** It accepts a loss for one doubtful folder of any host that has ever been a pair. The manual allows that only while it is one, and only if the partner has restarted. |
+| `0867e018` | A folder that is taken back counts as in doubt, so no other disk is spoilt until it is rebuilt. Each twin keeps its own origin. | **Sound, but fewer faults.** The manual says to wait for health between two replacements. A folder can still be taken back beside a doubtful one. The search of recoveries gained a case. |
+| `7a9e4b75` | A full simulated disk saves no runs either. | **Stricter.** |
+| `d7c80d22` | Sixteen expected failures of work queues were deleted from the Python tests. | **As strict, but for one.** The model of a queue, or a named Rust test, asserts each case. But a busy queue is listed 20 times, where the old test tried 300 times to meet the race. |
+| `d7c80d22` | The test of a client of 0.2 expects its last lease to count as delayed. | **Too loose.** That is an open bug, and the test now calls it right. It needs an expected failure. |
+| `d7c80d22` | The check of the feed ignores since when a job has been ready. The test of a queue in format 0.2 is gone. | **A small gap.** The field is new, but nothing checks a job's age after a replay. No cluster of this release has format 0.2. |
+| `db6e98a2` | The test of undecided jobs in a backup compares the backup with the leader, and no longer with a fixed order. | **Sound.** It adds ids and an overtaken commit, fails without its rule, and another test fixes the leader's order. Its jobs are plain, so only the test of snapshots now has undecided jobs with options. |
+| `db6e98a2`, `eac746b7` | In `a_job_does_not_overtake_an_undecided_one_of_its_group`, the undecided commit reschedules a job, and no longer submits it. | **As strict.** A second submit now waits for the first, so the old state cannot arise. The test still fails without its rule, and the test of a failover has two submits. |
+| `5992ff6b`, `7da5e927`, `bd3b4232`, `122d27ab`, `a0f042b3` | Expected failures became plain tests. | **As strict.** The drain of a full node has 90 s in place of 30, but no document promises either. |
+| `ce8b4bad` | The expected failure of a health check behind strangers became a unit test of their grace. | **Narrower.** The old test timed 200 ms, so it could not be a steady pass. No test now times a real health check under such a flood to less than 29 s. |
+| `9f73433a` | In `an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze`, the first renewal after the switch is slow. Presumed room is no longer excused. | **Stricter.** The rule that left the list of needed rules no longer exists. |
+| `224b8f82` | `check_once` accepts a job that is still in its queue, with the tries that were seen. Work queues' order is judged. | **Stricter.** A new check fails any run that leaves such a job. Order was only reported before. With two hosts it is judged only to a second. |
+| `ec774905` | A job may come again once more for each pick of it that was given up. | **Sound.** Such a pick never learns whether its lease has lapsed. A pick that does learn it is recorded in another way, and each job must still be picked exactly once. |
+| `d4ad00f8` | The Python mirror knows jobs by their ids. | **Stricter.** It compares both queues, and the old value of each change. |

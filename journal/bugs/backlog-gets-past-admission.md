@@ -89,6 +89,10 @@ cannot wait, or for 50 ms.
 
 **Still open.** Reruns, calls that hold locks, and the query with which a call waits after its commit was handed back.
 
+An expected failure for the reruns was deleted in `e5e1819b`, because its light calls stayed within their 2 s. The likely reason comes from reading it,
+not from a run. Its 4,000 tasks shared 600 variables, so at most 600 could hold a lock and go on when the outage ended. It took 2,048
+to delay a call by 2.6 s. A test needs about 2,000 variables, with two tasks on each.
+
 **The tests.** In `lab/sim/tests/overload.rs`: the four whose names begin with `a_floods_backlog_delays_no_one`, and
 `a_backlog_of_commits_that_store_references_delays_no_one`. `a_backlog_of_calls_that_are_under_way_delays_no_one` has
 requests for items. The unit tests are `requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back`,
