@@ -445,6 +445,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The last release's `tessel spread` changed a finalised cluster](old-mover-on-a-finalised-cluster.md).
 - [The simulator did not count a pop of a body's own item as a read](own-pop-was-no-read.md).
 - [The simulator excused a range's wakeup with no fault](range-wakeup-excused.md).
+- [The outside check had lost three scenarios, and excused too much](outside-check-excused-too-much.md).
 - [A commit was released while its session still asked about it](released-while-being-asked-about.md).
 - [A commit's timestamp was later than the state that it had read](timestamp-later-than-its-reads.md), which is harmless.
 - [On slow machines, a large entry deposed every leader that sent it](large-entry-deposes-every-leader.md).
