@@ -42,3 +42,8 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `224b8f82` | `check_once` accepts a job that is still in its queue, with the tries that were seen. Work queues' order is judged. | **Stricter.** A new check fails any run that leaves such a job. Order was only reported before. With two hosts it is judged only to a second. |
 | `ec774905` | A job may come again once more for each pick of it that was given up. | **Sound.** Such a pick never learns whether its lease has lapsed. A pick that does learn it is recorded in another way, and each job must still be picked exactly once. |
 | `d4ad00f8` | The Python mirror knows jobs by their ids. | **Stricter.** It compares both queues, and the old value of each change. |
+| `ef77f003`, `7452afe5` | The search of recoveries logs members out of five, and in again. | **Wider, but less independent.** It now asks the code under test how many disks a write is promised, where it had its own figure. A wrong answer would narrow the search in silence. |
+| `7452afe5` | Three of five count as a pair, for the simulator's operator too. Expected failures of joins and of five replicas became stories. | **Sound.** The story asserts that the word is needed exactly when two are out, and a loss never. The test of old folders now gives every node the new peers, but first asserts that the host stays until then. |
+| `910fe780` | A node that crashes whenever it has a replica is tried four times, and no longer three. | **Weaker by one try, on purpose.** The first relapse now costs no probation. The count is still exact. The test of a stuck disk gained twenty restarts. |
+| `2ad6c6de` | Tests that expect `Full` fill two disks, or a memory, and no longer one disk. | **Sound.** One full disk no longer refuses growth, and a new story asserts that. The outside check does not: it would still accept `Full` there. |
+| `3446deec`, `9726456a` | Expected failures of the clients and of `watch` became plain tests, or were narrowed to the cases that are still open. | **Stricter,** but the cancelled save has 300 tries in place of 2,000. It now judges both outcomes, and the conformance suite repeats it. |
