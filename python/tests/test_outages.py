@@ -15,11 +15,10 @@ GRACE = 45
 
 
 @known_issue
-def test_known_issue_a_node_restarts_soon_after_another_was_stopped(tmp_path):
+def test_known_issue_a_node_restarts_just_after_another_was_stopped(tmp_path):
     with machines(3, tmp_path) as cluster:
         _, second, third = cluster.nodes
         third.stop(signal.SIGTERM)
-        time.sleep(2)
         second.stop(signal.SIGTERM)
         second.start()
         time.sleep(GRACE)

@@ -106,13 +106,16 @@ impl World {
     }
 
     /// Whether the manual lets `host` wait for a loss to be accepted: two of its folders are in doubt now,
-    /// or one of a pair's is.
+    /// or it is a pair now, one folder is in doubt, and the partner has restarted.
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
         let is_in_doubt = |node: &NodeId| self.machines[node.0 as usize - 1].suspect;
+        let of_pair = || self.replicas_of(host).filter(|replica| replica.voters.len() == 2);
+        let is_restarted_pair = of_pair().next().is_some()
+            && !of_pair().any(|replica| matches!(replica.role, Role::Leader | Role::Follower));
         match self.map.holders(host).filter(is_in_doubt).count() {
             0 => false,
-            1 => self.paired.contains(&host),
-            _ => self.paired.contains(&host) || self.has_lost_two,
+            1 => is_restarted_pair,
+            _ => is_restarted_pair || self.has_lost_two,
         }
     }
 

@@ -355,7 +355,7 @@ impl World {
         self.replicas_of(host).map(|replica| replica.voters)
     }
 
-    fn replicas_of(&self, host: HostId) -> impl Iterator<Item = ReplicaStatus> {
+    pub(super) fn replicas_of(&self, host: HostId) -> impl Iterator<Item = ReplicaStatus> {
         let reports = self.map.holders(host).filter_map(|node| Some(self.node(node)?.status()));
         let replicas =
             reports.flat_map(|report| report.copies).filter(move |hosted| hosted.host == host);

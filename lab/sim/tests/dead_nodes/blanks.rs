@@ -87,3 +87,15 @@ fn a_new_host_does_not_wait_for_a_seed_that_has_been_removed() {
         })
     });
 }
+
+#[test]
+#[should_panic(expected = "the new host waits for its dead joiner")]
+fn known_issue_they_serve_though_the_joiner_spoke_to_one_before_it_died() {
+    let world = &mut World::ready_on(Hardware::plain(3, 1), 0).unwrap();
+    let [_, first, _] = join_unheard(world);
+    let held = std::mem::take(world.held());
+    held.into_iter().filter(|packet| packet.to == first).for_each(|packet| world.pass(packet));
+    world.run_for(ms(100));
+    happen(world, [Fault::PowerOff(JOINER)], 7000);
+    assert!(world.leader(NEW).is_some(), "the new host waits for its dead joiner");
+}
