@@ -1,8 +1,8 @@
 //! Three nodes, of which C is logged out.
 
-use tessel_sim::{Order, Packet, rules};
+use tessel_sim::{Order, rules};
 use tessel_wire::Standing;
-use tessel_wire::replica::Message;
+use tessel_wire::replica::Body;
 use tessel_wire::worker::Request;
 
 use super::*;
@@ -272,22 +272,12 @@ fn a_survivor_that_was_catching_up_says_that_it_needs_an_operator() {
     holds(&three(), |world| {
         pair_up(world)?;
         write(world, A)?;
-        happen(world, restart(B, Comeback::Intact), 0);
-        // B's second question is the one whose answer would let it count as caught up.
-        let limit = world.now() + ms(1000);
-        world.hold(|it| it.to == B && matches!(it.message, PeerMessage::Replica(HOST, _)));
-        let is_answer = |it: &Packet| {
-            matches!(it.message, PeerMessage::Replica(HOST, Message::Answer { .. })) && it.to == B
-        };
-        while !world.held().iter().any(is_answer) {
-            assert!(world.step(limit), "A never answered");
-        }
-        let held = std::mem::take(world.held());
-        world.release();
-        world.hold(is_answer);
-        held.into_iter().for_each(|packet| world.pass(packet));
+        happen(world, [Fault::PowerOff(B)], 0);
+        attempt(world, A, Set(KEY), 30);
+        happen(world, [Fault::Restart(B, Comeback::Intact)], 0);
+        world.hold(|it| is_for(it, B) && !matches!(it.body(), Some(Body::Heartbeat { .. })));
         world.run_until("B to follow A", |world| replica(world, B).role == Role::CatchingUp)?;
-        happen(world, [Fault::Kill(A)], 10);
+        happen(world, [Fault::PowerOff(A)], 10);
         world.held().clear();
         world.release();
         happen(world, [Fault::Restart(A, Comeback::Empty)], 2000);

@@ -42,8 +42,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeId, Node>,
     /// What a replica has once it has caught up.
     latest: Folder,
-    /// How many disks a confirmed write is promised to be on, if the host has several replicas.
-    pub disks: usize,
+    /// How many disks the shipped code has a write wait for, if the host has several replicas.
+    disks: usize,
     /// The nodes that the operator has given up.
     pub waived: BTreeSet<NodeId>,
 }
@@ -80,6 +80,13 @@ impl Cluster {
 
     pub fn voters(&self) -> &[NodeId] {
         &self.latest.configuration.voters
+    }
+
+    /// How many lost disks the host is promised to survive.
+    pub fn spare_disks(&self) -> usize {
+        let map = &self.latest.map;
+        let kept = map.hosts[&HOST].iter().filter(|&&id| !map.has_dismissed(id));
+        if kept.count() > 3 { 2 } else { 1 }
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {

@@ -125,7 +125,7 @@ fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     fates.iter().all(|(&machine, fate)| {
         let is_only_machine = cluster.machines(cluster.voters()) == [machine].into();
         let disks = cluster.nodes.values().filter(|it| it.machine == machine).count();
-        let spare = cluster.disks - 1;
+        let spare = cluster.spare_disks();
         match fate {
             Fate::Copied(_) => !is_only_machine,
             // Its two disks may be all that knew of the third's replacement.
