@@ -81,7 +81,7 @@ impl Identity {
     pub fn read(folder: &Path) -> Result<Self, FolderError> {
         FolderError::catch(folder, || {
             let chain = read_pem(folder, CERTIFICATE_FILE, certificates)?;
-            let key = read_pem(folder, KEY_FILE, PrivateKeyDer::from_pem_file)?;
+            let key = read_pem(folder, KEY_FILE, PrivateKeyDer::from_pem_slice)?;
             let mut roots = RootCertStore::empty();
             let authorities = read_pem(folder, AUTHORITY_FILE, certificates)?;
             authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
@@ -188,16 +188,30 @@ fn provider() -> CryptoProvider {
     CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }
 
-fn certificates(path: PathBuf) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
-    CertificateDer::pem_file_iter(path)?.collect()
+fn certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
+    CertificateDer::pem_slice_iter(text).collect()
 }
 
 fn read_pem<T>(
     folder: &Path,
     name: &str,
-    read: impl FnOnce(PathBuf) -> Result<T, pem::Error>,
+    read: impl FnOnce(&[u8]) -> Result<T, pem::Error>,
 ) -> Result<T, String> {
-    read(folder.join(name)).map_err(|why| {
-        format!("{name}: {why}; name one of the folders inside the one that `tessel certs` made")
-    })
+    let text = std::fs::read_to_string(folder.join(name)).map_err(pem::Error::Io);
+    // The parser skips a section that does not begin its line, as after a byte order mark or `cat`.
+    text.and_then(|text| read(text.replace("-----BEGIN", "\n-----BEGIN").as_bytes())).map_err(
+        |why| {
+            format!(
+                "{name}: {why}; name one of the folders inside the one that `tessel certs` made"
+            )
+        },
+    )
+}
+
+#[test]
+fn no_authority_is_lost_after_a_byte_order_mark_or_a_missing_newline() {
+    let dir = tempfile::tempdir().unwrap();
+    let section = "-----BEGIN CERTIFICATE-----\r\nAAAA\r\n-----END CERTIFICATE-----";
+    std::fs::write(dir.path().join(AUTHORITY_FILE), format!("\u{feff}{section}{section}")).unwrap();
+    assert_eq!(read_pem(dir.path(), AUTHORITY_FILE, certificates).unwrap().len(), 2);
 }
