@@ -12,7 +12,7 @@ use tessel_placement as placement;
 use tessel_placement::enrolment::{self, Enrolment};
 use tessel_server::{Config, Listener, Node, Pace, Retention};
 use tessel_store::{Folder, Identity};
-use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
+use tessel_wire::{ClusterId, ClusterMap, Format, HostId, Member, NodeId};
 
 use crate::link::{Routes, random};
 use crate::{Addresses, Error, Result, Tessel};
@@ -338,6 +338,7 @@ impl Start {
             };
             node.offer_map(tessel.amend_map(record).await?.into());
         }
+        finalise_if_alone(&tessel, &node).await?;
         if is_new {
             let map = tessel.map().await?;
             let host = map.own_host(me);
@@ -347,7 +348,42 @@ impl Start {
     }
 }
 
+/// Finalises the upgrade of a lone node that has no port, since no command can reach it.
+async fn finalise_if_alone(tessel: &Tessel, node: &Node) -> Step<()> {
+    let map = tessel.map().await?;
+    if map.formats.in_use < Format::NEWEST && map.members.values().all(|it| it.address.is_empty()) {
+        for in_use in [map.formats.in_use, Format::NEWEST] {
+            let raise = |map: &mut ClusterMap| {
+                (map.formats.required, map.formats.in_use) = (Format::NEWEST, in_use);
+                Ok(())
+            };
+            node.offer_map(tessel.amend_map(raise).await?.into());
+        }
+    }
+    Ok(())
+}
+
 /// Keeps the disk's delays off the runtime's threads.
 async fn unblock<T: Send + 'static>(work: impl FnOnce() -> Step<T> + Send + 'static) -> Step<T> {
     tokio::task::spawn_blocking(work).await?
+}
+
+#[tokio::test]
+async fn a_node_with_no_port_finalises_its_own_upgrade() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut folder = Folder::open(dir.path()).unwrap();
+    let member = Member { token: folder.token().unwrap(), permanent: true, ..Member::default() };
+    let blank = ClusterMap {
+        cluster: ClusterId(7),
+        formats: Format::OLDEST.into(),
+        ..ClusterMap::default()
+    };
+    let (me, map) = (
+        Identity { node: NodeId(1), token: member.token },
+        placement::found_as(blank, vec![member]),
+    );
+    folder.enrol(me, &map, &Vec::from_iter(map.hosts.keys().copied())).unwrap();
+    drop(folder);
+    let tessel = Tessel::open(dir.path()).await.unwrap();
+    assert_eq!(tessel.amend_map(|_| Ok(())).await.unwrap().formats.in_use, Format::NEWEST);
 }
