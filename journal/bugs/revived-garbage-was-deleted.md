@@ -13,6 +13,11 @@ what that refers to.
 A call that meets a doomed variable waits, and then finds it missing. A host deletes only what is doomed there, so no fault can delete a variable that a call has read.
 
 **What is left.** If a fault stops a sweep halfway, what remains of the garbage can be revived, and may hold handles on what has gone. A handle that is stored without being read may also be dead already.
+`known_issue_garbage_that_is_revived_after_a_failover_is_whole` shows the first. Two designs were considered, and no code was tried.
+
+- Deleting referrers first takes a round for each link of a list, and cannot order a cycle.
+- A doom could be logged, so that no adoption revives it. A collection that dies while it dooms would then leave a doomed variable
+  that a revived one refers to. To tell that from half-swept garbage, hosts must count the references in doomed variables apart.
 
 **The cost.** A collection that finds garbage takes one more round. The fix needs format 0.4.
 

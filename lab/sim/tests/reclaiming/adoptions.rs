@@ -283,11 +283,20 @@ fn an_export_outlasts_snapshots_and_restarts() {
 /// worker 2 takes a handle on the cycle that nothing has kept, as from the feed, and reads that variable.
 /// Returns whether the read succeeded, and where the two variables end up.
 fn revive(at: fn(&reclaim::Request) -> bool) -> (bool, [Residence; 2]) {
+    revive_after(at, |_| {})
+}
+
+/// The same, with a `fault` just before the handle is taken.
+fn revive_after(
+    at: fn(&reclaim::Request) -> bool,
+    fault: fn(&mut World),
+) -> (bool, [Residence; 2]) {
     let world = &mut World::ready(3, 3, 0).unwrap();
     let cycle = litter(world, 0, [1, 2]).unwrap();
     hold_next(world, move |packet| packet.collecting().is_some_and(at));
     let (var, has_read) = (cycle[world.held()[0].to.0 as usize - 1], Rc::new(Cell::new(false)));
     let told = has_read.clone();
+    fault(world);
     world.spawn(2, async move |context| {
         let _handle = context.worker.hold(var);
         let read = async |tx: &Tx, _: &_| tx.read(var.head()).await;
@@ -312,4 +321,17 @@ fn no_call_reads_garbage_whose_deletion_is_on_its_way() {
     let story = || revive(|it| matches!(it, reclaim::Request::Sweep(reclaim::Sweep::Free(..))));
     assert_eq!(story(), (false, [Residence::Gone; 2]));
     assert_eq!(rules::DoomedVariablesWait.broken_in(story), (true, [Residence::Gone; 2]));
+}
+
+#[test]
+#[should_panic(expected = "a call has read garbage whose other half is gone")]
+fn known_issue_garbage_that_is_revived_after_a_failover_is_whole() {
+    let is_deletion =
+        |it: &reclaim::Request| matches!(it, reclaim::Request::Sweep(reclaim::Sweep::Free(..)));
+    let (has_read, residences) = revive_after(is_deletion, |world| {
+        let leader = world.held().remove(0).to;
+        world.inflict(Fault::Kill(leader));
+    });
+    let is_whole = !(has_read && residences.contains(&Residence::Gone));
+    assert!(is_whole, "a call has read garbage whose other half is gone");
 }
