@@ -443,6 +443,11 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A feed with a short timeout never gave anything](feed-never-found-its-parts.md).
 - [A consumer that ran through finalising still went on from a lost history](reader-through-finalising.md).
 - [The last release's `tessel spread` changed a finalised cluster](old-mover-on-a-finalised-cluster.md).
+- [A restore did not know that the nodes' clocks had differed](folder-never-showed-a-skew.md).
+- [Release 0.3 restored changes that it could not hold](old-restore-took-new-changes.md).
+- [A continuous backup stalled, and said nothing](follower-stalled-in-silence.md).
+- [One of two authorities in `ca.pem` was ignored](authority-dropped-in-silence.md).
+- [A program whose node has no port was never finalised](lone-program-never-finalised.md).
 - [The simulator did not count a pop of a body's own item as a read](own-pop-was-no-read.md).
 - [The simulator excused a range's wakeup with no fault](range-wakeup-excused.md).
 - [The outside check had lost three scenarios, and excused too much](outside-check-excused-too-much.md).

@@ -61,7 +61,7 @@ impl Client {
         })
     }
 
-    async fn connect(&self) -> Result<Tessel> {
+    pub async fn connect(&self) -> Result<Tessel> {
         let why =
             match tokio::time::timeout(self.timeout, Tessel::connect(self.address.clone())).await {
                 Ok(Err(tessel::Error::Connect { reason, .. })) => reason,

@@ -58,6 +58,18 @@ impl Chunk {
             time: WallTime(0),
         },
     };
+
+    /// Records that the hosts' clocks have differed by this much since the last checkpoint. Release 0.3 finds
+    /// nothing in this chunk either.
+    pub fn of_skew(skew_us: u64) -> Self {
+        let position = Position { stamp: Timestamp::NEVER, tie: skew_us, place: 1 };
+        Self { transactions: Vec::new(), end: Moment { position, time: WallTime(0) } }
+    }
+
+    /// The skew that it records, if it is such a chunk.
+    pub fn skew_us(&self) -> Option<u64> {
+        Some(self.end.position.tie).filter(|&it| *self == Self::of_skew(it))
+    }
 }
 
 /// What the file `head` holds.
@@ -143,11 +155,17 @@ impl ChangeFolder {
         folder.save(HEAD, head)
     }
 
-    /// Begins a file of changes, durably.
-    pub fn create(&self, number: u32, cluster: ClusterId, start: &Start) -> Result<ChangeWriter> {
+    /// Begins a file of changes, durably. Only a release that knows `format` can read it.
+    pub fn create(
+        &self,
+        number: u32,
+        cluster: ClusterId,
+        format: Format,
+        start: &Start,
+    ) -> Result<ChangeWriter> {
         let path = self.changes(number);
         let file = file::private().create_new(true).open(&path).doing("create", &path)?;
-        let end = Writer::start(&file, &path, owner(cluster), Format::V0_3)?.end();
+        let end = Writer::start(&file, &path, owner(cluster), format)?.end();
         let mut writer = ChangeWriter { file, path, end };
         writer.put(&frame::encode(start))?;
         writer.flush()?;
@@ -157,7 +175,12 @@ impl ChangeFolder {
     /// Opens a file of changes.
     pub fn open(&self, number: u32) -> Result<ChangeReader> {
         let mut reader = Reader::open(&self.changes(number))?;
-        Ok(ChangeReader { cluster: reader.owner.cluster, start: reader.value()?, reader })
+        Ok(ChangeReader {
+            cluster: reader.owner.cluster,
+            format: reader.format,
+            start: reader.value()?,
+            reader,
+        })
     }
 
     /// The error for a file of changes that does not go on from the one before.
@@ -199,6 +222,8 @@ impl ChangeWriter {
 pub struct ChangeReader {
     /// The cluster that it is from.
     pub cluster: ClusterId,
+    /// The format that a release must know to read it.
+    pub format: Format,
     /// Its first chunk.
     pub start: Start,
     reader: Reader,

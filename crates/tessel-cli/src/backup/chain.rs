@@ -14,6 +14,8 @@ pub enum Event {
     Transaction(Transaction),
     /// See [`super::timeline`].
     Checkpoint(WallTime, Timestamp),
+    /// The hosts' clocks have differed by this many microseconds since the last checkpoint.
+    Skew(u64),
     /// A later base was cut about here.
     Base,
 }
@@ -69,7 +71,7 @@ impl<'a> Chain<'a> {
                 checkpoints += 1;
                 (checkpoints == 2).then_some(time)
             }
-            Event::Base => None,
+            Event::Skew(_) | Event::Base => None,
         });
         let bound = bound.or(Some(self.reached.time).filter(|&it| it > WallTime(0)));
         let is_belied =
@@ -120,6 +122,9 @@ impl<'a> Chain<'a> {
     }
 
     fn take_in(&mut self, chunk: Chunk) {
+        if let Some(skew_us) = chunk.skew_us() {
+            return self.ready.push_back(Event::Skew(skew_us));
+        }
         if chunk == Chunk::DATED_BY_HOSTS {
             self.is_dated_by_hosts |= self.reached.time == WallTime(0);
             return;
@@ -168,7 +173,12 @@ fn a_base_that_a_wrong_clock_has_dated_goes_by_the_changes_after_it() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, base) = (ChangeFolder(dir.path().into()), moment(5, recorded));
         let mut file = folder
-            .create(1, ClusterId(7), &Start { after: base.position, base: Some(base) })
+            .create(
+                1,
+                ClusterId(7),
+                tessel_wire::Format::OLDEST,
+                &Start { after: base.position, base: Some(base) },
+            )
             .unwrap();
         let Moment { position, time } = moment(6, 101);
         let transactions = vec![Transaction { position, time, changes: Vec::new() }];

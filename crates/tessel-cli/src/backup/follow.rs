@@ -12,7 +12,8 @@ use tessel::feed::{Feed, Loss, Options, Position};
 use tessel::{Error, Tessel, binding};
 use tessel_store::archive::{self, Archive};
 use tessel_store::changes::{ChangeFolder, ChangeWriter, Chunk, Head, Moment, Start};
-use tessel_wire::WallTime;
+use tessel_wire::feed::{self as wire, Transaction};
+use tessel_wire::{Format, WallTime};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +27,10 @@ use crate::output::{note, say, sentence};
 
 /// How often the folder is made durable.
 const FLUSH_EVERY: Duration = Duration::from_millis(500);
+/// How often it says that it gets no further.
+const STALL_NOTICE: Duration = Duration::from_secs(15);
+/// A restore allows for a smaller skew in any case.
+const LEAST_SKEW: Duration = Duration::from_millis(20);
 /// Another file of changes is begun once one is this large.
 const FILE_BYTES: u64 = 64 << 20;
 /// How many of the cluster's nodes are asked for its map, besides those that the command was given.
@@ -43,8 +48,9 @@ struct Follower<'a> {
     limits: Limits,
     folder: ChangeFolder,
     head: Head,
-    /// The number of the newest file.
+    /// The number of the newest file, and the format that the cluster's changes may need.
     number: u32,
+    format: Format,
     /// The base that is being written. It returns when it was cut.
     base: Option<JoinHandle<Result<WallTime>>>,
     /// The size of the changes since the last base, unless no base leads to them.
@@ -57,7 +63,11 @@ struct Run {
     writer: ChangeWriter,
     file_bytes: u64,
     end: Moment,
+    /// What has been read and not yet appended.
+    polled: Option<(Vec<Transaction>, wire::Position)>,
     flushed: Instant,
+    /// When the backup last got further, or said that it had not.
+    advanced: Instant,
     /// How many more checkpoints to write at once. Two after a transaction show whether its time can be right.
     checkpoints_due: u8,
 }
@@ -137,7 +147,17 @@ impl<'a> Follower<'a> {
         folder.remove_unfinished_bases()?;
         let since_base = bytes_since_base(&folder, &numbers);
         let number = numbers.last().copied().unwrap_or(0);
-        Ok(Self { tessel, client, limits, folder, head, number, base: None, since_base })
+        Ok(Self {
+            tessel,
+            client,
+            limits,
+            folder,
+            head,
+            number,
+            format: Format::OLDEST,
+            base: None,
+            since_base,
+        })
     }
 
     /// Follows until it is told to stop, and then catches up.
@@ -155,7 +175,7 @@ impl<'a> Follower<'a> {
             for _ in 0..2 {
                 let known = Some(run.end.time.into());
                 while [known, None, Some(UNIX_EPOCH)].contains(&run.feed.complete_until().await) {
-                    run.read().await?;
+                    self.read(&mut run).await?;
                 }
             }
             self.flush(&mut run).await
@@ -181,18 +201,39 @@ impl<'a> Follower<'a> {
             .tessel
             .feed_with(Options { name: Some(name), keep_bytes, ..Options::default() })
             .await?;
+        self.format = self.tessel.map().await?.formats.required.min(Format::NEWEST);
         let (writer, end) = match self.head.end {
             Some(end) => (self.begin_file(Start { after: end.position, base: None })?, end),
             None => self.begin_base(&feed, None).await?,
         };
         self.set_end(end)?;
         feed.seek(Position::new(self.head.cluster, end.position)).await?;
-        Ok(Run { feed, writer, file_bytes: 0, end, flushed: Instant::now(), checkpoints_due: 0 })
+        let [flushed, advanced] = [Instant::now(); 2];
+        Ok(Run {
+            feed,
+            writer,
+            file_bytes: 0,
+            end,
+            polled: None,
+            flushed,
+            advanced,
+            checkpoints_due: 0,
+        })
     }
 
     /// It is safe to drop.
     async fn step(&mut self, run: &mut Run) -> Result<()> {
-        let bytes = run.read().await?;
+        if run.advanced.elapsed() > STALL_NOTICE {
+            run.advanced = Instant::now();
+            let why = self.client.connect().await.err().map(|error| sentence(&error));
+            let why =
+                why.unwrap_or_else(|| "some host does not answer; see `tessel status`".into());
+            note(format_args!(
+                "Nothing after {} is backed up yet, since {why}.",
+                moment::print(run.end.time)
+            ));
+        }
+        let bytes = self.read(run).await?;
         self.since_base = self.since_base.map(|since| since + bytes);
         if run.flushed.elapsed() < FLUSH_EVERY {
             return Ok(());
@@ -212,6 +253,24 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
+    /// Appends the next transactions, if there are any, and returns their size. It is safe to drop.
+    async fn read(&mut self, run: &mut Run) -> Result<u64> {
+        if run.polled.is_none() {
+            run.polled = Some(run.feed.poll_stored().await?);
+        }
+        // Every node has a map that requires a format before any change can need it.
+        if self.format < Format::NEWEST {
+            let required = self.tessel.map().await?.formats.required.min(Format::NEWEST);
+            if required > self.format {
+                self.format = required;
+                run.writer.flush()?;
+                (run.writer, run.file_bytes) =
+                    (self.begin_file(Start { after: run.end.position, base: None })?, 0);
+            }
+        }
+        run.append().await
+    }
+
     async fn flush(&mut self, run: &mut Run) -> Result<()> {
         run.note_end()?;
         run.writer.flush()?;
@@ -228,7 +287,7 @@ impl<'a> Follower<'a> {
 
     fn begin_file(&mut self, start: Start) -> Result<ChangeWriter> {
         self.number += 1;
-        Ok(self.folder.create(self.number, self.head.cluster, &start)?)
+        Ok(self.folder.create(self.number, self.head.cluster, self.format, &start)?)
     }
 
     /// Cuts a base, and starts to write it. Returns its moment, and a file for the changes after `end`, or
@@ -245,7 +304,8 @@ impl<'a> Follower<'a> {
         );
         let (mut cut, mut contents) =
             spawn_blocking(move || cut(&client)).await?.map_err(no_base)?;
-        let time = feed.latest_wall_time().await?.max(end.unwrap_or_default().time);
+        let (latest, skew) = feed.latest_wall_time().await?;
+        let time = latest.max(end.unwrap_or_default().time);
         contents.taken_at = time.0 / 1_000_000;
         let stamp = cut.stamp.context(tessel_wire::feed::OLD_FORMAT).map_err(no_base)?;
         let base = Moment {
@@ -255,6 +315,7 @@ impl<'a> Follower<'a> {
         let mut writer =
             self.begin_file(Start { after: end.unwrap_or(base).position, base: Some(base) })?;
         writer.append(&Chunk::DATED_BY_HOSTS)?;
+        note_skew(&mut writer, skew)?;
         writer.flush()?;
         let path = self.folder.base(self.number);
         let write = move || archive::write(&path, cut.format, &contents, cut.parts()).map(|_| time);
@@ -290,15 +351,15 @@ impl<'a> Follower<'a> {
 }
 
 impl Run {
-    /// Appends the next transactions, if there are any, and returns their size. It is safe to drop.
-    async fn read(&mut self) -> Result<u64> {
-        let (transactions, position) = self.feed.poll_stored().await?;
+    async fn append(&mut self) -> Result<u64> {
+        let Some((transactions, position)) = self.polled.take() else { return Ok(0) };
         self.end.position = position;
         let mut bytes = 0;
         if !transactions.is_empty() {
             bytes = self.writer.append(&Chunk { transactions, end: self.end })?;
             (self.file_bytes, self.checkpoints_due) = (self.file_bytes + bytes, 2);
         }
+        self.file_bytes += note_skew(&mut self.writer, self.feed.take_skew().await)?;
         let time = self.feed.complete_until().await.map(WallTime::from);
         if let Some(time) = time.filter(|it| ![WallTime(0), self.end.time].contains(it)) {
             self.end.time = time;
@@ -315,6 +376,14 @@ impl Run {
             self.writer.append(&Chunk { transactions: Vec::new(), end: self.end })?;
         Ok(())
     }
+}
+
+fn note_skew(writer: &mut ChangeWriter, skew: Duration) -> Result<u64> {
+    Ok(if skew < LEAST_SKEW {
+        0
+    } else {
+        writer.append(&Chunk::of_skew(skew.as_micros() as u64))?
+    })
 }
 
 /// The size of the changes since the last base, unless that base and those changes cannot all be restored.

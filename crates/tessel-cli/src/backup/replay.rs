@@ -139,9 +139,12 @@ impl<'a> Replay<'a> {
         self.apply(at.map_or_else(|| Ok(timeline.all()), choose)?)?;
 
         let Self { format, state, clocks, .. } = self;
-        let (time, stopped) = (at.unwrap_or(reached), at.unwrap_or(reached.max(last_commit)));
+        let least = timeline.least_clock(reached.max(last_commit)).max(chain.reached.time);
+        let rest_of = move |schedule, cell @ (host, _)| {
+            clocks.rest_of(schedule, cell, at.unwrap_or_else(|| least.max(clocks.last_shown(host))))
+        };
         let mutations = state.into_mutations().filter(Mutation::is_backed_up);
-        let mutations = reschedule(mutations, move |it, cell| clocks.rest_of(it, cell, stopped));
+        let (time, mutations) = (at.unwrap_or(reached), reschedule(mutations, rest_of));
         Ok(Replayed { cluster: chain.cluster, format, time, mutations: Box::new(mutations.fuse()) })
     }
 
@@ -163,6 +166,7 @@ impl<'a> Replay<'a> {
                     timeline.add_checkpoint(time);
                     last_commit = WallTime(0);
                 }
+                Event::Skew(skew_us) => timeline.add_skew(skew_us),
                 Event::Base if at.is_some_and(|at| at <= chain.reached.time) => break,
                 Event::Base => {}
             }

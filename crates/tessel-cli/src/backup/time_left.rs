@@ -53,6 +53,11 @@ impl HostClocks {
         self.checkpoint = time;
     }
 
+    /// What the host's own wall clock showed at its last reading.
+    pub fn last_shown(&self, host: HostId) -> WallTime {
+        self.hosts.get(&host).and_then(|it| it.readings.last()).map_or(WallTime(0), |it| it.0)
+    }
+
     /// What was left `at` some moment of a delay or lease, which a cell of this version holds.
     pub fn rest_of(
         &self,

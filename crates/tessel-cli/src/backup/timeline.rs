@@ -12,8 +12,9 @@
 //!   have been seen to differ.
 //!
 //! A **checkpoint** is the earliest time that any host showed in one of the follower's polls. Each
-//! transaction lies between two checkpoints, unless some clock was wrong. If one was wrong by more than
-//! [`TOLERANCE_US`], the moments that it casts doubt on are refused.
+//! transaction lies between two checkpoints, unless some clock was wrong. A poll also shows the **skew**, by
+//! which the clocks differ. If a clock was wrong by more than [`TOLERANCE_US`],
+//! the moments that it casts doubt on are refused.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -35,6 +36,8 @@ pub struct Timeline {
     checkpoint: WallTime,
     /// The most by which the clocks are known to have differed.
     error_us: u64,
+    /// The skews before the last checkpoint, and since then.
+    skews_us: [u64; 2],
     doubts: Vec<Range<WallTime>>,
 }
 
@@ -66,7 +69,21 @@ impl Timeline {
             self.note_order(committed, time, after.min(time));
         }
         self.note_order(self.checkpoint, time, time);
+        let [before_us, since_us] = self.skews_us;
+        let latest = WallTime(time.0.saturating_add(before_us.max(since_us)));
+        self.note_order(latest, time, self.checkpoint.min(time));
+        self.skews_us = [since_us, 0];
         (self.before_checkpoints, self.checkpoint) = ([earlier, self.commits.len()], time);
+    }
+
+    pub fn add_skew(&mut self, skew_us: u64) {
+        self.skews_us[1] = self.skews_us[1].max(skew_us);
+        self.error_us = self.error_us.max(skew_us);
+    }
+
+    /// The latest time that every clock had surely reached, when one showed `time`.
+    pub fn least_clock(&self, time: WallTime) -> WallTime {
+        WallTime(time.0.saturating_sub(self.error_us))
     }
 
     /// Notes that a clock showed `first` before another showed `second`. If that cannot be right, the moments
@@ -164,6 +181,35 @@ mod tests {
             let mut chosen = timeline.choose(at).unwrap();
             chosen.resize(feed.len(), false);
             assert!(feed.iter().map(|it| it.time <= at).eq(chosen), "seed {seed}");
+        }
+    }
+
+    /// One worker commits on each host in turn. The follower sees the skew once, and is then away.
+    #[test]
+    fn a_steady_skew_gives_no_effect_without_its_cause() {
+        for seed in 0..500 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let error: i64 = [1, -1][random.usize(..2)] * (1000 << random.u32(..14));
+            let (mut timeline, step_us) = (Timeline::default(), 5000);
+            let poll = |timeline: &mut Timeline, now: u64| {
+                timeline.add_skew(error.unsigned_abs() * 3 / 4);
+                timeline
+                    .add_checkpoint(WallTime((START_US + now).saturating_add_signed(error.min(0))));
+            };
+            poll(&mut timeline, 0);
+            for step in 0..2000 {
+                let (host, now) = (step as usize % 3, step * step_us);
+                let time = (START_US + now).saturating_add_signed(error * i64::from(host == 0));
+                timeline.add_transaction(&commit(host, now, time));
+            }
+            poll(&mut timeline, 30 * SECOND);
+            match timeline.choose(WallTime(START_US + random.u64(..10 * SECOND))) {
+                Ok(chosen) => assert!(
+                    !chosen.contains(&false) && error.unsigned_abs() < SECOND,
+                    "seed {seed}"
+                ),
+                Err(_) => assert!(error.unsigned_abs() > TOLERANCE_US, "seed {seed}"),
+            }
         }
     }
 

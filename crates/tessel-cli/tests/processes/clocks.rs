@@ -6,7 +6,9 @@ use tessel::Tessel;
 use tessel_launch::Plan;
 use tessel_torture::Shim;
 
-use crate::rig::{BINARY, in_time};
+use crate::feed::stop;
+use crate::moments::restored;
+use crate::rig::{BINARY, PATIENCE, in_time, tessel, text};
 
 #[tokio::test]
 async fn a_timer_follows_the_wall_clock_when_that_is_set() {
@@ -45,4 +47,36 @@ async fn a_delay_and_a_lease_ignore_the_wall_clock() {
     assert_eq!(claim.job.ok(), Some(3));
     assert!(tessel.atomically(async |tx| delay.cancel(tx).await).await.unwrap());
     tessel.atomically(async |tx| lease.finish(tx).await).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_wrong_clock_ends_no_restored_delay() {
+    let dir = tempfile::tempdir().unwrap();
+    let (shim, folder) = (Shim::install(dir.path()).unwrap(), dir.path().join("folder"));
+    let plan = Plan {
+        env: shim.env(),
+        timeout: PATIENCE,
+        ..Plan::new(BINARY, dir.path().join("cluster"), 2)
+    };
+    let cluster = plan.start().unwrap();
+    // Each host of two nodes has one replica, so the wrong clock stays that of host 2.
+    shim.set_wall_clock(cluster.node(1).pid().unwrap(), 7200).unwrap();
+    let address = cluster.node(0).address();
+    let mut follower =
+        tessel(&["backup", "--follow", text(&folder), "--timeout", "50", "-a", address]);
+    follower.line();
+    let worker = Tessel::connect(address).await.unwrap();
+    let arm = worker.atomically(async |tx| {
+        let timer = tx.bag::<u8>()?.put_later(tx, 1, Duration::from_secs(3600))?;
+        tx.register("timer", &timer).await
+    });
+    arm.await.unwrap();
+    stop(follower);
+
+    let (_, (restored, _dir)) = restored(&folder, &[]).await;
+    let dump = tessel(&["dump", "--timeout", "50", "-a", restored.node(0).address()]).ok();
+    let mut lines =
+        dump.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let left_us = lines.find_map(|line| line["delay_us"].as_u64());
+    assert!(left_us.is_some_and(|it| (3000..=3600).contains(&(it / 1_000_000))), "{dump}");
 }

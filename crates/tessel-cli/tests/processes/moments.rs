@@ -231,3 +231,22 @@ fn a_damaged_base_is_not_named_as_a_moment_that_can_be_restored() {
     tessel(&["restore", text(&folder), "--check", "--at", &early])
         .fails_with("no moment can be restored");
 }
+
+#[test]
+fn a_follower_that_gets_no_further_says_why() {
+    let mut rig = Rig::new(1);
+    let (folder, log) = (rig.dir.path().join("folder"), rig.dir.path().join("log"));
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"exec "$@" 2>"$0""#, text(&log), crate::rig::BINARY]);
+    let mut follower = Process::start(shell.args([
+        "backup",
+        "--follow",
+        text(&folder),
+        "-a",
+        rig.node(0).address(),
+    ]));
+    follower.line();
+    rig.kill_all();
+    let has_said = || std::fs::read_to_string(&log).unwrap().contains("is backed up yet, since");
+    eventually("it says that it is stalled", || has_said().then_some(()));
+}

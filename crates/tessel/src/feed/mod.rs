@@ -203,9 +203,15 @@ impl Feed {
         reader.ready.is_empty().then(|| reader.follower.complete_until().into())
     }
 
-    /// The latest time that any host's clock shows.
+    /// See [`Follower::take_skew`].
     #[doc(hidden)]
-    pub async fn latest_wall_time(&self) -> Result<tessel_wire::WallTime> {
+    pub async fn take_skew(&self) -> Duration {
+        self.0.reader.lock().await.follower.take_skew()
+    }
+
+    /// The latest time that any host's clock shows, and how far the clocks are known to differ.
+    #[doc(hidden)]
+    pub async fn latest_wall_time(&self) -> Result<(tessel_wire::WallTime, Duration)> {
         self.0.tessel.link().worker.latest_wall_time().await.map_err(Error::from_core)
     }
 

@@ -53,7 +53,8 @@ impl Selection {
             }
         }
         let has_everything = everything || handles.is_empty();
-        Ok(Self { has_everything, handles, roles, lists: BTreeSet::new() })
+        let lists = handles.keys().filter(|id| can_be_respread(id.kind)).map(|id| id.var).collect();
+        Ok(Self { has_everything, handles, roles, lists })
     }
 
     /// The variables to ask the hosts for, or `None` for all.

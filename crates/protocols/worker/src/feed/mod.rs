@@ -18,8 +18,10 @@
 mod joiner;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use tessel_base::Time;
 use tessel_wire::feed::{
     self, Found, Lag, Lapse, Position, Reply, Status, Terms, Transaction, Want,
 };
@@ -52,6 +54,7 @@ pub struct Follower {
     /// Every transaction from before this time has a stamp up to this one.
     checkpoint: Option<(WallTime, Timestamp)>,
     complete_until: WallTime,
+    skew: Duration,
 }
 
 #[derive(Default)]
@@ -98,11 +101,19 @@ impl Worker {
         }
     }
 
-    /// The latest time that any host's wall clock shows.
-    pub async fn latest_wall_time(&self) -> Result<WallTime, Error> {
-        let (hosts, _) = self.feed_hosts().await?;
+    /// The latest time that any host's wall clock shows, and the [skew](Follower::take_skew) of those clocks.
+    pub async fn latest_wall_time(&self) -> Result<(WallTime, Duration), Error> {
+        let ((hosts, _), asked) = (self.feed_hosts().await?, self.0.driver.now());
         let replies = self.ask_all(&hosts, Timestamp::NEVER, Want::Status(Vec::new())).await?;
-        Ok(replies.iter().map(|reply| reply.wall).max().unwrap_or_default())
+        let latest = replies.iter().map(|reply| reply.wall).max().unwrap_or_default();
+        Ok((latest, self.skew_of(&replies, asked)))
+    }
+
+    /// How far the wall clocks in these replies differ, beyond what the time since they were `asked` for explains.
+    fn skew_of(&self, replies: &[Reply], asked: Time) -> Duration {
+        let walls = replies.iter().map(|reply| reply.wall.0);
+        let spread_us = walls.clone().max().unwrap_or(0) - walls.min().unwrap_or(0);
+        Duration::from_micros(spread_us).saturating_sub(self.0.driver.now() - asked)
     }
 
     /// Has every host forget a consumer, if it knows it.
@@ -205,6 +216,7 @@ impl Worker {
             clock: position.stamp,
             checkpoint: None,
             complete_until: WallTime::default(),
+            skew: Duration::ZERO,
         }
     }
 
@@ -276,6 +288,11 @@ impl Follower {
         self.complete_until
     }
 
+    /// The most by which the hosts' wall clocks are known to have differed, since this was last called.
+    pub fn take_skew(&mut self) -> Duration {
+        std::mem::take(&mut self.skew)
+    }
+
     /// Whether another poll is sure to get further at once.
     pub fn has_more(&self) -> bool {
         let mark = self.mark();
@@ -296,7 +313,9 @@ impl Follower {
         let (done, mark) = (saved.min(self.position).done(), self.mark());
         let hosts = Vec::from_iter(self.sources.keys().copied());
         let ask = |&host| self.worker.ask_feed(host, self.clock, self.want(host, done, mark));
+        let asked = self.worker.0.driver.now();
         let replies = try_join_all(hosts.iter().map(ask)).await?;
+        self.skew = self.skew.max(self.worker.skew_of(&replies, asked));
 
         let began = replies.iter().map(|reply| reply.wall).min().unwrap_or_default();
         hosts.iter().zip(replies).for_each(|(&host, reply)| self.take_in(host, reply));

@@ -190,6 +190,30 @@ async fn serve_and_audit(release: &Release, archive: &str) {
     }
 }
 
+#[test]
+fn the_last_release_can_read_only_what_a_continuous_backup_got_before_finalising() {
+    let (_claim, dir) =
+        (claim_addresses(), Release::all().iter().nth_back(1).unwrap().unpack_folders());
+    let _nodes = [0, 1, 2].map(|index| start_node(dir.path(), index));
+    operate(&["upgrade", "wait"]).ok();
+    let folder = tessel_store::changes::ChangeFolder(dir.path().join("followed"));
+    let mut follower = operate(&["backup", "--follow", text(&folder.0)]);
+    follower.line();
+    operate(&["upgrade", "finalise"]).ok();
+    operate(&["set", "after-finalising", "1"]).ok();
+    crate::feed::stop(follower);
+    let files = Vec::from_iter(folder.numbers().unwrap().into_iter().map(|number| {
+        let has_change = String::from_utf8_lossy(&fs::read(folder.changes(number)).unwrap())
+            .contains("after-finalising");
+        (folder.open(number).unwrap().format, has_change)
+    }));
+    assert!(
+        files[0] == (Format::OLDEST, false) && files.contains(&(Format::NEWEST, true)),
+        "{files:?}"
+    );
+    tessel(&["restore", text(&folder.0), "--check"]).ok();
+}
+
 async fn restore_and_audit(release: &Release, file: &Path, nodes: usize) {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::with_flags(dir.path(), nodes, &["--restore", text(file)]);
