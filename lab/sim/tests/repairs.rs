@@ -166,9 +166,10 @@ fn no_restart_waits_for_a_node_whose_disk_is_stuck() {
             let world = &mut World::ready(nodes, 4, 1).unwrap();
             world.inflict(fault.clone());
             if is_clean {
+                world.run_for(ms(if matches!(fault, Fault::Fill(..)) { 1000 } else { 15_000 }));
                 stop(world, restarted).unwrap();
             } else {
-                world.run_for(ms(if nodes == 3 { 45_000 } else { 20_000 }));
+                world.run_for(ms(if nodes == 3 { 45_000 } else { 25_000 }));
                 world.inflict(Fault::Kill(restarted));
                 world.inflict(Fault::Restart(restarted, Comeback::Intact));
             }
@@ -218,9 +219,22 @@ fn no_node_is_replaced_for_a_hiccup_or_for_a_fault_that_most_disks_share() {
     }
 }
 
-/// Four nodes on quick links, of which node 3 receives only 1 Mbit/s.
-fn beside_slow_link() -> World {
-    let hardware = Hardware { mbit_per_second: Some(1000), ..Hardware::plain(4, 1) };
+#[test]
+fn a_hiccup_of_one_disk_does_not_make_a_node_that_stops_one_of_a_pair() {
+    for fault in [Fault::StallDisk(THREE, ms(6000)), Fault::SlowFlushes(THREE, ms(1200))] {
+        let world = &mut World::ready(3, 4, 1).unwrap();
+        world.inflict(fault);
+        world.call(3, [Append(A)]);
+        stop(world, TWO).unwrap();
+        world.inflict(Fault::Isolate(TWO));
+        world.run_for(ms(20_000));
+        is_served(world).unwrap();
+    }
+}
+
+/// Nodes on quick links, of which node 3 receives only 1 Mbit/s.
+fn beside_slow_link(nodes: usize) -> World {
+    let hardware = Hardware { mbit_per_second: Some(1000), ..Hardware::plain(nodes, 1) };
     let mut world = World::ready_on(hardware, 1).unwrap();
     world.slow_links_to(THREE, 1);
     world
@@ -237,7 +251,7 @@ fn write_for(world: &mut World, seconds: u64, kbit_per_second: usize) {
 #[test]
 fn no_drain_waits_for_a_replica_that_trails() {
     for drained in [THREE, TWO] {
-        let world = &mut beside_slow_link();
+        let world = &mut beside_slow_link(4);
         write_for(world, 5, 1300);
         world.inflict(Fault::Order(Order::Stand(drained, Standing::Drained)));
         write_for(world, 20, 1300);
@@ -247,11 +261,31 @@ fn no_drain_waits_for_a_replica_that_trails() {
 
 #[test]
 fn a_replica_is_replaced_only_if_it_is_far_too_slow() {
-    for (kbit_per_second, is_replaced) in [(1300, false), (4000, true)] {
-        let world = &mut beside_slow_link();
+    for (nodes, kbit_per_second, is_replaced) in
+        [(4, 1300, false), (4, 4000, true), (3, 4000, false)]
+    {
+        let world = &mut beside_slow_link(nodes);
         write_for(world, 45, kbit_per_second);
         assert_eq!(!world.map().hosts[&A.host()].contains(&THREE), is_replaced);
+        assert_eq!(world.map().epoch > 1, is_replaced);
     }
+}
+
+#[test]
+fn a_slow_replica_keeps_its_vote_until_its_replacement_has_been_filled() {
+    let world = &mut beside_slow_link(4);
+    world.slow_links_to(NodeId(4), 20);
+    for nth in 1..=10 {
+        world.complete(0, [Fill(A.var.at(nth), 1_000_000)]).unwrap();
+    }
+    let mut seconds_as_pair = 0;
+    for _second in 0..80 {
+        write_for(world, 1, 4000);
+        let mut copies = world.node(ONE).unwrap().status().copies.into_iter();
+        seconds_as_pair +=
+            u32::from(copies.any(|it| it.host == A.host() && it.replica.voters.len() == 2));
+    }
+    assert!(seconds_as_pair <= 1 && !world.map().hosts[&A.host()].contains(&THREE));
 }
 
 #[test]
@@ -261,7 +295,7 @@ fn a_request_for_spare_hosts_does_not_wait_for_a_node_that_is_away() {
         for fault in [Fault::Retire(THREE), Fault::PowerOff(THREE), hang.clone(), fill.clone()] {
             let world = &mut World::ready(nodes, 4, 1).unwrap();
             world.inflict(fault.clone());
-            world.run_for(ms(500));
+            world.run_for(ms(if matches!(fault, Fault::StallDisk(..)) { 12_000 } else { 500 }));
             if world.node(THREE).is_none() {
                 world.inflict(Fault::Isolate(THREE));
             }

@@ -182,11 +182,6 @@ impl Fence {
         self.saving.is_some()
     }
 
-    /// Has the next question from `node` wait for a save, as one from its next run will (`stuck_disk.rs`).
-    pub(super) fn doubt_saved(&mut self, node: NodeId) {
-        self.saved.remove(&node);
-    }
-
     fn runs_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Runs {
         nodes.into_iter().filter_map(|node| Some((node, *self.known.get(&node)?))).collect()
     }

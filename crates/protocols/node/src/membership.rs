@@ -158,9 +158,6 @@ impl Node {
             placement::Message::Stopping => {
                 self.suspects.note_stop(from, now);
                 self.reports.end_probation(from);
-                if !self.disk_watch.is_stuck() {
-                    self.fence.doubt_saved(from);
-                }
                 self.answer_roll_call(from);
             }
             report => {

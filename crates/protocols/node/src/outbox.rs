@@ -19,8 +19,6 @@ use crate::timing;
 
 #[derive(Default)]
 pub struct Outbox {
-    /// The messages that go ahead of those of the replicas.
-    foremost: Vec<Effect>,
     ready: Vec<Effect>,
     lingering: BTreeMap<NodeId, (Time, Vec<PeerMessage>)>,
     /// A time no later than when the first waiting message is due.
@@ -31,10 +29,6 @@ pub struct Outbox {
 impl Outbox {
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {
         self.ready.push(Effect::Peer(to, message));
-    }
-
-    pub fn send_first(&mut self, to: NodeId, message: PeerMessage) {
-        self.foremost.push(Effect::Peer(to, message));
     }
 
     pub fn send_later(&mut self, to: NodeId, message: PeerMessage, now: Time) {
@@ -67,9 +61,6 @@ impl Outbox {
         effects: &mut Vec<Effect>,
         first: usize,
     ) {
-        if !self.foremost.is_empty() {
-            effects.splice(first..first, self.foremost.drain(..));
-        }
         if let Some(map) = self.map.take() {
             // The map goes first, because it has the addresses of new peers and the hosts of new
             // replicas.

@@ -4,8 +4,7 @@
 //! replica that restarts, since it must first save that replica's run (`fencing.rs`). So it reports itself
 //! (`suspects.rs`), and its neighbours then treat it as they do a silent node.
 //!
-//! Only a write shows that a disk hangs. So an idle node logs a few bytes every [`timing::DISK_PROBE_INTERVAL`],
-//! and saves its runs before it answers a neighbour that is about to stop.
+//! Only a write shows that a disk hangs. So an idle node logs a few bytes every [`timing::DISK_PROBE_INTERVAL`].
 
 use tessel_base::Time;
 use tessel_io::Fullness;
@@ -15,8 +14,9 @@ use super::Node;
 use crate::timing;
 
 /// A disk is stuck once it has had work, and has finished none, at this many looks in a row. That takes
-/// two seconds. Looks are counted so that the node's own pause is not put down to its disk.
-const STUCK_LOOKS: u32 = 7;
+/// eight seconds, since a disk that has only a hiccup is likelier to be back than a node that stops meanwhile.
+/// Looks are counted so that the node's own pause is not put down to its disk.
+const STUCK_LOOKS: u32 = 27;
 
 /// See the [module](self).
 #[derive(Default)]

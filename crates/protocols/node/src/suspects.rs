@@ -58,6 +58,9 @@ pub struct Suspects {
     unanswered: BTreeSet<NodeId>,
     /// The nodes whose disks are stuck, as the replicas here were last told.
     stuck_disks: BTreeSet<NodeId>,
+    /// When each node was last a slow follower here. Its report outlasts that, or the move that replaces it
+    /// would be called off just before its end.
+    slow: BTreeMap<NodeId, Time>,
     next_report: Time,
 }
 
@@ -107,7 +110,7 @@ impl Node {
         }
         *next_report = now + timing::PLACEMENT_INTERVAL;
         for node in told.into_iter().filter(|&node| node != self.id) {
-            self.outbox.send_first(node, PeerMessage::Placement(Message::Stopping));
+            self.outbox.send(node, PeerMessage::Placement(Message::Stopping));
         }
     }
 
@@ -130,7 +133,7 @@ impl Node {
     }
 
     pub(super) fn report_suspects(&mut self, now: Time) {
-        let Suspects { stops, restarts, unanswered, next_report, .. } = &mut self.suspects;
+        let Suspects { stops, restarts, slow, unanswered, next_report, .. } = &mut self.suspects;
         if now < *next_report {
             return;
         }
@@ -153,8 +156,15 @@ impl Node {
         suspects.extend(unanswered.iter().map(|&node| (node, Suspicion::DelaysStop)));
         suspects.extend(crashing.map(|(&node, _)| (node, Suspicion::Crashing)));
         if map.formats.in_use >= Format::V0_4 {
-            let slow = self.replicas.values().flat_map(|hosted| hosted.replica.slow_followers());
-            suspects.extend(slow.map(|node| (node, Suspicion::Slow)));
+            for (&host, hosted) in self.replicas.iter() {
+                // With no spare, taking the node out of service would only keep new hosts from being made.
+                let can_go = |node: &NodeId| {
+                    absent.contains(node) || tessel_placement::can_replace(map, host, *node)
+                };
+                slow.extend(hosted.replica.slow_followers().filter(can_go).map(|node| (node, now)));
+            }
+            slow.retain(|_, at| now < *at + timing::SHORT_RUN);
+            suspects.extend(slow.keys().map(|&node| (node, Suspicion::Slow)));
         }
         if !suspects.is_empty() {
             self.tell_directory(&Message::Suspects(Vec::from_iter(suspects)), now);

@@ -8,7 +8,7 @@
 //!
 //! A new replica is first a learner, shown in brackets. It must hear from every replica before it
 //! takes part, so a lost replica is removed first. That loses nothing, since the remaining
-//! replicas were the only possible majority. A leaver that only trails (`keeping_up`) is removed once the
+//! replicas were the only possible majority. A leaver that trails or is slow (`keeping_up`) is removed once the
 //! learner is ready. A voter that trails and stays need only have the last configuration.
 //!
 //! - A configuration is in force as soon as it is in the log, as in Ongaro's thesis.
@@ -256,7 +256,7 @@ impl Replica {
         let is_relieved = !next.learners.is_empty() && next.learners.iter().all(is_caught_up);
         let is_spare = |leaver: &NodeId| {
             let it = &followers[leaver];
-            let goes_first = it.is_lost() || it.is_slow() || (it.trails() && is_relieved);
+            let goes_first = it.is_lost() || (it.trails() && is_relieved);
             next.voters.len() > wanted.len() || (next.voters.len() > 2 && goes_first)
         };
         let are_briefed = followers.keys().all(|&node| self.peers.is_briefed(node))

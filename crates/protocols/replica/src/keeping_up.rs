@@ -64,7 +64,7 @@ impl Follower {
         self.pace.behind_ticks >= LAGGARD_TICKS
     }
 
-    pub fn is_slow(&self) -> bool {
+    fn is_slow(&self) -> bool {
         let for_saving = self.snapshot_bytes / SAVED_BYTES_PER_MEASUREMENT;
         self.pace.slow_measurements >= SLOW_MEASUREMENTS + for_saving
             || self.pace.restarts >= FRUITLESS_RESTARTS
@@ -115,6 +115,12 @@ impl Replica {
     /// Whether `node` has answered, and could answer a replica that restarts.
     pub(super) fn can_take_part(&self, node: NodeId) -> bool {
         self.peers.is_linked(node) && !self.stuck_disks.contains(&node)
+    }
+
+    /// Whether `node` owes this replica an answer, or its disk is stuck while this replica's is not.
+    pub(super) fn may_be_lost(&self, node: NodeId) -> bool {
+        self.peers.owes_answer(node)
+            || (self.stuck_disks.contains(&node) && !self.stuck_disks.contains(&self.me))
     }
 
     pub(super) fn judge_followers(&mut self) {

@@ -77,7 +77,7 @@ impl Replica {
         let others = || configuration.nodes().filter(|&node| node != self.me);
         let is_saved = (log.is_repeated() || configuration.at <= log.base())
             && configuration.at.index <= self.consensus.flushed();
-        let patience = match others().filter(|&node| self.peers.owes_answer(node)).count() {
+        let patience = match others().filter(|&node| self.may_be_lost(node)).count() {
             _ if !self.is_replicated() || !self.has_joined() => 0,
             _ if others().any(|node| self.stops.recent.contains_key(&node)) => 0,
             _ if self.is_short() && !is_saved => RETIRING_TICKS,

@@ -44,8 +44,8 @@ pub const LAGGARD_TICKS: usize = 20;
 pub const LAG_TICKS: u64 = 40;
 /// A leader measures the progress of a follower that is behind over 5 seconds at a time.
 pub const PACE_TICKS: usize = 100;
-/// An idle disk may have hung for 10 seconds before its node says so.
-pub const UNNOTICED_TICKS: usize = 200;
+/// An idle disk may have hung for 15 seconds before its node says so.
+pub const UNNOTICED_TICKS: usize = 300;
 /// A leader takes a follower for lost once it has been silent for this long.
 pub const LOST_TICKS: usize = 2 * ELECTION_TICKS as usize;
 /// A restarted replica of a host with five voters waits 5 seconds for a silent node before it skips it.

@@ -188,6 +188,7 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
         "load": load::to_json(survey, host),
         "moving_to": survey.map.moves.get(&host).map(|under_way| &under_way.to),
         "leader": survey.leader(host),
+        "voters": survey.elected(host).map(|(_, hosted)| &hosted.replica.voters),
         "stopped_by_loss_of": machines::vital(survey, host),
         "awaits_second_machine": machines::awaits_second_machine(survey, host),
         "variables": survey.variables(host),

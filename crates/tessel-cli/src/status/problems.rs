@@ -145,7 +145,8 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
                 "They share a machine, whose disk may be old, so node {other} may first need an \
                  answer from each of its --peers."
             ),
-            Some(_) => "Both are running: if this lasts, check the network between them.".into(),
+            Some(_) => format!("Both are running: if this lasts, check the network between them, and the disk \
+                 of node {other}."),
             None => format!(
                 "Start node {other}. If it is gone for good, see `tessel override --gone {other}`."
             ),
