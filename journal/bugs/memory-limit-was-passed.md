@@ -12,7 +12,8 @@ The node then ends snapshots and slows its hosts' writers (`participant/throttle
 the two states was rejected, since that saves nothing for tiny values, or for a queue whose items are all new.
 
 At first writers were slowed only under strain. They used up the room before a transfer was under way, so it repeated for as long as the load
-lasted. A short leader now slows them for the whole transfer.
+lasted. Dropping a follower's entries early had the same effect, since any hiccup then cost a transfer. A short leader now keeps them, and slows
+its writers while they exceed 16 MiB.
 
 **Cost.** Such a leader takes 1 to 2 MB of writes a second. A follower that loses its leader for 5 s in the middle of a transfer loads
 its own state again, in case it must lead, and the transfer starts over.

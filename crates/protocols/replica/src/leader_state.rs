@@ -407,11 +407,12 @@ impl Replica {
     pub(super) fn oldest_needed(&self) -> u64 {
         let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
         let present = followers.filter(|(_, follower)| follower.lost_ticks() < ABSENCE_TICKS);
-        let needs = present.map(|(&node, _)| {
+        let needs = present.map(|(&node, follower)| {
             let progress = self.consensus.progress(node);
             match progress.sending {
                 Sending::Probes => progress.next - 1,
                 Sending::Entries => progress.matched,
+                Sending::Snapshot(_) if follower.snapshot_bytes == 0 => u64::MAX,
                 Sending::Snapshot(index) => index,
             }
         });

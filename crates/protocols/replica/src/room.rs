@@ -1,9 +1,9 @@
 //! What a replica does when disks or memory are nearly full. Nothing here affects safety.
 //!
-//! A leader keeps entries in memory for a follower that is behind. If it is short of memory, it keeps only a
-//! few, and the follower then needs a snapshot. It must still keep what is logged while that snapshot travels, so
-//! it slows its writers meanwhile. Once memory is [strained](Fullness::Strained), those entries may grow only a
-//! little more. If the transfer has not ended by then, it starts again.
+//! A leader keeps entries in memory for a follower that is behind, or that is being sent a snapshot. If it is
+//! short of memory, it slows its writers until that follower has caught up. Dropping the entries would cost
+//! more, since the follower would then need another snapshot. Once memory is [strained](Fullness::Strained), they
+//! may grow only a little more before they are dropped all the same.
 
 use tessel_io::Fullness;
 use tessel_wire::NodeId;
@@ -42,10 +42,9 @@ impl Replica {
 
     /// Whether writes would take memory faster than the node can spare it.
     pub fn must_slow_writers(&self) -> bool {
-        let followers = self.leader_state.iter().flat_map(|it| it.followers.values());
         match self.memory {
             Memory::Roomy => false,
-            Memory::Short => followers.filter(|it| !it.is_lost()).any(|it| it.snapshot_bytes > 0),
+            Memory::Short => self.consensus.log().bytes() > 2 * self.sizes.tail_bytes,
             Memory::Strained(_) => true,
         }
     }
@@ -54,13 +53,12 @@ impl Replica {
     pub(super) fn trim_log(&mut self) {
         let (applied, needed) = (self.consensus.applied(), self.oldest_needed());
         let (tail, for_snapshots) = (self.sizes.tail_bytes, self.kept_for_snapshots());
-        let may_keep = self.memory == Memory::Roomy || for_snapshots > 0;
-        let for_followers = if may_keep { self.sizes.catch_up_bytes } else { tail };
         self.consensus.trim(applied.min(needed), tail);
-        self.consensus.trim(applied, for_followers + for_snapshots);
+        self.consensus.trim(applied, self.sizes.catch_up_bytes + for_snapshots);
         if let Memory::Strained(before) = self.memory
             && self.consensus.log().bytes() > before + 2 * tail + for_snapshots / 2 / STRAINED_SHARE
         {
+            self.consensus.trim(applied, tail);
             for node in self.follower_nodes() {
                 if self.follower(node).is_some_and(|it| it.snapshot_bytes > 0) {
                     self.forget_follower(node);
