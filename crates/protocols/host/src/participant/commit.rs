@@ -75,7 +75,7 @@ impl Participant {
         let timestamp = valid.as_of.unwrap_or(next);
         self.clock.raise(timestamp, step);
         self.record_commit(valid.proposal, step);
-        self.room.note_accepted(valid.growth);
+        self.room.note_accepted(valid.growth, step);
         self.throttle.note_accepted(&valid.proposal.part, step.now);
         timestamp
     }

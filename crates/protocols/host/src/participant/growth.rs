@@ -1,92 +1,54 @@
-//! Refusing the parts that would make a host larger, while its nodes are nearly full.
+//! Measuring how much larger a part would make its host.
 //!
-//! A part's [`Growth`] is measured by applying it to a clone of the variables, and comparing each key that
-//! changed. So the measure knows nothing of writes, and includes all that the host stores because of them.
+//! The part is applied to a clone of the variables, and each key that changed is compared. So the measure knows
+//! nothing of writes, and includes all that the host stores because of them.
 //!
-//! - During a shortage, no part adds to the host's **data**, which is what programs have stored. A job is the
-//!   same data as an item, a timer, a record or a dead letter, and all small values count the same. So claims go
-//!   on, and a number or a status may be rewritten with a longer one.
-//! - Such steps still take some bytes. The host's **overdraft** is their sum, less what has been freed since. It
-//!   has a limit, which the reserve covers.
-//! - The leader's own commits are never refused. Each ends something that a worker's commit began.
-//!
-//! A refusal is like any other, so no safety rule rests on this.
+//! Besides bytes it counts **data**, which is what programs have stored. A job is the same data as an item, a
+//! timer, a record or a dead letter. All small values count the same. Lowering a count adds no data, and nor does
+//! giving an entry an expiry.
 
 use std::collections::BTreeSet;
 
 use tessel_state::{Changed, Position, SpeculativeState, State, Variable};
-use tessel_wire::capacity::Shortage;
 use tessel_wire::deferred::{RESULT_BYTES, Returned};
 use tessel_wire::host::Proposal;
-use tessel_wire::jobs::{Job, Stage, TRIES_BYTES};
+use tessel_wire::jobs::{Job, Listed, Stage, TRIES_BYTES, bag_of};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, HostId, Key, Refusal, Value, Write, frame};
+use tessel_wire::{Content, Delivery, Key, Value, VarId, Write, expiry, frame};
 
-use super::{Participant, firing};
+use super::Participant;
+use super::jobs::is_work_queue;
 use crate::Step;
 
 /// The least data that a value counts for. A failure's reason may be this long for nothing.
 const SMALL_BYTES: usize = 64;
-/// The overdraft may be this large, or one part in [`OVERDRAFT_SHARE`] of the host if that is more.
-const OVERDRAFT_BYTES: usize = 4 << 20;
-const OVERDRAFT_SHARE: usize = 5;
 
-/// How much larger a part makes its host. Both numbers may be negative.
+/// How much larger a part makes its host. Each number may be negative.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Growth {
     /// The bytes that it adds to the variables in a snapshot.
     pub(super) bytes: isize,
     pub(super) data: isize,
+    /// How many more jobs are leased, if it changes any that is or was.
+    pub(super) leases: Option<isize>,
 }
 
 impl Growth {
-    fn add(&mut self, sign: isize, (bytes, data): (usize, usize)) {
+    /// Adds what `key` holds in `state`, or subtracts it if `sign` is negative.
+    fn add(&mut self, sign: isize, key: Key, state: &State) {
+        let (bytes, data) = size(key, state).unwrap_or_default();
         self.bytes += sign * bytes.cast_signed();
         self.data += sign * data.cast_signed();
-    }
-}
-
-/// What a leader knows of the room that its host has.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Room {
-    shortage: Option<Shortage>,
-    overdraft_bytes: usize,
-}
-
-impl Room {
-    pub fn shortage(&self) -> Option<Shortage> {
-        self.shortage
-    }
-
-    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
-        *self = Self { shortage, overdraft_bytes: shortage.map_or(0, |_| self.overdraft_bytes) };
-    }
-
-    pub(super) fn note_accepted(&mut self, growth: Growth) {
-        self.overdraft_bytes = self.overdraft_bytes.saturating_add_signed(growth.bytes);
-    }
-
-    fn allows(&self, growth: Growth, state: &State) -> bool {
-        let overdraft = self.overdraft_bytes.saturating_add_signed(growth.bytes);
-        growth.data <= 0
-            && (overdraft <= self.overdraft_bytes.max(OVERDRAFT_BYTES)
-                || overdraft <= state.heap().weight() / OVERDRAFT_SHARE)
+        let job = state.variable(key.var).and_then(|it| it.jobs()?.job(key.index));
+        if job.is_some_and(|job| job.stage.lease().is_some()) {
+            *self.leases.get_or_insert(0) += sign;
+        }
     }
 }
 
 impl Participant {
-    /// Measures an otherwise valid part during a shortage, and refuses it if there is no room. The directory
-    /// may always grow, since an operator needs it to add nodes.
-    pub(super) fn check_growth(&self, proposal: &Proposal, step: &Step) -> Result<Growth, Refusal> {
-        let Some(shortage) = self.room.shortage.filter(|_| self.host != HostId::DIRECTORY) else {
-            return Ok(Growth::default());
-        };
-        let growth = self.measure(proposal, step);
-        let fits = proposal.id.session == firing::LEADER || self.room.allows(growth, step.state());
-        if fits { Ok(growth) } else { Err(Refusal::Full(shortage)) }
-    }
-
-    fn measure(&self, proposal: &Proposal, step: &Step) -> Growth {
+    /// The part must be valid.
+    pub(super) fn measure(&self, proposal: &Proposal, step: &Step) -> Growth {
         let (before, after) = (step.state(), self.rehearse(proposal, step));
         let (mut created, mut keys, mut growth) =
             (BTreeSet::new(), BTreeSet::new(), Growth::default());
@@ -100,16 +62,24 @@ impl Participant {
             match after.state().variable(var) {
                 Some(Variable::One(_) | Variable::Timer(_)) => _ = keys.insert(var.head()),
                 Some(collection) => {
-                    let bytes = collection.mutations(var).map(|it| frame::encoded_len(&it)).sum();
-                    growth.add(1, (bytes, data_of(bytes)));
+                    let bytes: usize =
+                        collection.mutations(var).map(|it| frame::encoded_len(&it)).sum();
+                    growth.bytes += bytes.cast_signed();
+                    growth.data += data_of(bytes).cast_signed();
                     keys.extract_if(var.head()..=var.at(u64::MAX), |_| true).for_each(drop);
                 }
                 None => {}
             }
         }
         for key in keys {
-            growth.add(-1, size(key, before).unwrap_or_default());
-            growth.add(1, size(key, after.state()).unwrap_or_default());
+            let data = growth.data;
+            growth.add(-1, key, before);
+            growth.add(1, key, after.state());
+            let contents = [before, after.state()].map(|it| it.cell(key).map(|cell| &cell.content));
+            if matches!(contents, [Some(Content::Count(old)), Some(Content::Count(new))] if new < old)
+            {
+                growth.data = data;
+            }
         }
         growth
     }
@@ -139,16 +109,22 @@ fn size(key: Key, state: &State) -> Option<(usize, usize)> {
     let Some(cell) = variable.cell(key.index) else {
         let item = variable.items()?.items.get(&key.index)?;
         let bytes = frame::encoded_len(&Mutation::Item(key, Some(item.clone())));
-        return Some((bytes, data_of(item.weight())));
+        let is_letter = is_work_queue(bag_of(key.var), state);
+        return Some((bytes, data_of(item.weight() + if is_letter { TRIES_BYTES } else { 0 })));
     };
     let data = match (variable, &cell.content) {
         (_, content) if content.weight() == 0 => 0,
         (Variable::Items(_), Content::Count(_)) => 0,
         (Variable::Items(_), Content::Value(record)) if let Some(job) = Job::of(record) => {
-            data_of_job(job)
+            data_of_job(job, key.var)
         }
         (Variable::Timer(_), content) => {
             data_of(content.weight().saturating_sub(Delivery::OVERHEAD_BYTES))
+        }
+        (Variable::Table(_), Content::Value(cell))
+            if let Some((entry, _)) = expiry::split(cell.bytes()) =>
+        {
+            data_of(entry.len() + size_of_val(cell.refs()))
         }
         (_, content) => data_of(content.weight()),
     };
@@ -160,11 +136,12 @@ fn data_of(weight: usize) -> usize {
     weight.max(SMALL_BYTES) + size_of::<u64>()
 }
 
-fn data_of_job(job: Job) -> usize {
+fn data_of_job(job: Job, bag: VarId) -> usize {
     let payload = match job.bytes.len() + size_of_val(job.refs) {
         // Its letter stands for the job.
         0 if matches!(job.stage, Stage::Dead { .. }) => 0,
         weight => data_of(weight + TRIES_BYTES),
     };
-    payload + job.id.len() + job.group.len() + job.reason.len().saturating_sub(SMALL_BYTES)
+    let given_id = if Listed::parse(job.id, bag).is_some() { "" } else { job.id };
+    payload + given_id.len() + job.group.len() + job.reason.len().saturating_sub(SMALL_BYTES)
 }

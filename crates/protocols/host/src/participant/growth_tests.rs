@@ -62,6 +62,7 @@ struct Host {
     speculative: SpeculativeState,
     participant: Participant,
     commits: u32,
+    now: Time,
 }
 
 impl Host {
@@ -86,7 +87,7 @@ impl Host {
         let mut participant = Participant::new(HOST, Term(1), 0, step);
         participant.timer_clocks.advance(MachineTime::default(), Format::NEWEST);
         participant.room.set_shortage(Some(SHORTAGE));
-        Self { speculative, participant, commits: 0 }
+        Self { speculative, participant, commits: 0, now: Time(0) }
     }
 
     fn commit(&mut self, session: SessionId, part: Part) -> Result<Growth, Refusal> {
@@ -94,15 +95,16 @@ impl Host {
         let id = TxId::new(Timestamp(self.commits.into()), session, [HOST]);
         let (priority, hosts, members) = (Priority::default(), vec![HOST], Vec::new());
         let commit = Commit::new(Arc::new(Proposal { id, priority, hosts, part, members }), None);
-        let step = &mut Step { speculative: &mut self.speculative, now: Time(0) };
+        let step = &mut Step { speculative: &mut self.speculative, now: self.now };
         let valid = match self.participant.validate(&commit, &Unscheduled, step) {
             Ok(valid) => valid,
             Err(Obstacle::Refuse(refusal)) => return Err(refusal),
             Err(_) => unreachable!("nothing else uses the host"),
         };
+        let growth = self.participant.measure(&commit.proposal, step);
         let timestamp = self.participant.accept(&valid, step);
         self.participant.apply_part(&commit.proposal, timestamp, &[], step);
-        Ok(valid.growth)
+        Ok(growth)
     }
 
     /// Stores these as if there had been room.
@@ -226,10 +228,10 @@ fn a_short_host_refuses_only_what_adds_to_its_data() {
         ("a new entry", true, vec![Set(TABLE.at(99), bytes(1))]),
         ("a first write of an element", true, vec![Set(VALUES.at(3), bytes(400))]),
         ("a first add to an element", true, vec![Add(COUNTS.at(3), 1)]),
-        ("a first take from an element", true, vec![Add(COUNTS.at(3), -1)]),
         ("a larger item for a smaller", true, vec![Take(item), Put(BAG, bytes(501))]),
         ("a long reason", true, vec![fail(&"x".repeat(100))]),
         ("a remembered id", true, vec![Write::Job(JOBS.at(JobKey::slots("id")[0]), ended)]),
+        ("a first take from an element", false, vec![Add(COUNTS.at(3), -1)]),
         ("a take", false, vec![Take(item)]),
         ("a timer that is armed again", false, vec![Set(TIMER.head(), armed(499))]),
         ("a firing", false, vec![Put(BAG, bytes(500)), disarm()]),
@@ -246,13 +248,30 @@ fn a_short_host_refuses_only_what_adds_to_its_data() {
 }
 
 #[test]
-fn claims_of_tiny_jobs_stop_at_the_overdraft_and_go_on_as_jobs_are_finished() {
+fn a_dead_job_is_as_much_data_as_a_live_one() {
+    let (mut host, job) = (Host::new(), || Write::Put(JOBS, with_tries(&bytes(200), 0)));
+    host.store([job()]);
+    let fail = Ending::Fail { reason: "down", delay: Duration::ZERO, doubles: true };
+    assert!(!host.is_full_for(host.claim(1, 1).unwrap()));
+    assert!(!host.is_full_for(writing([end(1, fail)])));
+    let letter = host.first_item(dead_letters_of(JOBS)).unwrap().0;
+    assert!(!host.is_full_for(writing([job(), Write::Take(letter)])));
+}
+
+#[test]
+fn jobs_that_are_only_put_off_stop_claims_until_one_is_finished() {
     let mut host = Host::new();
-    (0..100).for_each(|_| host.store(vec![Write::Put(JOBS, with_tries(&bytes(1), 0)); 1000]));
-    let refused =
-        (1..).find(|&lease| host.is_full_for(host.claim(lease, 9).expect("a job is left")));
-    for (old, new) in (1..100).zip(refused.unwrap()..) {
-        assert!(!host.is_full_for(writing([end(old, Ending::Finish)])));
-        assert!(!host.is_full_for(host.claim(new, 9).unwrap()));
-    }
+    let jobs = writing(vec![Write::Put(JOBS, with_tries(&bytes(1), 0)); 1000]);
+    (0..20).for_each(|_| _ = host.commit(firing::LEADER, jobs.clone()).unwrap());
+    let mut leases = 1..;
+    let mut work = |host: &mut Host, ending| {
+        let lease = leases.next().unwrap();
+        let is_claimed = !host.is_full_for(host.claim(lease, 9).expect("a job is left"));
+        assert!(!is_claimed || !host.is_full_for(writing([end(lease, ending)])));
+        is_claimed
+    };
+    while work(&mut host, Ending::PutOff(Schedule::Unstarted(Span::Delay, HOUR))) {}
+    assert!(host.is_full_for(writing([Write::Add(COUNTS.at(3), -1)])));
+    host.now = host.now + Duration::from_secs(2);
+    assert!((0..2000).all(|_| work(&mut host, Ending::Finish)));
 }
