@@ -34,7 +34,7 @@ class Node:
     def __init__(self, folder, address, flags, disk_mib):
         self.folder = folder
         self.command = [BUILD / "tessel", "node", "--dir", folder / "data", "--listen", address]
-        self.command += ["--machine", folder.name, *flags]
+        self.command += flags
         self.disk = None
         folder.mkdir()
         if disk_mib:
@@ -101,22 +101,24 @@ class Machines(Cluster):
         super().__init__([{"address": it} for it in addresses])
         self.nodes = []
 
-    def says(self, word):
+    def says(self, word, seconds=3):
         """Whether `tessel status` answers, and says that the cluster is healthy or served."""
         with suppress(subprocess.CalledProcessError):
-            return self.ask("status", "--timeout", "3")[word]
+            return self.ask("status", "--timeout", str(seconds))[word]
 
 
 @contextmanager
-def machines(count, folder, *flags, disks_mib=None):
-    """`disks_mib` gives the size of each small disk, by its node's index."""
+def machines(count, folder, *flags, disks_mib=None, names="abcdefghi"):
+    """`disks_mib` gives the size of each small disk, by its node's index. Each letter of `names`
+    is a node's machine."""
     host = "127." + ".".join(str(random.randint(2, 250)) for _ in range(3))
     cluster = Machines([f"{host}:{7400 + index}" for index in range(count)])
     try:
         for index, address in enumerate(cluster.addresses):
             peers = ["--peers", ",".join(it for it in cluster.addresses if it != address)]
             disk_mib = (disks_mib or {}).get(index)
-            cluster.nodes.append(Node(folder / f"m{index}", address, [*peers, *flags], disk_mib))
+            settings = [*peers, "--machine", names[index], *flags]
+            cluster.nodes.append(Node(folder / f"m{index}", address, settings, disk_mib))
         subprocess.check_call([BUILD / "tessel", "init", "--timeout", "60", *cluster.addresses])
         eventually(lambda: cluster.says("healthy"))
         yield cluster
