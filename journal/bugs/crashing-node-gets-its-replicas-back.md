@@ -10,6 +10,7 @@
 is slow or stuck. A run now counts as short even if its supervisor then waits for minutes. A follower that restarts four times without catching up counts as slow, however long each run was.
 
 At first one relapse was enough. A seed then kept a node out for two minutes, because a cut had interrupted the reports of one burst of crashes.
+An outside test then found a dead node unreplaced while the only spare was on probation. A probation now ends when the node is needed.
 
 **What it cost.** A node that has been mended waits too, unless it is restarted cleanly. Only the directory's replicas remember relapses, and only until they restart.
 A node that catches up and then runs for over ten seconds between crashes is not replaced.

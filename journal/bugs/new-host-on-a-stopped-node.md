@@ -13,5 +13,8 @@ drained and running, is the last choice. Reading this code also showed that thre
 **What it cost.** A spread collection that is made while one of only three nodes is away gets no spare hosts, until `tessel spread`. `new_host()` then waits 30 seconds for the
 node, and its error names the directory and not that node.
 
+**Open.** A joiner's own host is never unborn, so it cannot be dropped. It avoids a disk that is known to be stuck, but waits for one that has only just hung
+(`test_known_issue_a_joiners_host_avoids_a_disk_that_has_just_hung`). Each follower would have to prove a write before every join.
+
 **The tests.** `a_request_for_spare_hosts_does_not_wait_for_a_node_that_is_away`, `new_hosts_avoid_a_node_that_cannot_take_them` and the test after it, and
 `a_dead_nodes_replica_is_rebuilt_where_there_is_room`.

@@ -5,7 +5,7 @@ import socket
 import time
 
 from conftest import eventually
-from machines import expect_within, known_issue, machines, needs_small_disks
+from machines import Node, StillBroken, expect_within, known_issue, machines, needs_small_disks
 from test_interpreter import output_of
 
 import tessel
@@ -99,3 +99,26 @@ os._exit(0)
 
 def test_a_programs_node_says_why_it_has_stopped(tmp_path):
     assert "node has stopped: could not" in output_of(LOSES_ITS_FOLDER, tmp_path)
+
+
+def join_beside_a_hung_disk(folder, is_noticed):
+    def has_stalled():
+        copies = [it for host in cluster.ask("status")["hosts"] for it in host["copies"]]
+        return all(it["stalled"] for it in copies if it["node"] == 2)
+
+    with machines(3, folder) as cluster, cluster.nodes[1].hung_disk():
+        eventually(lambda: not is_noticed or has_stalled())
+        address, flags = cluster.address.replace(":7400", ":7403"), ["--join", cluster.address]
+        cluster.nodes.append(Node(folder / "joiner", address, [*flags, "--machine", "d"], None))
+        eventually(lambda: len(cluster.says("hosts") or []) == 5)
+        if any(it["node"] == 2 for it in cluster.ask("status")["hosts"][4]["copies"]):
+            raise StillBroken("the new host waits for the hung disk")
+
+
+def test_a_joiners_host_avoids_a_disk_that_is_known_to_hang(tmp_path):
+    join_beside_a_hung_disk(tmp_path, is_noticed=True)
+
+
+@known_issue
+def test_known_issue_a_joiners_host_avoids_a_disk_that_has_just_hung(tmp_path):
+    join_beside_a_hung_disk(tmp_path, is_noticed=False)

@@ -97,18 +97,35 @@ fn a_node_that_keeps_crashing_is_replaced_once_and_gets_its_host_back_when_it_st
     });
 }
 
+/// Restarts node 1 in each of these seconds in which it has a replica, and returns those.
+fn crash_with_replicas(world: &mut World, seconds: u32) -> Vec<u32> {
+    let mut crashes = Vec::new();
+    for second in 0..seconds {
+        if world.map().replicas_on(ONE).next().is_some() {
+            world.inflict(Fault::Kill(ONE));
+            world.inflict_after(ms(100), Fault::Restart(ONE, Comeback::Intact));
+            crashes.push(second);
+        }
+        world.run_for(ms(1000));
+    }
+    crashes
+}
+
+#[test]
+fn a_node_on_probation_takes_a_dead_ones_place_if_no_other_can() {
+    tell(|world| {
+        assert!(crash_with_replicas(world, 90).last() < Some(&70));
+        world.inflict(Fault::PowerOff(TWO));
+        world.run_for(ms(12_000));
+        assert_eq!(world.map().replicas_on(TWO).count(), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_node_that_crashes_whenever_it_has_a_replica_is_tried_less_and_less_often() {
     tell(|world| {
-        let mut crashes = Vec::new();
-        for second in 0..380 {
-            if world.map().replicas_on(ONE).next().is_some() {
-                world.inflict(Fault::Kill(ONE));
-                world.inflict_after(ms(100), Fault::Restart(ONE, Comeback::Intact));
-                crashes.push(second);
-            }
-            world.run_for(ms(1000));
-        }
+        let crashes = crash_with_replicas(world, 380);
         assert_eq!(crashes.chunk_by(|a, b| a + 1 == *b).count(), 4, "{crashes:?}");
         stop(world, ONE)?;
         world.run_for(ms(10_000));

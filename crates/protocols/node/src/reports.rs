@@ -121,11 +121,16 @@ impl Reports {
     }
 
     /// Whether `node`, which is absent and answers, must stay out of service. One that has recovered with
-    /// replicas to keep needs no probation.
+    /// replicas to keep needs no probation. Nor is a node kept out while another's replicas have nowhere to go.
     pub fn keeps_out(&self, node: NodeId, map: &ClusterMap, now: Time) -> bool {
+        let is_lost = |it: &NodeId| map.absent.contains(it) || map.has_dismissed(*it);
+        let needs_it = |&host: &HostId| {
+            host != HostId::DIRECTORY
+                && (map.holders(host).any(|it| it == node) || map.wanted(host).iter().any(is_lost))
+        };
         self.is_unfit(node)
             || (self.records.get(&node).is_some_and(|record| now < record.end_of_probation())
-                && map.replicas_on(node).all(|host| host == HostId::DIRECTORY))
+                && !map.hosts.keys().any(needs_it))
     }
 
     fn is_unfit(&self, node: NodeId) -> bool {

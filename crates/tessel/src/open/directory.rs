@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use tessel_placement as placement;
 use tessel_placement::enrolment::{self, Enrolment, Refusal};
-use tessel_server::fetch_map;
+use tessel_server::{Probe, fetch_map};
 use tessel_wire::{ClusterMap, Member, NodeId, Standing, Value, frame};
 use tokio::task::spawn_blocking;
 
@@ -80,11 +80,21 @@ fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     loop {
         let mut trial = map.clone();
         let node = placement::join_avoiding(&mut trial, me.clone(), &silent);
-        match trial.hosts[&trial.own_host(node)][1..].iter().find(is_silent) {
+        // Only one stuck node is passed over, so that a cluster whose disks are all full can be joined.
+        let has_choice = silent.is_empty() && map.staying().count() > 2;
+        let is_unfit = |it: &&NodeId| is_silent(it) || (has_choice && is_stuck(map, **it));
+        match trial.hosts[&trial.own_host(node)][1..].iter().find(is_unfit) {
             Some(&follower) => silent.push(follower),
             None => return silent,
         }
     }
+}
+
+/// Whether all the replicas of `node` have stalled, as they do when its disk is full or hung.
+fn is_stuck(map: &ClusterMap, node: NodeId) -> bool {
+    let address = &map.members[&node].address;
+    let report = Probe { address, cluster: map.cluster, node, timeout: CALL_TIMEOUT }.status();
+    report.is_ok_and(|it| !it.copies.is_empty() && it.copies.iter().all(|it| it.replica.stalled))
 }
 
 /// Sets the map's entry for `node` to `member` if it is an applicant, and returns the map.
