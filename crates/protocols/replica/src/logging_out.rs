@@ -7,7 +7,7 @@
 //!
 //! The leader does this by itself, and the map goes on naming every member. There is one rule for any number:
 //!
-//! - A member is **due** once it has been lost for 45 seconds, or was declared gone. It is due at once if it is
+//! - A member is **due** once it has been lost for 40 seconds, or was declared gone. It is due at once if it is
 //!   lost and another is told to stop, unless it has only just stopped cleanly itself. So a cluster that is shut
 //!   down node by node logs no one out.
 //! - Due members are dropped one at a time, while those that stay are well and are a majority of the map's.

@@ -54,8 +54,9 @@ pub const SKIP_TICKS: usize = 100;
 pub const STEADY_LEADER_TICKS: usize = 10 * ELECTION_TICKS as usize;
 /// Clean stops that are under 5 seconds apart are taken for a shutdown of the cluster.
 pub const SHUTDOWN_TICKS: usize = 100;
-/// A leader logs a member out once it has been lost for 45 seconds.
-pub const LOG_OUT_TICKS: usize = 900;
+/// A leader logs a member out once it has been lost for 40 seconds. The manual promises 45, which leaves time for
+/// an election before, and for the entries after.
+pub const LOG_OUT_TICKS: usize = 800;
 /// The longest that a stopping node waits for a silent member to be logged out.
 pub const RETIRING_TICKS: usize = 80;
 /// A replica that took over from a neighbour with a broken link lets that try again after 20 seconds.

@@ -75,7 +75,7 @@ fn after_a_power_cut_an_override_loses_nothing_though_one_of_the_four_has_any_di
 fn all_the_others_restart_beside_one_or_two_that_have_long_been_dead() {
     for dead in [&[E][..], &[D, E]] {
         holds(&five(), |world| {
-            happen(world, dead.iter().copied().map(Fault::PowerOff), 47_000);
+            happen(world, dead.iter().copied().map(Fault::PowerOff), 45_000);
             let rest = Vec::from_iter(world.nodes().into_iter().filter(|it| !dead.contains(it)));
             assert_eq!(replica(world, A).voters, rest);
             happen(world, rest.iter().copied().map(Fault::PowerOff), 100);

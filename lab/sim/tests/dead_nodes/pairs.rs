@@ -29,9 +29,9 @@ fn pair_up(world: &mut World) -> Verdict {
 fn after_45_seconds_both_survivors_come_back_from_a_power_cut_and_one_may_have_lost_its_disk() {
     for comeback in [Comeback::Intact, Comeback::Old, Comeback::Empty] {
         holds(&three(), |world| {
-            happen(world, [Fault::PowerOff(C)], 44_000);
+            happen(world, [Fault::PowerOff(C)], 39_000);
             assert_eq!(replica(world, A).voters, [A, B, C]);
-            world.run_for(ms(2000));
+            world.run_for(ms(5500));
             write(world, A)?;
             happen(world, [A, B].map(Fault::PowerOff), 100);
             happen(world, [Fault::Restart(A, comeback), Fault::Restart(B, Comeback::Intact)], 1000);
