@@ -10,5 +10,7 @@
 | A crash 45 s after a death still waited, though the manual says that it need not. | Logging out only began then. | It begins after 40 s. | `test_one_of_five_restarts_long_after_two_have_died` |
 | A crash just after `remove --gone` waited for the gone node. | The leader also waited for its silence, and the command for nothing. | It is dropped at once, and the command waits until that is logged twice. | `a_member_that_is_declared_gone_is_logged_out_before_it_is_missed` |
 
-**The cost.** A member of five that is logged out cannot stand in for a further failure until it is taken back, which takes 40 s if another voter has died meanwhile.
+**The cost.** A member of five that is logged out cannot stand in for a further failure until it is taken back.
+An outside test of the first draft found that two members which came back got no votes while a third was away. That one is now logged out at once
+(`members_that_are_back_take_the_place_of_one_of_those_three`).
 A cluster that is stopped node by node, with over 5 s between two, comes back as pairs. Those need an operator's word if they cannot prove that they are in place.

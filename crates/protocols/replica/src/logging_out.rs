@@ -9,7 +9,7 @@
 //!
 //! - A member is **due** once it has been lost for 40 seconds, or was declared gone. It is due at once if it is
 //!   lost and another is told to stop, unless it has only just stopped cleanly itself. So a cluster that is shut
-//!   down node by node logs no one out.
+//!   down node by node logs no one out. It is also due at once if it is lost and another has come back.
 //! - Due members are dropped one at a time, while those that stay are well and are a majority of the map's.
 //! - The result is logged twice, since only a later configuration shows a restarted replica that one was committed.
 //! - A member keeps its replica, and is a learner again as soon as it can take part. Until then it cannot stand in
@@ -140,9 +140,16 @@ impl Replica {
         follower.is_some_and(|follower| {
             let delays_stop =
                 || self.has_retiring_member() && !self.stops.recent.contains_key(&node);
+            let is_overdue = follower.lost_ticks() >= LOG_OUT_TICKS;
             self.assignment.gone.contains(&node)
-                || (follower.is_lost() && (follower.lost_ticks() >= LOG_OUT_TICKS || delays_stop()))
+                || (follower.is_lost() && (is_overdue || delays_stop() || self.has_member_back()))
         })
+    }
+
+    /// Whether a member that was logged out is ready for its vote. It gets none while another is lost.
+    fn has_member_back(&self) -> bool {
+        let mut followers = self.leader_state.iter().flat_map(|it| &it.followers);
+        followers.any(|(&node, it)| !it.votes && it.is_well() && self.may_stay_out(node))
     }
 
     /// The configuration without `due`, if the others can do without it now.

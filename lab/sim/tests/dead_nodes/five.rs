@@ -112,7 +112,8 @@ fn members_that_are_back_take_the_place_of_one_of_those_three() {
     holds(&five(), |world| {
         happen(world, [Fault::Isolate(D), Fault::Isolate(E), Fault::Retire(C)], 4000);
         assert_eq!(replica(world, A).voters, [A, B, C]);
-        happen(world, [Fault::PowerOff(C), Fault::Heal], 48_000);
+        happen(world, [Fault::PowerOff(C), Fault::Heal], 3000);
+        assert_eq!(replica(world, A).voters, [A, B, D, E]);
         write(world, A)
     });
 }
