@@ -125,6 +125,4 @@ tessel_base::rules! {
     /// If a node has the directory's only replica, that host grows only once one of the node's
     /// seeds is a member.
     GrowthNeedsSeeds,
-    /// A host leaves its only machine only once each permanent node there has a seed on another.
-    NeighboursNeedSeeds,
 }

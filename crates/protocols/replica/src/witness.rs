@@ -229,11 +229,7 @@ impl Replica {
             witnesses.is_here(*node) && self.unseeded.contains(node) && !is_waived(node)
         };
         let unseeded = Vec::from_iter(told.iter().copied().filter(is_unseeded));
-        if anchors.is_some()
-            && leaves_machine
-            && !unseeded.is_empty()
-            && rules::NeighboursNeedSeeds.kept()
-        {
+        if anchors.is_some() && leaves_machine && !unseeded.is_empty() {
             return Some(Hindrance::NeighboursLackSeeds(unseeded));
         }
         let is_behind =
