@@ -12,7 +12,8 @@ take bytes, and must go on. So they draw on an overdraft that has a limit, and t
 
 A second outside test found that this limit could stop every claim for good. Timers that fired, or jobs that were put off, used it up, and with no lease out
 nothing could repay it. So the leader's own commits no longer count, and claims have a ration beyond the limit (`participant/room.rs`). That test also
-found `revive` refused, since a dead letter counted four bytes less than its job.
+found `revive` refused, since a dead letter counted four bytes less than its job. And each host kept 16 MiB for a consumer that had stopped, though the
+reserve has that much for a whole node. A node's hosts now share it.
 
 **Cost.** A short host applies each commit twice. A reason of over 64 bytes is refused there. A deferred take whose result goes to another
 short host runs in place.
@@ -21,4 +22,4 @@ short host runs in place.
 Until an upgrade from 0.3 is finalised, a last lease that runs out still stores its job twice.
 
 **Tests.** `participant/growth_tests.rs` compares the measure with real snapshots, for generated parts on every shape. Also
-`test_a_failures_reason_counts_as_growth` in `python/tests/test_room.py`.
+`test_a_failures_reason_counts_as_growth` and `test_a_full_nodes_hosts_share_what_it_keeps_for_the_feed` in `python/tests/test_room.py`.

@@ -201,3 +201,21 @@ def test_a_continuous_backup_takes_a_new_base_on_a_full_host(tmp_path):
 
 def bases_in(folder):
     return len(list(folder.glob("*.base")))
+
+
+@needs_small_disks
+def test_a_full_nodes_hosts_share_what_it_keeps_for_the_feed(tmp_path):
+    with (
+        machines(3, tmp_path, disks_mib=dict.fromkeys(range(3), 200)) as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        bag, pages = t.bag(), [t.var(bytes(100_000), host=it) for it in t.hosts()]
+        feed = t.feed("stopped")
+        for node in cluster.nodes:
+            node.fill_disk(but_mib=39)
+        fill(t, bag, b"x")
+        # Each host would keep 6 MB, since a change has the value before and after.
+        rewrite(t, pages, 100_000, times=30)
+        with pytest.raises(tessel.FeedLost):
+            while True:
+                feed.next(timeout=PATIENCE)

@@ -18,6 +18,8 @@ use crate::log::{Limit, SharedLedger};
 pub const LEAST_FREE_BYTES: u64 = 1 << 20;
 /// Room for what is committed before a shortage has been noticed.
 const MARGIN_BYTES: u64 = 16 << 20;
+/// A short node still keeps 16 MiB for the feed, which is in both the old snapshot and the new one.
+const LEAST_RESERVE_BYTES: u64 = 40 << 20;
 /// The log's limit is at most one part in this many of the disk, and of the memory that a restart
 /// reads it into.
 const LOG_SHARE: u64 = 16;
@@ -66,7 +68,7 @@ impl DiskGauge {
             .room_bytes(free_bytes)
             .saturating_sub(free_bytes.saturating_add(ledger.log_bytes()));
         let snapshot = ledger.largest_snapshot_bytes().saturating_sub(borrowed);
-        let reserve_bytes = snapshot + 2 * log + MARGIN_BYTES;
+        let reserve_bytes = snapshot + (2 * log + MARGIN_BYTES).max(LEAST_RESERVE_BYTES);
         Some(Headroom { resource: Resource::Disk, free_bytes, reserve_bytes })
     }
 

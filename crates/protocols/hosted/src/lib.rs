@@ -65,6 +65,7 @@ pub struct HostedReplica {
     epoch: u64,
     shrink: Shrink,
     shortage: Option<Shortage>,
+    backlog_bytes: u64,
     /// Whether the host was added after its cluster was founded.
     is_latecomer: bool,
     /// The earliest time for the next slice of a recount.
@@ -88,6 +89,7 @@ impl HostedReplica {
             epoch: 0,
             shrink: Shrink::new(node),
             shortage: None,
+            backlog_bytes: 0,
             is_latecomer: false,
             recount_at: Time(0),
             waiting_probes: BTreeMap::new(),
@@ -116,9 +118,9 @@ impl HostedReplica {
     }
 
     /// Notes how full this node is. The leader here, and any later one, refuses growth for as long as there is
-    /// a `shortage`.
-    pub fn set_fullness(&mut self, own: Fullness, shortage: Option<Shortage>) {
-        self.shortage = shortage;
+    /// a `shortage`, and meanwhile keeps at most `backlog_bytes` for the feed.
+    pub fn set_fullness(&mut self, own: Fullness, shortage: Option<Shortage>, backlog_bytes: u64) {
+        (self.shortage, self.backlog_bytes) = (shortage, backlog_bytes);
         self.replica.set_fullness(own);
         self.tell_leader_of_room();
         if own == Fullness::Strained {
@@ -128,7 +130,7 @@ impl HostedReplica {
 
     fn tell_leader_of_room(&mut self) {
         if let Some(participant) = self.leader.as_mut().map(Leader::participant) {
-            participant.room.set_shortage(self.shortage);
+            participant.room.set_shortage(self.shortage, self.backlog_bytes);
             participant.throttle.set(self.replica.must_slow_writers());
         }
     }

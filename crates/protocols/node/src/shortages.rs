@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
+use tessel_hosted::HostedReplica;
 use tessel_io::Fullness;
 use tessel_wire::NodeId;
 use tessel_wire::capacity::{Resource, Shortage};
@@ -21,6 +22,9 @@ use tessel_wire::peer::PeerMessage;
 
 use super::Node;
 use crate::timing;
+
+/// What all a node's replicas together keep for the feed during a shortage. The reserve covers that.
+const BACKLOG_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub struct Shortages {
@@ -78,14 +82,18 @@ impl Node {
         }
         heard.retain(|_, (_, until)| now < *until);
         *review_at = heard.values().map(|&(_, until)| until).min();
+        let backlog = |it: &HostedReplica| it.replica.speculative().state().backlog().bytes();
+        let all_backlogs: u64 = self.replicas.values().map(backlog).sum();
+        let share = BACKLOG_BYTES / self.replicas.values().count().max(1) as u64;
         for (&host, hosted) in self.replicas.iter_mut() {
+            let unused = BACKLOG_BYTES.saturating_sub(all_backlogs - backlog(hosted));
             let of_peer = |node| Some(Shortage { node, resource: heard.get(&node)?.0 });
             let here = here.map(|resource| Shortage { node: self.id, resource });
             let all = Vec::from_iter(here.into_iter().chain(map.holders(host).filter_map(of_peer)));
             let goes_on =
                 hosted.replica.can_commit_without(|node| all.iter().any(|it| it.node == node));
             let counts = |it: &Shortage| it.resource == Resource::Memory || !goes_on;
-            hosted.set_fullness(*own, all.into_iter().find(counts));
+            hosted.set_fullness(*own, all.into_iter().find(counts), unused.max(share));
         }
     }
 }

@@ -28,8 +28,6 @@ const PAGE_BYTES: usize = 1 << 20;
 const MARK_EVERY_BYTES: u64 = 128 << 10;
 /// The most entries that one turn drops.
 const TRIM_SLICE: u64 = 1 << 13;
-/// What is kept for a consumer while a node of the host is nearly full.
-const KEPT_IN_SHORTAGE_BYTES: u64 = 16 << 20;
 
 /// What a leader knows of the feed, besides what is logged.
 #[derive(Clone, Debug, Default)]
@@ -290,7 +288,7 @@ impl Leader {
         let seek = || last.map_or(backlog.end(), |(_, it)| backlog.seek(it.done));
         let (needed_from, bytes) =
             (*self.feed.needed_from.get_or_insert_with(seek), backlog.bytes());
-        let room = self.participant.room.shortage().map_or(u64::MAX, |_| KEPT_IN_SHORTAGE_BYTES);
+        let room = self.participant.room.backlog_bytes();
         if backlog.first() < needed_from {
             step.edit_backlog(Edit::Trim(needed_from.min(backlog.first() + TRIM_SLICE)));
             let trimmed = bytes - step.state().backlog().bytes();

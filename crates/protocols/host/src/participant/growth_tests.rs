@@ -86,7 +86,7 @@ impl Host {
         let step = &mut Step { speculative: &mut speculative, now: Time(0) };
         let mut participant = Participant::new(HOST, Term(1), 0, step);
         participant.timer_clocks.advance(MachineTime::default(), Format::NEWEST);
-        participant.room.set_shortage(Some(SHORTAGE));
+        participant.room.set_shortage(Some(SHORTAGE), 0);
         Self { speculative, participant, commits: 0, now: Time(0) }
     }
 
@@ -109,9 +109,9 @@ impl Host {
 
     /// Stores these as if there had been room.
     fn store(&mut self, writes: impl IntoIterator<Item = Write>) {
-        self.participant.room.set_shortage(None);
+        self.participant.room.set_shortage(None, 0);
         self.commit(WORKER, writing(writes)).unwrap();
-        self.participant.room.set_shortage(Some(SHORTAGE));
+        self.participant.room.set_shortage(Some(SHORTAGE), 0);
     }
 
     fn is_full_for(&mut self, part: Part) -> bool {

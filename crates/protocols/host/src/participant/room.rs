@@ -36,6 +36,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Room {
     shortage: Option<Shortage>,
+    backlog_bytes: u64,
     /// Whether the host has had room in this term.
     had_room: bool,
     overdraft_bytes: usize,
@@ -44,13 +45,15 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn shortage(&self) -> Option<Shortage> {
-        self.shortage
+    /// The most that the host may keep for the feed.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.shortage.map_or(u64::MAX, |_| self.backlog_bytes)
     }
 
-    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+    /// `backlog_bytes` counts only if there is a shortage.
+    pub fn set_shortage(&mut self, shortage: Option<Shortage>, backlog_bytes: u64) {
         match shortage {
-            Some(_) => self.shortage = shortage,
+            Some(_) => (self.shortage, self.backlog_bytes) = (shortage, backlog_bytes),
             None => *self = Self { had_room: true, ..Self::default() },
         }
     }
