@@ -95,7 +95,7 @@ def test_snapshots_end_before_they_take_a_node_past_its_memory_limit(tmp_path):
     ):
         pages, snapshots = [t.var(bytes(100_000)) for _ in range(400)], []
         for _ in range(10):
-            snapshots.append(stack.enter_context(t.snapshot()))
+            snapshots.append(stack.enter_context(t.snapshot(3600)))
             for page in pages:
                 t.atomically(page.write, os.urandom(100_000))
         assert peak_mib(cluster.nodes[0]) <= 300
@@ -146,8 +146,9 @@ def test_scattered_deletions_end_a_shortage_of_memory(tmp_path):
 
 
 def has_caught_up(cluster):
-    hosts = cluster.ask("status")["hosts"]
-    return all(len({it["applied_index"] for it in host["copies"]}) == 1 for host in hosts)
+    with suppress(subprocess.CalledProcessError):
+        hosts = cluster.ask("status")["hosts"]
+        return all(len({it["applied_index"] for it in host["copies"]}) == 1 for host in hosts)
 
 
 @contextmanager
