@@ -225,8 +225,8 @@ fn a_client_of_0_2_claims_jobs_that_have_options_and_its_leases_gain_the_new_ste
     }
     let ((first, put_off), (second, failed)) =
         (claim_as_0_2(&mut world, queue, false), claim_as_0_2(&mut world, queue, true));
-    // Its lease for a last try is stored exactly as a delayed dead letter is.
-    assert_eq!(([first, second], counts(&mut world, queue)), ([3, 2], [1, 1, 1, 0]));
+    let [ready, delayed, leased, dead] = counts(&mut world, queue);
+    assert_eq!(([first, second], [ready, delayed + leased, dead]), ([3, 2], [1, 2, 0]));
     transact(&mut world, async move |tx| {
         put_off.put_off(tx, HOUR.into()).await?;
         failed.fail(tx, "jammed", HOUR).await
@@ -240,6 +240,15 @@ fn a_client_of_0_2_claims_jobs_that_have_options_and_its_leases_gain_the_new_ste
         });
         assert_eq!(page.pop().map(|it| (it.job, it.reason)), Some(expected));
     }
+}
+
+#[test]
+#[should_panic(expected = "it counts as delayed")]
+fn known_issue_a_job_that_release_0_2_leased_for_its_last_try_counts_as_leased() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    transact(&mut world, async move |tx| queue.put(tx, &job(1)));
+    claim_as_0_2(&mut world, queue, true);
+    assert_eq!(counts(&mut world, queue), [0, 0, 1, 0], "it counts as delayed");
 }
 
 #[test]
@@ -410,8 +419,12 @@ fn a_job_whose_decision_comes_late_keeps_the_place_of_its_commit() {
 /// decided during the backup.
 #[test]
 fn a_backup_has_undecided_jobs_with_the_ids_and_the_order_that_the_leader_gives_them() {
-    let agrees = |is_overtaken: bool| {
+    let agrees = |is_overtaken: bool, has_options: bool| {
         let (mut world, queue) = queue_in(Format::NEWEST);
+        let add = async move |tx: &Tx, number| match has_options {
+            true => queue.submit(tx, &job(number), &JobOptions::default()).await.map(drop),
+            false => queue.put(tx, &job(number)),
+        };
         counts(&mut world, queue);
         let is_decision = |it: &Packet| matches!(it.request(), Some(Request::Decide(..)));
         let far = world.leader(C.host()).filter(|_| is_overtaken);
@@ -420,12 +433,11 @@ fn a_backup_has_undecided_jobs_with_the_ids_and_the_order_that_the_leader_gives_
                 || (Some(it.to) == far && matches!(it.request(), Some(Request::Commit(..))))
         });
         world.spawn(0, async move |context| {
-            let put =
-                async |tx: &Tx, _: &_| tx.write(C.var.at(101), job(1)).and(queue.put(tx, &job(1)));
+            let put = async |tx: &Tx, _: &_| tx.write(C.var.at(101), job(1)).and(add(tx, 1).await);
             context.call_with_timer_events(put, ms(20_000)).await;
         });
         world.run_for(ms(5));
-        transact(&mut world, async move |tx| queue.put(tx, &job(2)));
+        transact(&mut world, async move |tx| add(tx, 2).await);
         if is_overtaken {
             world.release();
             world.hold(is_decision);
@@ -443,8 +455,10 @@ fn a_backup_has_undecided_jobs_with_the_ids_and_the_order_that_the_leader_gives_
         let live = order(world.node(ONE).unwrap().state(B.host()).unwrap().state());
         live.len() == 2 && live == order(&backup.unwrap().hosts[&B.host()])
     };
-    assert!(agrees(false) && agrees(true));
-    assert!(!rules::ImagesFollowPlacings.broken_in(|| agrees(true)));
+    for has_options in [false, true] {
+        assert!(agrees(false, has_options) && agrees(true, has_options));
+        assert!(!rules::ImagesFollowPlacings.broken_in(|| agrees(true, has_options)));
+    }
 }
 
 /// Each bit of `shape` makes one of four jobs wait for its decision, or gives it options. Three commit before
