@@ -13,7 +13,8 @@ A rerun read each job in order to lock it.
 written a megabyte leaves further steps to the host.
 
 **What it cost.** Each replica copies the payload in memory at each step. While a feed has a consumer, its backlog holds each
-step's whole record. A backup has a dead job twice, and so does a restored cluster until that job is changed or taken.
+step's whole record. A backup has a dead job twice. At first a restored cluster did too, until an outside test found that it then
+no longer fitted on its disks.
 
 **The tests.** `no_step_of_a_lease_logs_or_stores_its_job_again`,
 `a_rerun_extends_the_leases_of_more_jobs_than_a_transaction_can_hold`.

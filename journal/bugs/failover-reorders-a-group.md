@@ -14,7 +14,9 @@ gives the commit a later timestamp than its caller was told. Jobs that had joine
 Reruns lock the group, and its host then decides their commits in one step.
 
 **What it cost.** Submits to one group that also use another host may rerun, and then take two flushes in turn. While one is
-undecided because its other host is down, later submits to that group wait.
+undecided because its other host is down, later submits to that group wait. With 40 threads on one group, the rate went from
+2,600 a second to 2,300, in one run each. Transactions that submit to busy groups on two hosts go one at a time, and an outside test
+found those eleven times slower.
 
 **Still open** for jobs that have no group. The same rule would make every put to a work queue wait for the last. Placing a job by
 its own host's vote would put it ahead of commits that its transaction depended on. Votes would have to carry a timestamp that is logged.

@@ -12,6 +12,9 @@ then kept garbage.
 **The fix.** Dead letters count as referring to their bag while it has a job that will die by itself. A dormant bag keeps its
 alarms while it has such a job or any lease, and is woken for them.
 
+An outside test then found that a dump of such a bag, whose root has gone, restored each dead letter twice. The reader now goes by
+the lines for jobs (`a_dead_job_finds_its_letter_though_its_queues_root_has_been_reclaimed`).
+
 **What it cost.** A queue whose dead letters can be reached stays in memory until those jobs have died. A bag becomes a suspect
 each time that it ceases to have any.
 

@@ -11,3 +11,5 @@
 **What it cost.** Until an upgrade is finalised, `set_priority` refuses such a job.
 
 **The tests.** `a_timer_keeps_its_job_and_delivers_it_with_its_new_priority`.
+
+At first a dump with such a timer could not be restored. `test_every_route_gives_the_live_state` now makes them.

@@ -84,8 +84,8 @@ def random_step(h: Handles, dice: random.Random) -> Step:
     def if_there(table: Any, step: Step) -> Step:
         return lambda tx: table.contains(tx, key) and step(tx)
 
-    def on_dead(step: Callable[[tessel.Tx, str], Any]) -> Step:
-        return lambda tx: [step(tx, it.id) for it in jobs.page(tx, "dead")[0][n : n + 1]]
+    def on_job(state: str, step: Callable[[tessel.Tx, str], Any]) -> Step:
+        return lambda tx: [step(tx, it.id) for it in jobs.page(tx, state)[0][n : n + 1]]
 
     steps: list[Step] = [
         lambda tx: h["var"].write(tx, [h["copied"].read(tx), unique]),
@@ -118,9 +118,13 @@ def random_step(h: Handles, dice: random.Random) -> Step:
         lambda tx: jobs.claim(tx, delay),
         lambda tx: jobs.claim(tx, 60).lease.finish(tx),
         lambda tx: jobs.claim(tx, 60).lease.fail(tx, "no", backoff=0.01),
-        on_dead(jobs.revive),
-        on_dead(jobs.cancel),
-        on_dead(lambda tx, id: jobs.set_priority(tx, id, n)),
+        lambda tx: jobs.claim(tx, 60).lease.put_off(tx, delay),
+        lambda tx: jobs.claim(tx, 60).lease.put_back(tx, delay),
+        on_job("dead", jobs.revive),
+        on_job("dead", jobs.cancel),
+        on_job("dead", lambda tx, id: jobs.set_priority(tx, id, n)),
+        on_job("delayed", lambda tx, id: jobs.set_priority(tx, id, n)),
+        on_job("delayed", lambda tx, id: jobs.reschedule(tx, id, delay)),
         lambda tx: jobs.put_later(tx, unique, delay),
         lambda tx: jobs.dead_letters.push(tx, unique),
         lambda tx: jobs.dead_letters.put_later(tx, unique, delay),

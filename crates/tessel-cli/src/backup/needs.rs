@@ -82,7 +82,7 @@ impl Needs {
 }
 
 /// Whether a timer's item is a value that is followed by a job's priority.
-fn has_priority(item: &Value) -> bool {
+pub fn has_priority(item: &Value) -> bool {
     trailer_of(item).get(size_of::<i32>()..) == Some(&HAS_PRIORITY)
 }
 

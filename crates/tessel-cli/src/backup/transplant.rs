@@ -7,15 +7,17 @@
 //! maker and serial number are unique whatever its host. Ids that were written by hand can, so
 //! [`Ids`] checks them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::slice;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use tessel::binding::may_lose_key;
+use tessel_wire::jobs::{Job, Stage};
 use tessel_wire::log::Mutation;
 use tessel_wire::{
-    Cell, ClusterId, ClusterMap, Content, Delivery, HostId, Key, Shape, Timestamp, Value, VarId,
+    Cell, ClusterId, ClusterMap, Content, Delivery, Format, HostId, Key, Shape, Timestamp, Value,
+    VarId,
 };
 
 /// The old host of each variable that has been seen, by the variable's new id.
@@ -54,11 +56,13 @@ fn variables_in(mutation: &Mutation) -> Vec<VarId> {
 pub struct Transplant {
     map: Arc<ClusterMap>,
     timestamp_bound: Timestamp,
+    /// The bags that have been seen. Their cells are the records of jobs.
+    bags: HashSet<VarId>,
 }
 
 impl Transplant {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        Self { map, timestamp_bound: Timestamp(1) }
+        Self { map, timestamp_bound: Timestamp(1), bags: HashSet::new() }
     }
 
     /// Fails if a map of the cluster `old` has an entry that might not be found in the new one.
@@ -89,7 +93,7 @@ impl Transplant {
         let mut new = BTreeMap::<_, Vec<_>>::new();
         let mut add = |host, mutation| new.entry(host).or_default().push(mutation);
         for mutation in old {
-            match mutation {
+            match self.without_dead_payload(mutation) {
                 Mutation::TimestampBound(timestamp_bound) => {
                     self.timestamp_bound = self.timestamp_bound.max(timestamp_bound)
                 }
@@ -120,6 +124,23 @@ impl Transplant {
             }
         }
         new
+    }
+
+    /// A backup has a dead job's payload in its letter and in its record. Format 0.4 needs only the letter's.
+    fn without_dead_payload(&mut self, mut mutation: Mutation) -> Mutation {
+        match &mut mutation {
+            Mutation::Create(var, Shape::Bag, _) => _ = self.bags.insert(*var),
+            Mutation::Cell(key, Cell { content: Content::Value(record), .. })
+                if self.bags.contains(&key.var) && self.map.formats.in_use >= Format::V0_4 =>
+            {
+                if let Some(job @ Job { stage: Stage::Dead { letter: 1.. }, .. }) = Job::of(record)
+                {
+                    *record = job.without_payload().to_value();
+                }
+            }
+            _ => {}
+        }
+        mutation
     }
 
     /// Starts each host's clock above every version that it was given.
@@ -190,4 +211,20 @@ fn a_new_hosts_clock_starts_above_that_of_every_old_host() {
     let bound = |at| Mutation::TimestampBound(Timestamp(at));
     transplant.mutations(vec![bound(5), bound(9), bound(7)]);
     assert!(transplant.timestamp_bounds().eq([(HostId(1), bound(9))]));
+}
+
+#[test]
+fn a_dead_jobs_record_is_restored_with_its_payload_only_where_that_is_needed() {
+    let (bag, payload) = (VarId { host: HostId(1), maker: 1, serial: 2 }, Value::from(&[7][..]));
+    let record = |job: Job| {
+        let cell = Cell { version: Timestamp(5), content: Content::Value(job.to_value()) };
+        Mutation::Cell(bag.at(tessel_wire::jobs::JobKey::Generated.at(3)), cell)
+    };
+    let dead = Job::of_letter(5, &payload);
+    for (format, expected) in [(Format::V0_3, dead), (Format::V0_4, dead.without_payload())] {
+        let mut map = ClusterMap { name_hosts: vec![HostId(1)], ..ClusterMap::default() };
+        map.formats.in_use = format;
+        let old = vec![Mutation::Create(bag, Shape::Bag, Timestamp(2)), record(dead)];
+        assert_eq!(Transplant::new(map.into()).mutations(old)[&HostId(1)][1], record(expected));
+    }
 }

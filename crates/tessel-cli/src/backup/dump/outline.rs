@@ -32,6 +32,8 @@ pub struct Outline {
     /// A digest of each lone variable's content, by which the copies of a copied variable are compared.
     digests: HashMap<VarId, u64>,
     vouched_for: HashSet<VarId>,
+    /// The bags that have lines for jobs. The root of such a work queue may have been reclaimed.
+    pub with_jobs: HashSet<VarId>,
     /// The highest timestamp in any line for a job.
     pub latest_place: u64,
 }
@@ -137,6 +139,9 @@ impl Outline {
         } else if let Some(id) = line.get("is") {
             Ok(vec![text(id)?.parse()?])
         } else {
+            if let (Some(bag), true) = (line.get("in"), line.contains_key("job")) {
+                self.with_jobs.insert(variable(bag)?);
+            }
             self.latest_place = self.latest_place.max(super::jobs::latest_in(&line));
             Ok(values.take_value(&mut line).map(|it| handles_in(&it)).unwrap_or_default())
         }

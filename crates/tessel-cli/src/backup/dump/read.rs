@@ -22,6 +22,7 @@ use super::maps::Maps;
 use super::outline::{Outline, Room};
 use super::values::{Values, handles_in, natural, take_schedule, value_in, variable, within_limit};
 use super::{FIRST, Line, NEEDS, TITLE, VERSION, field};
+use crate::backup::needs::has_priority;
 use crate::json::text;
 use crate::output::counted;
 
@@ -179,7 +180,7 @@ impl Reader {
             let room = self.outline.get(target).map(|(_, room)| room);
             let is_right = matches!(room, None | Some(Room::Bag(_) | Room::Queue(_)));
             ensure!(is_right, "{target} is the timer's target, and is not a bag or queue");
-            let item = self.item_for(target, item)?;
+            let item = if has_priority(&item) { item } else { self.item_for(target, item)? };
             *cell = within_limit(Delivery { schedule, target, item }.to_cell())?;
         }
         match shape {
@@ -233,7 +234,7 @@ impl Reader {
                 let item = self.item_for(var, item)?;
                 let count = self.put(var, item.clone(), part);
                 ensure!(capacity.is_none_or(|capacity| count <= capacity), "{var} is full");
-                if self.outline.holds_jobs(bag_of(var)) {
+                if self.outline.with_jobs.contains(&bag_of(var)) {
                     self.queues.note_letter(var.at(self.clock.0), item);
                 }
             }

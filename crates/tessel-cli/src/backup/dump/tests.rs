@@ -347,6 +347,18 @@ fn jobs_with_no_records_are_dumped_with_their_ids_whatever_the_order_of_the_vari
 }
 
 #[test]
+fn a_dead_job_finds_its_letter_though_its_queues_root_has_been_reclaimed() {
+    let text = dump(&[
+        r#"{"create":"1.a.1","kind":"queue"}"#,
+        r#"{"in":"1.a.1","value":7}"#,
+        r#"{"create":"1.a.2","kind":"bag"}"#,
+        r#"{"in":"1.a.2","job":"refund","state":"dead","value":7}"#,
+    ]);
+    let mutations = read(text.as_bytes()).unwrap().0;
+    assert_eq!(mutations.iter().filter(|it| matches!(it, Mutation::Item(..))).count(), 1);
+}
+
+#[test]
 fn an_ordered_maps_entry_cannot_be_given_an_expiry() {
     let with = |more: &str| {
         dump(&[
