@@ -273,7 +273,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A queue's depth hid a group's backlog](depth-hides-a-groups-backlog.md).
 - [The feed missed some changes to jobs](feed-misses-jobs.md).
 - [The feed gave jobs other ids](feed-gives-jobs-other-ids.md).
-- [Each step of a lease logged its job again, and a dead job was kept twice](extensions-log-their-jobs.md).
+- [Each step of a lease logged its job again, and a dead job was kept twice](extensions-log-their-jobs.md). **Open** for the feed's backlog.
 - [A failover reversed two jobs of a strict group](failover-reorders-a-group.md). **Open** for jobs that have no group.
 - [A restore could reverse two jobs](restore-reverses-jobs.md).
 - [A job got a new id when it left its timer](job-leaves-its-timer.md).

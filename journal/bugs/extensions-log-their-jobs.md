@@ -12,9 +12,13 @@ A rerun read each job in order to lock it.
 (`state/src/payloads.rs`). Answers, the feed and backups still have whole records, so older clients need no change. An attempt that has
 written a megabyte leaves further steps to the host.
 
-**What it cost.** Each replica copies the payload in memory at each step. While a feed has a consumer, its backlog holds each
-step's whole record. A backup has a dead job twice. At first a restored cluster did too, until an outside test found that it then
+**What it cost.** Each replica copies the payload in memory at each step.
+A backup has a dead job twice. At first a restored cluster did too, until an outside test found that it then
 no longer fitted on its disks.
 
 **The tests.** `no_step_of_a_lease_logs_or_stores_its_job_again`,
 `a_rerun_extends_the_leases_of_more_jobs_than_a_transaction_can_hold`.
+
+**Still open** while the feed has a consumer, as in release 0.3. The backlog holds the whole record from before and after each step. A
+shorter entry needs a new kind of change, which every consumer and the replay would have to know. The expected failure is
+`known_issue_a_step_of_a_large_job_adds_little_to_the_backlog`.

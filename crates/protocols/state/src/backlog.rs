@@ -297,6 +297,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use tessel_wire::feed::Terms;
+    use tessel_wire::jobs::{Job, JobKey, TALLY};
     use tessel_wire::{HostId, Shape, VarId};
 
     use super::*;
@@ -359,6 +360,35 @@ mod tests {
         leader.mutation(Mutation::Free(vec![VAR]));
         let freed = Entry::Change(Change::Free(VAR, Form::CounterArray { len: 100 }));
         assert_eq!(leader.state().backlog().entries_from(0).last(), Some(&freed));
+    }
+
+    #[test]
+    #[should_panic(expected = "the backlog has the payload")]
+    fn known_issue_a_step_of_a_large_job_adds_little_to_the_backlog() {
+        let (mut leader, bag, payload) =
+            (recording(), VarId { serial: 2, ..VAR }, Value::from(&[7; 10_000][..]));
+        let cell =
+            |job: Job| Cell { version: Timestamp(2), content: Content::Value(job.to_value()) };
+        let (key, accepted) = (bag.at(JobKey::Generated.at(2)), Acceptance::default());
+        for mutation in [
+            Mutation::Feed(Edit::Begin(Header {
+                tie: 1,
+                participants: 1,
+                accepted,
+                applied: Timestamp(2),
+            })),
+            Mutation::Create(bag, Shape::Bag, Timestamp(2)),
+            Mutation::Cell(
+                bag.at(TALLY),
+                Cell { version: Timestamp(2), content: Content::Count(0) },
+            ),
+            Mutation::Cell(key, cell(Job::new(&payload))),
+        ] {
+            leader.mutation(mutation);
+        }
+        let before = leader.state().backlog().bytes();
+        leader.mutation(Mutation::JobStep(key, cell(Job { tries: 1, ..Job::default() })));
+        assert!(leader.state().backlog().bytes() - before < 1000, "the backlog has the payload");
     }
 
     #[test]
