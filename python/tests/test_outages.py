@@ -25,6 +25,18 @@ def test_known_issue_a_node_restarts_just_after_another_was_stopped(tmp_path):
         expect_within(5, "it is served", lambda: cluster.says("served"))
 
 
+def test_a_node_crashes_just_after_another_was_declared_gone(tmp_path):
+    with machines(3, tmp_path) as cluster:
+        first, _, third = cluster.nodes
+        third.stop()
+        # The order is refused until each host has a leader again.
+        expect_within(30, "it is served", lambda: cluster.says("served"))
+        cluster.ask("remove", "3", "--gone")
+        first.stop()
+        first.start()
+        expect_within(30, "it is served", lambda: cluster.says("served"))
+
+
 def test_one_of_five_restarts_long_after_two_have_died(tmp_path):
     with machines(5, tmp_path) as cluster:
         cluster.ask("replicas", "5")
