@@ -28,13 +28,13 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `fbb85d3c` | In the replay's test of dead letters, the letter that is far ahead is the backup's, and no longer the feed's. | **Sound.** The assertion is the same. The old case needs a feed that puts a queue's items out of order, which the simulator has refused since `ea30abf1`. |
 | `b450e391` | The tests of overridden copies stop their first node only once it has the whole log. | **Sound.** An override may lose what that node lacks, so the set-up itself could be lost. The fault and the assertions are the same. |
 | `d80e3ce1` | Five tests of seeds became expected failures. | **Sound, and since undone.** Each named its seed and the number of failures, so another would have shown. |
-| `0867e018` | The simulator's operator overrides only hosts that wait, and no longer restarts a node that waits for a removed seed. | **Stricter, but still too wide.** It accepts a loss for one doubtful folder of any host that has ever been a pair. The manual allows that only while it is one, and only if the partner has restarted. |
+| `0867e018` | The simulator's operator overrides only hosts that wait, and no longer restarts a node that waits for a removed seed. | **Stricter, but too wide until `c3438783`.** It accepted a loss for one doubtful folder of any host that had ever been a pair. The manual allows that only while it is one, and only if the partner has restarted. |
 | `0867e018` | A folder that is taken back counts as in doubt, so no other disk is spoilt until it is rebuilt. Each twin keeps its own origin. | **Sound, but fewer faults.** The manual says to wait for health between two replacements. A folder can still be taken back beside a doubtful one. The search of recoveries gained a case. |
 | `7a9e4b75` | A full simulated disk saves no runs either. | **Stricter.** |
-| `d7c80d22` | Sixteen expected failures of work queues were deleted from the Python tests. | **As strict, but for one.** The model of a queue, or a named Rust test, asserts each case. But a busy queue is listed 20 times, where the old test tried 300 times to meet the race. |
-| `d7c80d22` | The test of a client of 0.2 expects its last lease to count as delayed. | **Too loose.** That is an open bug, and the test now calls it right. It needs an expected failure. |
+| `d7c80d22` | Sixteen expected failures of work queues were deleted from the Python tests. | **As strict.** The model of a queue, or a named Rust test, asserts each case. A busy queue is listed 20 times in place of 300, but its author saw the old code get 49 lists of 100 wrong. |
+| `d7c80d22` | The test of a client of 0.2 expects its last lease to count as delayed. | **Too loose until `9e695aef`.** That is an open bug, and the test called it right. It now has an expected failure. |
 | `d7c80d22` | The check of the feed ignores since when a job has been ready. The test of a queue in format 0.2 is gone. | **A small gap.** The field is new, but nothing checks a job's age after a replay. No cluster of this release has format 0.2. |
-| `db6e98a2` | The test of undecided jobs in a backup compares the backup with the leader, and no longer with a fixed order. | **Sound.** It adds ids and an overtaken commit, fails without its rule, and another test fixes the leader's order. Its jobs are plain, so only the test of snapshots now has undecided jobs with options. |
+| `db6e98a2` | The test of undecided jobs in a backup compares the backup with the leader, and no longer with a fixed order. | **Sound.** It adds ids and an overtaken commit, fails without its rule, and another test fixes the leader's order. It had only plain jobs until `9e695aef`. |
 | `db6e98a2`, `eac746b7` | In `a_job_does_not_overtake_an_undecided_one_of_its_group`, the undecided commit reschedules a job, and no longer submits it. | **As strict.** A second submit now waits for the first, so the old state cannot arise. The test still fails without its rule, and the test of a failover has two submits. |
 | `5992ff6b`, `7da5e927`, `bd3b4232`, `122d27ab`, `a0f042b3` | Expected failures became plain tests. | **As strict.** The drain of a full node has 90 s in place of 30, but no document promises either. |
 | `ce8b4bad` | The expected failure of a health check behind strangers became a unit test of their grace. | **Narrower.** The old test timed 200 ms, so it could not be a steady pass. No test now times a real health check under such a flood to less than 29 s. |
@@ -42,8 +42,14 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `224b8f82` | `check_once` accepts a job that is still in its queue, with the tries that were seen. Work queues' order is judged. | **Stricter.** A new check fails any run that leaves such a job. Order was only reported before. With two hosts it is judged only to a second. |
 | `ec774905` | A job may come again once more for each pick of it that was given up. | **Sound.** Such a pick never learns whether its lease has lapsed. A pick that does learn it is recorded in another way, and each job must still be picked exactly once. |
 | `d4ad00f8` | The Python mirror knows jobs by their ids. | **Stricter.** It compares both queues, and the old value of each change. |
-| `ef77f003`, `7452afe5` | The search of recoveries logs members out of five, and in again. | **Wider, but less independent.** It now asks the code under test how many disks a write is promised, where it had its own figure. A wrong answer would narrow the search in silence. |
+| `ef77f003`, `7452afe5` | The search of recoveries logs members out of five, and in again. | **Wider, but less independent until `4f589a6b`.** It asked the code under test how many disks may be lost. A wrong answer would have narrowed the search in silence. |
 | `7452afe5` | Three of five count as a pair, for the simulator's operator too. Expected failures of joins and of five replicas became stories. | **Sound.** The story asserts that the word is needed exactly when two are out, and a loss never. The test of old folders now gives every node the new peers, but first asserts that the host stays until then. |
 | `910fe780` | A node that crashes whenever it has a replica is tried four times, and no longer three. | **Weaker by one try, on purpose.** The first relapse now costs no probation. The count is still exact. The test of a stuck disk gained twenty restarts. |
 | `2ad6c6de` | Tests that expect `Full` fill two disks, or a memory, and no longer one disk. | **Sound.** One full disk no longer refuses growth, and a new story asserts that. The outside check does not: it would still accept `Full` there. |
 | `3446deec`, `9726456a` | Expected failures of the clients and of `watch` became plain tests, or were narrowed to the cases that are still open. | **Stricter,** but the cancelled save has 300 tries in place of 2,000. It now judges both outcomes, and the conformance suite repeats it. |
+| `c3438783` | The simulator's operator accepts one folder's loss only for a present pair whose partner has restarted. The expected failure of two clean stops has no pause between them. | **Stricter.** But that failure shows only if the first node exits within 5 s. |
+| `4f589a6b` | The story of a survivor that is catching up reaches that state by a missed write. | **As strict.** It waits for the state, and asserts the same. |
+| `79b12e0f` | Two stories of a hung disk wait 12 or 15 s before a clean stop or a request for hosts, and 5 s longer before a crash. | **Looser.** Noticing a hang sooner let a hiccup stop a cluster, so the promise was cut back and the wait is a known issue. At that commit, no expected failure kept the two old cases. |
+| `3b74fad8` | On a full host, a first take from an array's element passes, and claims go on beyond the overdraft while jobs are finished. | **Sound.** Takes are promised to go on. The new test shows that both stop at the overdraft if jobs are only put off. |
+| `dcd5741a`, `953b1fc1` | A member must be logged out by 45 s, and at once if another is back. It may be from 39 s. | **Stricter** where a time is promised. |
+| `bbe5cb94`, `eec2e3e7` | Snapshots in the test of memory last an hour. The generated load has more steps of jobs. | **Stricter.** Only a want of memory can now end those snapshots. |

@@ -23,3 +23,7 @@
 | 5805 | `bd3b4232` | `pairs --feed --nodes 3` | held |
 | 5806 | `bd3b4232` | `override_beside_dead --feed --nodes 3` | held, and the consumer was rightly lost |
 | 5807 | `bd3b4232` | `blackout_but_one` | held |
+| 5808 | `b4000668` | `filling --feed --nodes 3` | held, and the consumer was rightly lost |
+| 5809 | `b4000668` | `pairs twin_keeps_note twin_outlasts_pair --nodes 3` | held |
+| 5810 | `b4000668` | `repairs --nodes 4` | held |
+| 5811 | `b4000668` | `zones --nodes 6 --hosts 12` | held |
