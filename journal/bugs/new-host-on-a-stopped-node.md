@@ -11,7 +11,7 @@ rebuilt on a node that was nearly full.
 drained and running, is the last choice. Reading this code also showed that three nodes made hosts of one replica after `remove --gone`. They now make none.
 
 **What it cost.** A spread collection that is made while one of only three nodes is away gets no spare hosts, until `tessel spread`. `new_host()` then waits 30 seconds for the
-node, and its error names the directory and not that node.
+node, and then says that too few could take a host.
 
 **Open.** A joiner's own host is never unborn, so it cannot be dropped. It avoids a disk that is known to be stuck, but waits for one that has only just hung
 (`test_known_issue_a_joiners_host_avoids_a_disk_that_has_just_hung`). Each follower would have to prove a write before every join.

@@ -4,6 +4,7 @@ import signal
 import socket
 import time
 
+import pytest
 from conftest import eventually
 from machines import Node, StillBroken, expect_within, known_issue, machines, needs_small_disks
 from test_interpreter import output_of
@@ -111,6 +112,13 @@ os._exit(0)
 
 def test_a_programs_node_says_why_it_has_stopped(tmp_path):
     assert "node has stopped: could not" in output_of(LOSES_ITS_FOLDER, tmp_path)
+
+
+def test_a_host_that_cannot_be_made_is_not_put_down_to_the_directory(tmp_path):
+    with machines(3, tmp_path) as cluster, tessel.connect(cluster.address) as t:
+        cluster.nodes[2].stop()
+        with pytest.raises(tessel.Unreachable, match="too few nodes"):
+            t.new_host()
 
 
 def join_beside_a_hung_disk(folder, is_noticed):

@@ -27,7 +27,7 @@ pub enum Error {
     #[error(transparent)]
     Aborted(Cause),
 
-    #[error("host {0} cannot be reached; `tessel status` shows what it is waiting for")]
+    #[error("{}", unreachable(*.0))]
     Unreachable(HostId),
     #[error("no node of the cluster can be reached")]
     Disconnected,
@@ -93,6 +93,16 @@ pub enum Error {
     Misuse(String),
     #[error("{0}")]
     Invalid(String),
+}
+
+/// Stands for a host that could not be made. No real one has this number.
+pub(crate) const UNMADE_HOST: HostId = HostId(u32::MAX);
+
+fn unreachable(host: HostId) -> String {
+    match host {
+        UNMADE_HOST => "too few nodes could take a new host; `tessel status` shows why".into(),
+        _ => format!("host {host} cannot be reached; `tessel status` shows what it is waiting for"),
+    }
 }
 
 fn not_found(text: &str) -> String {

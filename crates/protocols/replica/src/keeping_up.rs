@@ -3,7 +3,7 @@
 //! | a follower | if | and then |
 //! | --- | --- | --- |
 //! | **trails** | it has not been caught up for a second | no move waits for it to catch up |
-//! | is **slow** | for 30 seconds it has taken in at most half of what was committed, or it keeps restarting before it has caught up | it is replaced |
+//! | is **slow** | for 30 seconds it has taken in under half of what was committed, or it keeps restarting or needing snapshots before it has caught up | it is replaced |
 //! | is **lost** | it is silent, or its node says that its disk is **stuck**, which means full or hung | it is logged out and replaced |
 //!
 //! A lost follower cannot answer a replica that restarts, so it must be out of the host by then. A slow
@@ -19,38 +19,37 @@ use super::Replica;
 use super::leader_state::Follower;
 use crate::timing::{LAGGARD_TICKS, LOST_TICKS, PACE_TICKS, UNNOTICED_TICKS};
 
-/// A follower is slow after this many measurements in a row, or this many restarts without catching up.
+/// A follower is slow after this many measurements in a row, or this many restarts or snapshots without catching up.
 const SLOW_MEASUREMENTS: usize = 6;
-const FRUITLESS_RESTARTS: usize = 4;
-/// A follower shows no progress while it saves a snapshot. It may take one measurement for each this
-/// many bytes.
-const SAVED_BYTES_PER_MEASUREMENT: usize = 16 << 20;
+const FRUITLESS_TRIES: usize = 4;
 
 /// How a follower has fared since it was last caught up.
 #[derive(Default)]
 pub struct Pace {
     behind_ticks: usize,
     restarts: usize,
+    snapshots: usize,
     /// The last entry that the follower had, and the last that was committed, as this measurement began.
     began: (u64, u64),
-    /// Whether this measurement is void, because the follower was silent or took in part of a snapshot.
+    /// Whether this measurement is void, because the follower was silent or was being sent a snapshot, which may
+    /// have to queue behind other hosts'.
     is_excused: bool,
     slow_measurements: usize,
 }
 
 impl Pace {
-    pub fn excuse(&mut self) {
-        self.is_excused = true;
-    }
-
     pub fn note_restart(&mut self) {
         self.restarts += 1;
+    }
+
+    pub fn note_snapshot(&mut self) {
+        self.snapshots += 1;
     }
 
     fn tick_behind(&mut self, matched: u64, committed: u64) {
         if self.behind_ticks.is_multiple_of(PACE_TICKS) {
             let (had, was_committed) = std::mem::replace(&mut self.began, (matched, committed));
-            let is_slow = 2 * matched.saturating_sub(had) <= committed - was_committed;
+            let is_slow = 2 * matched.saturating_sub(had) < committed - was_committed;
             if !std::mem::take(&mut self.is_excused) && self.behind_ticks > 0 {
                 self.slow_measurements = if is_slow { self.slow_measurements + 1 } else { 0 };
             }
@@ -65,9 +64,8 @@ impl Follower {
     }
 
     fn is_slow(&self) -> bool {
-        let for_saving = self.snapshot_bytes / SAVED_BYTES_PER_MEASUREMENT;
-        self.pace.slow_measurements >= SLOW_MEASUREMENTS + for_saving
-            || self.pace.restarts >= FRUITLESS_RESTARTS
+        self.pace.slow_measurements >= SLOW_MEASUREMENTS
+            || self.pace.restarts.max(self.pace.snapshots) >= FRUITLESS_TRIES
     }
 
     pub fn is_silent(&self) -> bool {
@@ -134,7 +132,8 @@ impl Replica {
             if follower.is_caught_up() {
                 follower.pace = Pace::default();
             } else {
-                follower.pace.is_excused |= follower.is_silent() || is_stuck_here;
+                follower.pace.is_excused |=
+                    follower.is_silent() || follower.snapshot_transfer.is_some() || is_stuck_here;
                 let matched = self.consensus.progress(*node).matched;
                 follower.pace.tick_behind(matched, self.consensus.committed());
             }
@@ -148,7 +147,8 @@ mod tests {
 
     /// After how many seconds, within five minutes, a follower that starts far behind is slow. It takes in
     /// `taken` entries at each tick, and `made` more are committed.
-    fn seconds_until_slow(mut follower: Follower, taken: u64, made: u64) -> Option<u64> {
+    fn seconds_until_slow(taken: u64, made: u64) -> Option<u64> {
+        let mut follower = Follower::default();
         let is_slow_at = |tick: &u64| {
             follower.pace.tick_behind(tick * taken, 1_000_000 + tick * made);
             follower.is_slow()
@@ -158,21 +158,27 @@ mod tests {
 
     #[test]
     fn a_follower_is_slow_only_if_it_takes_in_far_less_than_is_committed() {
-        for (taken, made, expected) in
-            [(0, 0, Some(30)), (4, 10, Some(30)), (7, 10, None), (11, 10, None), (1, 0, None)]
-        {
-            assert_eq!(seconds_until_slow(Follower::default(), taken, made), expected);
+        for (taken, made, expected) in [
+            (0, 1, Some(30)),
+            (0, 0, None),
+            (4, 10, Some(30)),
+            (7, 10, None),
+            (11, 10, None),
+            (1, 0, None),
+        ] {
+            assert_eq!(seconds_until_slow(taken, made), expected);
         }
     }
 
     #[test]
-    fn a_follower_has_time_to_receive_a_large_snapshot_and_to_save_it() {
-        let mut follower = Follower::default();
-        follower.snapshot_bytes = 320 << 20;
-        for tick in 0..6000 {
-            follower.pace.excuse();
-            follower.pace.tick_behind(0, tick);
+    fn so_is_one_that_keeps_starting_afresh() {
+        for start in [Pace::note_restart, Pace::note_snapshot] {
+            let mut follower = Follower::default();
+            let verdicts = [(); 4].map(|()| {
+                start(&mut follower.pace);
+                follower.is_slow()
+            });
+            assert_eq!(verdicts, [false, false, false, true]);
         }
-        assert_eq!(seconds_until_slow(follower, 0, 10), Some(130));
     }
 }

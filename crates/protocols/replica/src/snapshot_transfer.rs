@@ -142,6 +142,7 @@ impl Replica {
         let Some(follower) = leader_state.followers.get_mut(&node) else { return };
         follower.snapshot_transfer = snapshot.map(|snapshot| {
             (leader_state.streams, follower.snapshot_bytes) = (leader_state.streams + 1, 0);
+            follower.pace.note_snapshot();
             Outgoing::new(leader_state.streams, snapshot)
         });
         self.fill_window(node);
@@ -166,13 +167,10 @@ impl Replica {
             // It will be given up, so no entries are kept for it meanwhile.
             return self.follower(from).into_iter().for_each(|it| it.snapshot_bytes = 0);
         }
-        let (mut installed, unanswered) = (false, snapshot_transfer.window.len());
+        let mut installed = false;
         while let Some(chunk) = snapshot_transfer.window.pop_front_if(|chunk| chunk.number < chunks)
         {
             (snapshot_transfer.stalled_ticks, installed) = (0, chunk.last);
-        }
-        if snapshot_transfer.window.len() < unanswered {
-            self.follower(from).into_iter().for_each(|follower| follower.pace.excuse());
         }
         if installed {
             self.consensus.end_snapshot(from);

@@ -158,7 +158,9 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
         )
     });
     let behind = (!behind.is_empty()).then(|| {
-        format!("Node {node} is catching up on {}, which needs a leader.", listed("host", &behind))
+        let is_led = behind.iter().all(|&host| survey.elected(host).is_some());
+        let need = if is_led { "" } else { ", which needs a leader" };
+        format!("Node {node} is catching up on {}{need}.", listed("host", &behind))
     });
     waiting.chain(behind).collect()
 }
