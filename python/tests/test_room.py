@@ -95,7 +95,7 @@ def test_snapshots_end_before_they_take_a_node_past_its_memory_limit(tmp_path):
     ):
         pages, snapshots = [t.var(bytes(100_000)) for _ in range(400)], []
         for _ in range(10):
-            snapshots.append(stack.enter_context(t.snapshot(3600)))
+            snapshots.append(stack.enter_context(t.snapshot(lifetime=3600)))
             for page in pages:
                 t.atomically(page.write, os.urandom(100_000))
         assert peak_mib(cluster.nodes[0]) <= 300
