@@ -285,5 +285,5 @@ fn known_issue_a_last_lease_runs_out_on_a_short_host_before_finalising() {
     assert!(!host.is_full_for(host.claim(1, 1).unwrap()));
     let lapse = Ending::Fail { reason: "", delay: Duration::ZERO, doubles: false };
     let growth = host.commit(firing::LEADER, writing([end(1, lapse)])).unwrap();
-    assert!(growth.bytes < 9000, "the dead job is stored twice");
+    assert!(growth.bytes <= 200, "the dead job is stored twice");
 }
