@@ -139,6 +139,8 @@ type formCoder struct {
 	found   forms
 	count   int
 	records []reflect.Value
+	// Those of the last value that has been read whole.
+	latest forms
 }
 
 // withHomes prepares for a request of an attempt. It gives each value of the request and its reply a home.
@@ -196,16 +198,18 @@ func (e *exchange) decodeHomed(it homed) error {
 	table := e.table
 	e.table, e.found, e.count = packed{}, nil, 0 // The value may have entries of its own.
 	err := e.decode(it.value)
+	e.endValue()
 	if e.table = table; err == nil && processForms.hasAny.Load() {
-		e.attempt.remember(it.home(), e.endValue())
+		e.attempt.remember(it.home(), e.latest)
 	}
 	return err
 }
 
-// endValue returns the forms of the value that has just been read, and notes them for each of its structs.
-func (c *formCoder) endValue() forms {
+// endValue notes the forms of the value that has just been read, for each of its structs. Other goroutines
+// can then see them, so the rest of the reply must not add to them.
+func (c *formCoder) endValue() {
 	if c.count == 0 {
-		return nil
+		c.found = nil
 	}
 	for _, v := range c.records {
 		it := likenessOf(v)
@@ -213,17 +217,19 @@ func (c *formCoder) endValue() forms {
 		c.attempt.byRecord = with(c.attempt.byRecord, it, c.found)
 		c.attempt.Unlock()
 	}
-	c.records = nil
-	return c.found
+	c.latest, c.found, c.count, c.records = c.found, nil, 0, nil
 }
 
 // endReply follows a request that has succeeded. What it has taken is likely to be changed and stored elsewhere.
 func (c *formCoder) endReply(verb string) {
 	_, action, _ := strings.Cut(verb, ".")
-	if c.endValue() == nil || verb != "chan.read" && !slices.Contains([]string{"take", "pop", "remove"}, action) {
+	if c.count > 0 {
+		c.endValue()
+	}
+	if c.latest == nil || verb != "chan.read" && !slices.Contains([]string{"take", "pop", "remove"}, action) {
 		return
 	}
-	taken := maps.Clone(c.found)
+	taken := maps.Clone(c.latest)
 	maps.DeleteFunc(taken, func(it sighting, _ bool) bool { return it.within == place{} || it.form == asMissing })
 	c.attempt.Lock()
 	defer c.attempt.Unlock()
@@ -249,6 +255,12 @@ func (e *exchange) encodeHomed(it homed, depth int) error {
 // formsFor returns the forms in which to write a struct.
 func (c *formCoder) formsFor(v reflect.Value) forms {
 	if c.attempt == nil || !processForms.hasAny.Load() {
+		return c.wanted
+	}
+	c.attempt.Lock()
+	isAnyKnown := c.attempt.byRecord != nil
+	c.attempt.Unlock()
+	if !isAnyKnown {
 		return c.wanted
 	}
 	it := likenessOf(v)

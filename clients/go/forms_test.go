@@ -109,6 +109,36 @@ func TestALaterRewriteKeepsNilAndMissingFields(t *testing.T) {
 	}
 }
 
+func TestTheEndOfAPageAddsNothingToTheFormsOfItsLastEntry(t *testing.T) {
+	found := must(Atomically(t.Context(), connect(t), func(tx *Tx) (forms, error) {
+		m := must(NewMap[int, any](tx))
+		must(m.InsertMany(tx, []Entry[int, any]{{0, storedShelf(0)}}))
+		_, _, err := must(As[Map[int, shelf]](m)).Page(tx, nil)
+		found, _ := tx.forms.recall(homed{variable: keyOf(m.Handle), key: 0}.home())
+		return found, err
+	}))
+	for it := range found {
+		if it.within.owner == nil {
+			t.Errorf("forms that other goroutines may be reading got a %v", it.of)
+		}
+	}
+}
+
+func TestARecordThatIsTakenAndChangedKeepsNil(t *testing.T) {
+	stored := must(Atomically(t.Context(), connect(t), func(tx *Tx) (map[string]any, error) {
+		untyped := must(NewQueue[map[string]any](tx))
+		expectError(t, untyped.Push(tx, storedShelf(0)), nil)
+		q := must(As[Queue[shelf]](untyped))
+		it := must(q.Pop(tx))
+		it.Count++
+		expectError(t, q.Push(tx, it), nil)
+		return untyped.Pop(tx)
+	}))
+	if stored["Allowed"] != nil {
+		t.Errorf("stored %#v", stored)
+	}
+}
+
 // storedAfterReading returns how an attempt that has read stored as a T stores what change makes of it elsewhere.
 func storedAfterReading[T any](t *testing.T, stored any, change func(T) T) any {
 	return must(Atomically(t.Context(), connect(t), func(tx *Tx) (any, error) {

@@ -19,6 +19,6 @@ and keys missed. Programs of 0.3 could not read the text, and a host cannot add 
 
 **What is left.** A record that is stored in another variable loses its forms if a later transaction does that, or if it is a changed copy.
 
-**What it cost.** Once a process has read an unusual form, it encodes each struct that it writes once more for each level of nesting.
+**What it cost.** Once an attempt has read an unusual form, it encodes each struct that it writes once more for each level of nesting.
 
 **The tests.** `forms_test.go` and `ValuesTest.java`.

@@ -16,3 +16,8 @@ goroutine, which only its stack shows, and TypeScript's `write` cannot wait.
 
 **Tests.** `TestAnAdditionWaitsForAModifyOfItsVariable`, TypeScript's "an addition does not come between the read and the write of
 a modify", and the generated `clients/conformance/test_side_by_side.py`.
+
+**Why the clients still have locks.** The library already runs each request as one step, so `modify` is the only operation that a client
+orders itself. Its change is the program's own code, which runs between two requests. A lock below the ABI would have to make `var.write`
+wait, and that is synchronous in TypeScript and asyncio. It also could not tell a change that writes its own variable from another
+goroutine's write, and only the first must be refused. A compare-and-set would run the change twice in one attempt. Neither was built.

@@ -67,18 +67,31 @@ class WokenByNothing(Exception):
     """A parked call has rerun, though nothing in its range had changed."""
 
 
-@pytest.mark.xfail(strict=True, raises=WokenByNothing)
-def test_known_issue_a_prefix_is_not_woken_by_a_time_that_is_spelled_in_another_zone(t):
-    events, key = t.ordered_map(), "2031-02-04T01:00:00+09:00"
-
+def expect_no_wakeup(t, condition, change):
     def wait(tx):
         if tx.reason == "woken":
             raise WokenByNothing
-        tx.check(bool(events.range(tx, prefix="2031-02-03")))
+        tx.check(bool(condition(tx)))
 
     with futures.ThreadPoolExecutor() as pool:
-        waiting, values = pool.submit(t.atomically, wait, timeout=30), itertools.count()
+        waiting, numbers = pool.submit(t.atomically, wait, timeout=30), itertools.count()
         while not futures.wait([waiting], timeout=0.1).done:
-            t.atomically(events.insert, key, next(values))
+            t.atomically(change, next(numbers))
         with pytest.raises(tessel.Timeout):
             waiting.result()
+
+
+@pytest.mark.xfail(strict=True, raises=WokenByNothing)
+def test_known_issue_a_prefix_is_not_woken_by_a_time_that_is_spelled_in_another_zone(t):
+    events, key = t.ordered_map(), "2031-02-04T01:00:00+09:00"
+    expect_no_wakeup(
+        t, lambda tx: events.range(tx, prefix="2031-02-03"), lambda tx, n: events.insert(tx, key, n)
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=WokenByNothing)
+def test_known_issue_a_length_is_not_woken_by_a_key_that_comes_and_goes_in_one_commit(t):
+    events = t.ordered_map()
+    expect_no_wakeup(
+        t, events.len, lambda tx, key: (events.insert(tx, key, 0), events.remove(tx, key))
+    )
