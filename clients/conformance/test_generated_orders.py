@@ -6,6 +6,7 @@ A plain sorted list gives the right answers. Set $TESSEL_SEED to try other entri
 import operator
 import os
 import random
+import re
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any, NamedTuple
@@ -172,6 +173,22 @@ def entry(row):
     return [row["key"].stored, {name: row[name].stored for name in ("a", "b", "count")}]
 
 
+def with_own_times(options):
+    """The options of a range, with each language's own type for the instants that it can hold."""
+
+    def typed(it):
+        if isinstance(it, list):
+            return list(map(typed, it))
+        is_instant = isinstance(it, str) and re.fullmatch(r"203\d-[\d:.TZ+-]+", it)
+        return ["instant", it] if is_instant else it
+
+    wired = {
+        name: to_wire(it) if name == "prefix" else typed(to_wire(it))
+        for name, it in options.items()
+    }
+    return ["map", *(part for option in wired.items() for part in option)]
+
+
 @pytest.mark.parametrize("first", [*KEYS, decimal])
 @pytest.mark.parametrize("writer", LANGUAGES)
 def test_each_language_finds_what_a_sorted_list_has(writer, first, everyone):  # noqa: F811
@@ -190,5 +207,7 @@ def test_each_language_finds_what_a_sorted_list_has(writer, first, everyone):  #
         found = run(language, *(["ordered-map.wait_for", MAP, to_wire(key)] for key in keys))
         assert exact(found) == exact(records), language
         for options, entries in (model.range() for _ in range(RANGES)):
-            [found] = run(language, ["ordered-map.range", MAP, ["range", to_wire(options)]])
+            is_typed = language != "typescript" and model.draw.random() < 0.5  # It has only text.
+            given = with_own_times(options) if is_typed else to_wire(options)
+            [found] = run(language, ["ordered-map.range", MAP, ["range", given]])
             assert exact(found) == exact(entries), f"{options} in {language}"
