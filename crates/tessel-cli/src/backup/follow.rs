@@ -362,7 +362,7 @@ impl Run {
         self.file_bytes += note_skew(&mut self.writer, self.feed.take_skew().await)?;
         let time = self.feed.complete_until().await.map(WallTime::from);
         if let Some(time) = time.filter(|it| ![WallTime(0), self.end.time].contains(it)) {
-            self.end.time = time;
+            (self.end.time, self.advanced) = (time, Instant::now());
             if self.checkpoints_due > 0 {
                 self.checkpoints_due -= 1;
                 self.note_end()?;

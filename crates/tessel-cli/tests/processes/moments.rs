@@ -246,7 +246,9 @@ fn a_follower_that_gets_no_further_says_why() {
         rig.node(0).address(),
     ]));
     follower.line();
-    rig.kill_all();
     let has_said = || std::fs::read_to_string(&log).unwrap().contains("is backed up yet, since");
+    std::thread::sleep(Duration::from_secs(17));
+    assert!(!has_said());
+    rig.kill_all();
     eventually("it says that it is stalled", || has_said().then_some(()));
 }
