@@ -325,3 +325,28 @@ fn a_request_for_spare_hosts_does_not_wait_for_a_node_that_is_away() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the restart waited for the disk")]
+fn known_issue_no_restart_waits_for_a_disk_that_has_just_hung() {
+    let world = &mut World::ready(3, 4, 1).unwrap();
+    world.inflict(Fault::StallDisk(THREE, ms(100_000)));
+    stop(world, TWO).unwrap();
+    world.run_for(ms(30_000));
+    let call = world.call(3, [Append(A)]);
+    world.run_for(ms(1000));
+    let is_done = matches!(world.history().calls[call].end, Some((_, End::Done)));
+    assert!(is_done, "the restart waited for the disk");
+}
+
+#[test]
+#[should_panic(expected = "the request waited for the disk")]
+fn known_issue_nor_does_a_request_for_spare_hosts() {
+    let world = &mut World::ready(4, 4, 1).unwrap();
+    world.inflict(Fault::StallDisk(THREE, ms(100_000)));
+    let began = world.now();
+    while world.ask(3, Request::NewHost(Wish::Spares)).unwrap() == Response::Host(None) {
+        world.run_for(ms(25));
+        assert!(world.now() - began < ms(5000), "the request waited for the disk");
+    }
+}
