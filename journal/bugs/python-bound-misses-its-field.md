@@ -11,6 +11,9 @@ serializer stores in cents. Keys that differed in nanoseconds overwrote or remov
 that was listed, or given as text, keeps its nanoseconds. A time that was read from a value still falls back to its microsecond.
 Python has always stored such a key there, and nothing tells that entry from a neighbour's.
 
+**What failed.** At first `equal` also looked for a serialized bound unconverted, and so took five cents for five. A serializer that
+rounds also moved the bound. Another outside test found both.
+
 **What it cost.** `equal` on a UUID reads two spans of the index. Other bounds on UUIDs still miss those that are stored as text.
 
 **The tests.** `test_declared_types.py`.

@@ -192,6 +192,18 @@ def test_a_bound_is_serialized_as_its_field_is(t):
     t.load(offers, {it: Offer(price=Decimal(it)) for it in (10, 100)})
     for start in (Decimal(50), 5000):
         assert [key for key, _ in t.atomically(offers.range, index="price", start=start)] == [100]
+    assert not t.atomically(offers.range, index="price", equal=Decimal(1000))
+    assert len(t.atomically(offers.range, index="price", start=Decimal("10.001"))) == 1
+
+
+def test_a_serializer_that_rounds_does_not_move_a_bound(t):
+    class Offer(pydantic.BaseModel):
+        price: Annotated[Decimal, pydantic.PlainSerializer(lambda it: f"{it:.2f}")]
+
+    offers = t.ordered_map(indexes={"price": ["price"]}, of=(int, Offer))
+    t.atomically(offers.insert, 0, Offer(price=Decimal("10.00")))
+    for edge, count in [("start", 0), ("equal", 0), ("before", 1)]:
+        assert len(t.atomically(offers.range, index="price", **{edge: Decimal("10.004")})) == count
 
 
 def test_a_named_tuples_field_may_be_none_if_that_is_its_default(t):

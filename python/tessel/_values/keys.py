@@ -8,13 +8,11 @@ from collections.abc import Iterator
 from types import UnionType
 
 from .. import _native
-from .._running import is_from_signal
 from .._typing import Any
+from .bounds import serialized
 from .codecs import mark_of_codec
 from .hints import (
-    SCALARS,
     hints_of,
-    is_model,
     is_plain_type,
     is_record,
     is_typed_dict,
@@ -80,37 +78,15 @@ def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
     given = [bound, *bound] if _is_tuple(bound) else [bound]
     for name, field in _fields(hint):
         for part in given:
-            own = _serialized(part, bound_on_keys(part, field), hint, name)
-            text = str(part) if _is_uuid(part) else _precise(part)
-            if _is_stored_otherwise(part, own) or _is_uuid(part):
-                yield from ((name, _precise(part), form) for form in (own, text))
+            if (stored := serialized(part, hint, name)) is not None:
+                yield name, _precise(part), stored
+            elif _is_stored_otherwise(part, own := bound_on_keys(part, field)) or _is_uuid(part):
+                yield name, _precise(part), own
+                yield name, _precise(part), str(part) if _is_uuid(part) else _precise(part)
 
 
 def _is_uuid(value: Any) -> bool:
     return isinstance(value, getattr(sys.modules.get("uuid"), "UUID", ()))
-
-
-def _serialized(bound: Any, own: Any, hint: Any, name: str) -> Any:
-    """What a pydantic model's own serializer makes of a bound on this field, or else `own`.
-
-    A bound that is plain data stands for the stored form already.
-    """
-    if (
-        type(bound) in SCALARS
-        or _is_tuple(bound)
-        or not (isinstance(hint, type) and is_model(hint))
-    ):
-        return own
-    model: Any = hint
-    try:
-        record = model.model_construct()
-        vars(record)[name] = bound
-        stored = record.model_dump(include={name}, by_alias=False, warnings=False)[name]
-        return stored if _native.as_stored(stored) != _native.as_stored(bound) else own
-    except Exception as error:  # The bound may be for another field.
-        if is_from_signal(error):
-            raise
-        return own
 
 
 def _fields(hint: Any) -> list[tuple[str, Any]]:
