@@ -149,6 +149,9 @@ func (c *formCoder) withHomes(a *attemptForms, verb string, result any, argument
 	a.Lock()
 	c.wanted = a.taken
 	a.Unlock()
+	if verb == "scan" {
+		verb = "map.entries" // Only the items of a map are read as entries.
+	}
 	kind, action, _ := strings.Cut(verb, ".")
 	if len(arguments) == 0 || !slices.Contains([]string{"var", "mvar", "copied", "map"}, kind) {
 		return result, arguments

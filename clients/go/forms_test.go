@@ -78,6 +78,15 @@ func TestALaterRewriteKeepsNilAndMissingFields(t *testing.T) {
 			entry, _, err := optional(m.Entries(tx))
 			return entry.Value, err
 		},
+		"Scan": func(*Tx) (value shelf, err error) {
+			err = c.Snapshot(ctx, func(s *Tx) error {
+				for entry, err := range m.Scan(s) {
+					value = must(entry, err).Value
+				}
+				return nil
+			})
+			return value, err
+		},
 		"GetMany": func(tx *Tx) (shelf, error) {
 			values, _, err := m.GetMany(tx, []string{"key"})
 			value, _, err := optional(values, err)
