@@ -19,8 +19,9 @@ GRACE = 45
 def test_known_issue_a_node_restarts_just_after_another_was_stopped(tmp_path):
     with machines(3, tmp_path) as cluster:
         _, second, third = cluster.nodes
-        third.stop(signal.SIGTERM)
+        third.process.send_signal(signal.SIGTERM)
         second.stop(signal.SIGTERM)
+        third.process.wait()
         second.start()
         time.sleep(GRACE)
         expect_within(5, "it is served", lambda: cluster.says("served"))

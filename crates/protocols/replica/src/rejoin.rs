@@ -470,10 +470,14 @@ impl Replica {
         self.watch_for_loss();
     }
 
-    /// A replica that has joined still depends on the others' logs until it has caught up.
+    /// A replica that has joined still depends on the others' logs until it has caught up. A leader that has
+    /// kept running makes up for them all, once this log reaches its term, since it has every committed entry.
     fn watch_for_loss(&mut self) {
+        let is_led = self.leader().is_some_and(|it| self.rejoin.shown(it) == Shown::Current)
+            && self.end().term == self.term()
+            && rules::LeaderMakesUpForLostLogs.kept();
         self.rejoin.risks_loss =
-            self.rejoin.phase == Phase::Behind && self.knowledge().risks_loss();
+            self.rejoin.phase == Phase::Behind && !is_led && self.knowledge().risks_loss();
         if self.rejoin.risks_loss {
             // The lost folder may yet come back, and its answer must then raise the floor again.
             for answer in self.rejoin.answers.values_mut() {

@@ -33,6 +33,8 @@ tessel_base::rules! {
     LostMajorityAwaitsOperator,
     /// A voter whose log has gone waits for that word too, even if it takes its folder for the latest.
     BlankVotersAwaitOperator,
+    /// A replica that already follows a leader catches up, however many other logs are lost meanwhile.
+    LeaderMakesUpForLostLogs,
 
     // Restarting.
 

@@ -3,13 +3,14 @@
 use std::panic::catch_unwind;
 
 use tessel_base::{Rule, Time};
+use tessel_wire::Member;
 use tessel_wire::replica::{Body, ElectionKind, Message};
 use tessel_wire::status::Role;
 
 use super::disk::Image;
 use super::group::{Group, Packet, node};
 use super::{A, B, C};
-use crate::rules;
+use crate::{Credentials, rules};
 
 #[track_caller]
 pub fn needs(rule: Rule, story: fn()) {
@@ -257,4 +258,29 @@ fn an_operator_brings_a_host_back_from_one_disk() {
         group.replica(member).override_wait(node(B), Time::default());
     }
     group.converge();
+}
+
+/// B has joined and has A's log. C loses its folder before it has answered B for the second time.
+#[test]
+fn a_replacement_that_follows_a_leader_catches_up_though_another_folder_is_lost() {
+    needs(rules::LeaderMakesUpForLostLogs, || {
+        let group = &mut Group::running(1);
+        let replace = |group: &mut Group, member: usize| {
+            let on_own_machine =
+                |it| (node(it), Member { machine: it.to_string(), ..Member::default() });
+            group.machines[member].map.members = [A, B, C].map(on_own_machine).into();
+            group.restart_from(member, Image::default());
+            let credentials = Credentials { is_rebuilding: true, ..Credentials::IN_PLACE };
+            group.replica(member).set_credentials(credentials);
+        };
+        replace(group, B);
+        group.block(|packet| packet.from == A && packet.to == B);
+        group.run(100);
+        group.block(|packet| packet.from == C && packet.to == B);
+        group.run(500);
+        replace(group, C);
+        group.block(|_| false);
+        group.run(2000);
+        assert_eq!([B, C].map(|it| group.role(it)), [const { Some(Role::Follower) }; 2]);
+    });
 }
