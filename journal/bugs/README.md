@@ -34,6 +34,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A blank voter elected a retired folder](blank-voter-elects-a-retired-folder.md).
 - [One lost disk needed an operator, beside a follower that never had a log](needless-wait-beside-a-newcomer.md).
 - [A replica that needed an operator said that it was catching up](status-hides-a-wait-for-an-operator.md).
+- [A replica that had its leader's whole log never counted as caught up](follower-never-counts-as-caught-up.md).
 - [Restarts waited for a member that should have been logged out](restart-waits-for-a-dead-member.md).
 - [A new host waited for a seed that had been removed](new-host-waits-for-a-removed-seed.md).
 - [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
