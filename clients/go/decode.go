@@ -60,6 +60,11 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 	code, err := e.decoder.PeekCode()
 	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8 && isArray(code) {
 		e.noteForm(v, asList)
+	} else if msgpcode.IsBin(code) {
+		e.noteForm(v, besideList)
+	}
+	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Map) && code != msgpcode.Nil {
+		e.noteForm(v, besideNil)
 	}
 	switch kind := v.Kind(); {
 	case err != nil:
@@ -221,7 +226,7 @@ func (e *exchange) decodeItems(v reflect.Value) error {
 		return fmt.Errorf("found an array of %d in place of a %v", count, v.Type())
 	}
 	for i := 0; i < count && err == nil; i++ {
-		err = e.decodeValue(v.Index(i))
+		err = e.inItem(uint64(i), func() error { return e.decodeValue(v.Index(i)) })
 	}
 	return err
 }
@@ -234,7 +239,7 @@ func (e *exchange) decodeMap(v reflect.Value) error {
 		if err := e.decodeValue(key); err != nil {
 			return err
 		}
-		if err := e.decodeValue(value); err != nil {
+		if err := e.inItem(stepTo(key), func() error { return e.decodeValue(value) }); err != nil {
 			return err
 		}
 		if key.Kind() == reflect.Interface && !key.IsNil() {

@@ -307,11 +307,11 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 	case kind == reflect.Slice || kind == reflect.Array:
 		err := e.encoder.EncodeArrayLen(v.Len())
 		for i := 0; i < v.Len() && err == nil; i++ {
-			err = e.encodeValue(v.Index(i), depth+1)
+			err = e.inItem(uint64(i), func() error { return e.encodeValue(v.Index(i), depth+1) })
 		}
 		return err
 	case kind == reflect.Map:
-		return e.encodeMap(v, depth+1)
+		return e.encodeMap(v, depth+1, false)
 	case kind == reflect.Struct:
 		return e.encodeStruct(v, depth+1)
 	}
@@ -326,14 +326,21 @@ func (e *exchange) encodeText(text string) error {
 }
 
 // encodeMap sorts the entries, so that the same map is always the same bytes and wakes no one.
-func (e *exchange) encodeMap(v reflect.Value, depth int) error {
+func (e *exchange) encodeMap(v reflect.Value, depth int, isRecord bool) error {
 	e.encoder.EncodeMapLen(v.Len())
 	start := e.request.Len()
 	entries := make([][]byte, 0, v.Len())
 	for key, value := range v.Seq2() {
 		from := e.request.Len()
 		for _, part := range []reflect.Value{key, value} {
-			if err := e.encodeValue(part, depth); err != nil {
+			code := func() error { return e.encodeValue(part, depth) }
+			var err error
+			if isRecord {
+				err = code()
+			} else {
+				err = e.inItem(stepTo(key), code)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -368,9 +375,9 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	if layout.flaw != nil {
 		return fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)
 	}
-	outer := e.wanted
-	defer func() { e.wanted = outer }()
-	e.wanted = e.formsFor(v)
+	outer, wasUnchanged := e.wanted, e.isUnchanged
+	defer func() { e.wanted, e.isUnchanged = outer, wasUnchanged }()
+	e.enterStruct(v)
 	fields := e.storedFields(v, layout.fields)
 	if layout.isOpaque {
 		return fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
@@ -383,7 +390,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 				all[f.name] = fieldOf{v, f}
 			}
 		}
-		return e.encodeMap(reflect.ValueOf(all), depth)
+		return e.encodeMap(reflect.ValueOf(all), depth, true)
 	}
 	e.encoder.EncodeMapLen(len(fields))
 	for _, f := range fields {

@@ -1,6 +1,7 @@
 package tessel
 
 import (
+	"hash/maphash"
 	"maps"
 	"reflect"
 	"slices"
@@ -14,17 +15,22 @@ import (
 // read, and a rewrite leaves alone what the body did not change. A value is written in the forms of:
 //
 //   - the variable or entry that it replaces, as this process last read it;
-//   - for a struct, an equal one that the attempt has read;
-//   - for the fields of a struct that replaces nothing known, what the attempt has taken from anywhere.
+//   - failing that, for a struct, an equal one that the attempt has read;
+//   - failing that, for the fields of a struct, what the attempt has taken from anywhere.
+//
+// If the items of a list or map differ in their forms, one gets the unusual form only if it is at an index or
+// key that had it, or is a struct that has moved unchanged.
 
 // An unusual form is one that a Go value is stored in only where it has been read from that.
 type unusual int
 
 const (
-	asNil     unusual = iota // A nil slice or map.
-	asList                   // Bytes, as a list of numbers.
-	asMissing                // A nil field, which is left out.
-	asPresent                // A nil field, which is not. This overrides asMissing, for a list that has both.
+	asNil      unusual = iota // A nil slice or map.
+	asList                    // Bytes, as a list of numbers.
+	asMissing                 // A nil field, which is left out.
+	asPresent                 // A nil field, which is not. This and the next two show that other items differ.
+	besideNil                 // A slice or map that is not nil.
+	besideList                // Bytes that are not a list.
 )
 
 // A place is a field of a type of struct. The zero place is outside any struct.
@@ -38,6 +44,7 @@ type sighting struct {
 	within place
 	of     reflect.Type
 	form   unusual
+	at     uint64 // One more than its trail, or zero for anywhere.
 }
 
 // forms are the sightings in one stored value. They do not change once that has been read.
@@ -135,6 +142,10 @@ type formCoder struct {
 	keys  []any
 	// What is being written uses these forms.
 	wanted forms
+	// Whether those are of what it replaces, and whether the attempt has read its innermost struct with unusual forms.
+	isAtHome, isUnchanged bool
+	// A hash of the indexes and keys that lead to what is being read or written.
+	trail uint64
 	// What is being read has these forms so far, in these structs.
 	found   forms
 	count   int
@@ -242,45 +253,70 @@ func (c *formCoder) endReply(verb string) {
 
 func (e *exchange) encodeHomed(it homed, depth int) error {
 	outer := e.wanted
-	defer func() { e.wanted = outer }()
+	defer func() { e.wanted, e.isAtHome = outer, false }()
 	if processForms.hasAny.Load() {
 		attempt := e.attempt
 		if attempt == nil {
 			attempt = new(attemptForms) // A load has none.
 		}
 		if found, isKnown := attempt.recall(it.home()); isKnown {
-			e.wanted = found
+			e.wanted, e.isAtHome = found, true
 		}
 	}
 	return e.encodeValue(reflect.ValueOf(it.value), depth)
 }
 
-// formsFor returns the forms in which to write a struct.
-func (c *formCoder) formsFor(v reflect.Value) forms {
+// enterStruct chooses the forms in which to write a struct.
+func (c *formCoder) enterStruct(v reflect.Value) {
 	if c.attempt == nil || !processForms.hasAny.Load() {
-		return c.wanted
+		return
 	}
 	c.attempt.Lock()
 	isAnyKnown := c.attempt.byRecord != nil
 	c.attempt.Unlock()
 	if !isAnyKnown {
-		return c.wanted
+		return
 	}
 	it := likenessOf(v)
 	c.attempt.Lock()
 	defer c.attempt.Unlock()
-	if found, ok := c.attempt.byRecord[it]; ok {
-		return found
+	found, ok := c.attempt.byRecord[it]
+	if c.isUnchanged = ok; ok && !c.isAtHome {
+		c.wanted = found
 	}
-	return c.wanted
 }
 
-// noteForm records that v is being read from an unusual form.
+// inItem encodes or decodes an item. A trail ignores leading zeros, since a reply may wrap its value in a list.
+func (c *formCoder) inItem(step uint64, code func() error) error {
+	outer := c.trail
+	c.trail = outer*1_000_003 + step
+	err := code()
+	c.trail = outer
+	return err
+}
+
+var trailSeed = maphash.MakeSeed()
+
+// stepTo returns what a map's key adds to a trail. Only text and integers are told apart.
+func stepTo(key reflect.Value) uint64 {
+	switch {
+	case key.Kind() == reflect.String:
+		return maphash.String(trailSeed, key.String())
+	case key.CanInt():
+		return uint64(key.Int())
+	case key.CanUint():
+		return key.Uint()
+	}
+	return 0
+}
+
+// noteForm records the form that v is being read from.
 func (c *formCoder) noteForm(v reflect.Value, form unusual) {
 	if c.attempt == nil {
 		return
 	}
-	if c.found = with(c.found, sighting{c.place, v.Type(), form}, true); form != asPresent {
+	if c.found = with(c.found, sighting{c.place, v.Type(), form, 0}, true); form <= asMissing {
+		c.found[sighting{c.place, v.Type(), form, c.trail + 1}] = true
 		c.count++
 		processForms.hasAny.Store(true)
 	}
@@ -288,7 +324,12 @@ func (c *formCoder) noteForm(v reflect.Value, form unusual) {
 
 // wasRead reports whether v is to be stored in the unusual form. A key always has one form.
 func (e *exchange) wasRead(v reflect.Value, form unusual) bool {
-	return e.wanted != nil && !e.isInKey && e.wanted[sighting{e.place, v.Type(), form}]
+	has := func(form unusual, at uint64) bool { return e.wanted[sighting{e.place, v.Type(), form, at}] }
+	if e.wanted == nil || e.isInKey || !has(form, 0) {
+		return false
+	}
+	other := [...]unusual{asNil: besideNil, asList: besideList, asMissing: asPresent}[form]
+	return !has(other, 0) || has(form, e.trail+1) || e.isUnchanged && form == asNil
 }
 
 // storedFields returns the fields of a struct, except those that were missing and are still nil.
@@ -298,7 +339,7 @@ func (e *exchange) storedFields(v reflect.Value, fields []field) []field {
 	}
 	return slices.DeleteFunc(slices.Clone(fields), func(f field) (isMissing bool) {
 		_ = e.inField(v, f, func(v reflect.Value) error {
-			isMissing = v.IsZero() && e.wasRead(v, asMissing) && !e.wasRead(v, asPresent)
+			isMissing = v.IsZero() && e.wasRead(v, asMissing)
 			return nil
 		})
 		return isMissing

@@ -148,6 +148,28 @@ func TestARecordThatIsTakenAndChangedKeepsNil(t *testing.T) {
 	}
 }
 
+func TestAnEmptiedListStaysAListBesideOneThatIsNil(t *testing.T) {
+	type door struct {
+		Count   int
+		Allowed []string
+	}
+	stored := func(count int64, allowed any) any { return map[string]any{"Count": count, "Allowed": allowed} }
+	found := must(Atomically(t.Context(), connect(t), func(tx *Tx) ([]any, error) {
+		open, shut := must(NewVar(tx, stored(0, nil))), must(NewVar(tx, stored(0, []any{"ann"})))
+		must(must(As[Var[door]](open)).Read(tx))
+		expectError(t, must(As[Var[door]](shut)).Modify(tx, func(door) door { return door{} }), nil)
+
+		all := must(NewVar[any](tx, []any{stored(1, nil), stored(2, []any{"ann"}), stored(3, []any{}), stored(4, nil)}))
+		expectError(t, must(As[Var[[]door]](all)).Modify(tx, func(it []door) []door {
+			return []door{{Count: 9}, {Count: 2}, it[3]}
+		}), nil)
+		return ReadVars(tx, shut, all)
+	}))
+	if !reflect.DeepEqual(found, []any{stored(0, []any{}), []any{stored(9, nil), stored(2, []any{}), stored(4, nil)}}) {
+		t.Errorf("stored %#v", found)
+	}
+}
+
 // storedAfterReading returns how an attempt that has read stored as a T stores what change makes of it elsewhere.
 func storedAfterReading[T any](t *testing.T, stored any, change func(T) T) any {
 	return must(Atomically(t.Context(), connect(t), func(tx *Tx) (any, error) {

@@ -18,6 +18,8 @@ Storing a named integer as its text was built, and withdrawn. Release 0.3 stores
 and keys missed. Programs of 0.3 could not read the text, and a host cannot add to it. Nothing stored says which form a variable should have.
 
 **What is left.** A record that is stored in another variable loses its forms if a later transaction does that, or if it is a changed copy.
+One that replaces a record which was read gets that record's forms, so a swap changes them. Letting an equal record decide instead stored an
+emptied list as nil, as a third outside test found: after the change, the two bodies write the same values.
 
 **What it cost.** Once an attempt has read an unusual form, it encodes each struct that it writes once more for each level of nesting.
 
