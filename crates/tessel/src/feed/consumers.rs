@@ -39,6 +39,10 @@ pub enum Loss {
         "it was made to follow other variables; open it with those, or drop it and start again from a snapshot"
     )]
     OtherVariables,
+    #[error(
+        "release 0.3 has spread a collection that it follows; drop it, and start again from a snapshot"
+    )]
+    Respread,
 }
 
 /// How a consumer is doing. See [`Tessel::feeds`].

@@ -2,6 +2,8 @@
 
 mod directory;
 mod followers;
+#[cfg(test)]
+mod upgrade_tests;
 
 use std::error::Error as StdError;
 use std::path::PathBuf;
@@ -366,24 +368,4 @@ async fn finalise_if_alone(tessel: &Tessel, node: &Node) -> Step<()> {
 /// Keeps the disk's delays off the runtime's threads.
 async fn unblock<T: Send + 'static>(work: impl FnOnce() -> Step<T> + Send + 'static) -> Step<T> {
     tokio::task::spawn_blocking(work).await?
-}
-
-#[tokio::test]
-async fn a_node_with_no_port_finalises_its_own_upgrade() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut folder = Folder::open(dir.path()).unwrap();
-    let member = Member { token: folder.token().unwrap(), permanent: true, ..Member::default() };
-    let blank = ClusterMap {
-        cluster: ClusterId(7),
-        formats: Format::OLDEST.into(),
-        ..ClusterMap::default()
-    };
-    let (me, map) = (
-        Identity { node: NodeId(1), token: member.token },
-        placement::found_as(blank, vec![member]),
-    );
-    folder.enrol(me, &map, &Vec::from_iter(map.hosts.keys().copied())).unwrap();
-    drop(folder);
-    let tessel = Tessel::open(dir.path()).await.unwrap();
-    assert_eq!(tessel.amend_map(|_| Ok(())).await.unwrap().formats.in_use, Format::NEWEST);
 }
