@@ -6,6 +6,7 @@
 
 **Cause.** The parser skips whatever does not begin a line.
 
-**Fix.** Each section is given a line of its own before it is parsed.
+**Fix.** Marks are removed, and joined sections are split. A first fix gave every section a line of its own, and so
+trusted an authority that had been commented out. An outside test of the fix found that.
 
 **Test.** `no_authority_is_lost_after_a_byte_order_mark_or_a_missing_newline`.

@@ -197,15 +197,14 @@ fn read_pem<T>(
     name: &str,
     read: impl FnOnce(&[u8]) -> Result<T, pem::Error>,
 ) -> Result<T, String> {
-    let text = std::fs::read_to_string(folder.join(name)).map_err(pem::Error::Io);
     // The parser skips a section that does not begin its line, as after a byte order mark or `cat`.
-    text.and_then(|text| read(text.replace("-----BEGIN", "\n-----BEGIN").as_bytes())).map_err(
-        |why| {
-            format!(
-                "{name}: {why}; name one of the folders inside the one that `tessel certs` made"
-            )
-        },
-    )
+    let parse = |bytes: Vec<u8>| {
+        let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
+        read(text.replace("----------BEGIN", "-----\n-----BEGIN").as_bytes())
+    };
+    std::fs::read(folder.join(name)).map_err(pem::Error::Io).and_then(parse).map_err(|why| {
+        format!("{name}: {why}; name one of the folders inside the one that `tessel certs` made")
+    })
 }
 
 #[test]
@@ -214,4 +213,12 @@ fn no_authority_is_lost_after_a_byte_order_mark_or_a_missing_newline() {
     let section = "-----BEGIN CERTIFICATE-----\r\nAAAA\r\n-----END CERTIFICATE-----";
     std::fs::write(dir.path().join(AUTHORITY_FILE), format!("\u{feff}{section}{section}")).unwrap();
     assert_eq!(read_pem(dir.path(), AUTHORITY_FILE, certificates).unwrap().len(), 2);
+}
+
+#[test]
+fn an_authority_that_is_commented_out_is_not_trusted() {
+    let dir = tempfile::tempdir().unwrap();
+    let text = b"# J\xf6rg's\n# -----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
+    std::fs::write(dir.path().join(AUTHORITY_FILE), text).unwrap();
+    assert_eq!(read_pem(dir.path(), AUTHORITY_FILE, certificates).unwrap().len(), 0);
 }
