@@ -82,6 +82,19 @@ def test_a_majority_with_room_goes_on_growing(tmp_path):
         eventually(lambda: cluster.says("healthy"))
 
 
+@needs_small_disks
+def test_a_full_node_deletes_its_replicas_though_its_log_waits(tmp_path):
+    with (
+        machines(4, tmp_path, disks_mib={2: 200}) as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        page, node = t.var(bytes(200_000), host=3), cluster.nodes[2]
+        node.fill_disk(but_mib=3)
+        rewrite(t, [page], 200_000, times=10)
+        cluster.ask("drain", "3", "--no-wait")
+        eventually(lambda: not list(node.folder.glob("data/store/snapshot-*")))
+
+
 def peak_mib(node):
     status = Path(f"/proc/{node.process.pid}/status").read_text()
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
@@ -211,9 +224,11 @@ def test_a_full_nodes_hosts_share_what_it_keeps_for_the_feed(tmp_path):
         tessel.connect(cluster.address) as t,
     ):
         bag, pages = t.bag(), [t.var(bytes(100_000), host=it) for it in t.hosts()]
+        for _ in range(25):
+            t.atomically(bag.put, bytes(1_000_000))
         feed = t.feed("stopped")
         for node in cluster.nodes:
-            node.fill_disk(but_mib=39)
+            node.fill_disk(but_mib=52)
         fill(t, bag, b"x")
         # Each host would keep 6 MB, since a change has the value before and after.
         rewrite(t, pages, 100_000, times=30)

@@ -68,7 +68,9 @@ impl DiskGauge {
             .room_bytes(free_bytes)
             .saturating_sub(free_bytes.saturating_add(ledger.log_bytes()));
         let snapshot = ledger.largest_snapshot_bytes().saturating_sub(borrowed);
-        let reserve_bytes = snapshot + (2 * log + MARGIN_BYTES).max(LEAST_RESERVE_BYTES);
+        // Even the smallest disk has some room for data.
+        let least = LEAST_RESERVE_BYTES.min(room / 3 * 2);
+        let reserve_bytes = snapshot + least.max(2 * log + MARGIN_BYTES);
         Some(Headroom { resource: Resource::Disk, free_bytes, reserve_bytes })
     }
 

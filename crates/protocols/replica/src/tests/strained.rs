@@ -1,6 +1,7 @@
 //! A follower catches up by a snapshot, while its memory or its leader's is strained.
 
 use tessel_io::Fullness;
+use tessel_wire::capacity::Resource;
 use tessel_wire::replica::Body;
 
 use super::group::{Group, Packet};
@@ -89,4 +90,18 @@ fn a_leader_gives_up_a_transfer_that_keeps_too_much_of_its_log() {
         assert!(group.replica(A).consensus.log().bytes() < 30 << 10);
     }
     group.converge();
+}
+
+#[test]
+fn a_short_leader_slows_its_writers_and_keeps_the_entries_that_a_follower_lacks() {
+    let mut group = Group::running(1);
+    group.replica(A).set_fullness(Fullness::Short(Resource::Memory));
+    (group.load, group.machines[C].disk.stalled) = (0.5, true);
+    group.run(1000);
+    assert!(group.replica(A).must_slow_writers());
+    group.machines[C].disk.stalled = false;
+    group.converge();
+    group.replica(A).set_fullness(Fullness::Short(Resource::Memory));
+    assert!(!group.replica(A).must_slow_writers());
+    assert!(!group.sent.iter().any(|packet| matches!(body(packet), Some(Body::Chunk(_)))));
 }
