@@ -45,6 +45,14 @@ def test_one_of_five_restarts_long_after_two_have_died(tmp_path):
         for node in cluster.nodes[3:]:
             node.stop()
         time.sleep(GRACE)
+
+        # A starved node misses ticks. The simulator checks the time that this takes.
+        def are_logged_out():
+            hosts = cluster.says("hosts")
+            return hosts and all(len(host["voters"] or []) == 3 for host in hosts)
+
+        expect_within(GRACE, "both are logged out", are_logged_out)
+        time.sleep(3)
         cluster.nodes[2].stop()
         cluster.nodes[2].start()
         time.sleep(5)
