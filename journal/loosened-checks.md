@@ -47,9 +47,11 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `910fe780` | A node that crashes whenever it has a replica is tried four times, and no longer three. | **Weaker by one try, on purpose.** The first relapse now costs no probation. The count is still exact. The test of a stuck disk gained twenty restarts. |
 | `2ad6c6de` | Tests that expect `Full` fill two disks, or a memory, and no longer one disk. | **Sound.** One full disk no longer refuses growth, and a new story asserts that. The outside check does not: it would still accept `Full` there. |
 | `3446deec`, `9726456a` | Expected failures of the clients and of `watch` became plain tests, or were narrowed to the cases that are still open. | **Stricter,** but the cancelled save has 300 tries in place of 2,000. It now judges both outcomes, and the conformance suite repeats it. |
-| `c3438783` | The simulator's operator accepts one folder's loss only for a present pair whose partner has restarted. The expected failure of two clean stops has no pause between them. | **Stricter.** But that failure shows only if the first node exits within 5 s. |
+| `c3438783` | The simulator's operator accepts one folder's loss only for a present pair whose partner has restarted. The expected failure of two clean stops has no pause between them. | **Stricter.** That failure showed only if the first node exited within 5 s, so `192e4e1f` signals both at once. |
 | `4f589a6b` | The story of a survivor that is catching up reaches that state by a missed write. | **As strict.** It waits for the state, and asserts the same. |
-| `79b12e0f` | Two stories of a hung disk wait 12 or 15 s before a clean stop or a request for hosts, and 5 s longer before a crash. | **Looser.** Noticing a hang sooner let a hiccup stop a cluster, so the promise was cut back and the wait is a known issue. At that commit, no expected failure kept the two old cases. |
+| `79b12e0f` | Two stories of a hung disk wait 12 or 15 s before a clean stop or a request for hosts, and 5 s longer before a crash. | **Looser.** Noticing a hang sooner let a hiccup stop a cluster, so the promise was cut back and the wait is a known issue. Since `5bb51e54`, expected failures keep the two old cases. |
 | `3b74fad8` | On a full host, a first take from an array's element passes, and claims go on beyond the overdraft while jobs are finished. | **Sound.** Takes are promised to go on. The new test shows that both stop at the overdraft if jobs are only put off. |
 | `dcd5741a`, `953b1fc1` | A member must be logged out by 45 s, and at once if another is back. It may be from 39 s. | **Stricter** where a time is promised. |
 | `bbe5cb94`, `eec2e3e7` | Snapshots in the test of memory last an hour. The generated load has more steps of jobs. | **Stricter.** Only a want of memory can now end those snapshots. |
+| `36c46156` | A follower that gains nothing on an idle host is no longer slow. The test of the time allowed for a large snapshot is gone. | **Looser, on purpose.** A snapshot on its way now has no time limit, and four snapshots or restarts make a follower slow instead. Nothing checks that a transfer which never ends is noticed. |
+| `73fe4865`, `db9a9fbb`, `723eae2d`, `f85abdf1`, `4f3c6d0a` | Tests of room, of ordered maps and of a stalled backup gained cases, or changed their set-up. | **As strict, or stricter.** |
