@@ -101,6 +101,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Transactions in the clients
 
+- [A first attempt ran past a push onto a full queue](presumed-room.md).
 - [A worker kept a copied variable's lost value after an override](copied-value-outlived-an-override.md) **(safety)**
 - [A worker kept reading a copy that an override had lost](copy-lost-by-an-override.md).
 - [Writing a lost value again did not reach a running worker](lost-value-written-again.md).
@@ -236,6 +237,13 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Backups, the feed and commands
 
+- [A consumer was lost if a host joined as it subscribed](joiner-never-gave-the-start.md).
+- [A feed with a short timeout never gave anything](feed-never-found-its-parts.md).
+- [A consumer that ran through finalising still went on from a lost history](reader-through-finalising.md).
+- [A restore did not know that the nodes' clocks had differed](folder-never-showed-a-skew.md).
+- [Release 0.3 restored changes that it could not hold](old-restore-took-new-changes.md).
+- [A continuous backup stalled, and said nothing](follower-stalled-in-silence.md).
+- [A program whose node has no port was never finalised](lone-program-never-finalised.md).
 - [A restored moment lacked earlier commits](moment-lacks-earlier-commits.md).
 - [A base was dated by the follower's clock](base-dated-by-the-follower.md).
 - [A consumer went on from a lost history](consumer-from-a-lost-history.md).
@@ -283,6 +291,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Security and hostile callers
 
+- [One of two authorities in `ca.pem` was ignored](authority-dropped-in-silence.md).
 - [An empty `TESSEL_TLS` turned the file's TLS off](empty-tls-variable.md)
 - [`TESSEL_INSECURE=false` did not override the file](switch-could-not-be-turned-off.md)
 - [A worker could act for another session](forged-session.md) **(safety)**
@@ -337,6 +346,9 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Calls that wait too long
 
+- [A deferred take across hosts stayed undecided for good](repeated-await-dropped-a-commit.md).
+- [Deferred moves to another host's queue stalled each other](deciders-awaited-locks.md).
+- [After one outage, a worker never used that host's copy again](copies-forgotten-for-good.md).
 - [Waiting requests woke each other for ever](retries-in-a-cycle.md), and hung their leader.
 - [The releases that a worker repeated flooded the hosts](repeated-releases-flood-the-hosts.md).
 - [Enrolments used up a connection's bytes, until every request over 2 KiB failed](enrolments-use-up-a-connection.md).
@@ -400,6 +412,10 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Spreading and snapshots
 
+- [After a spread, a worker found a key missing for good](stale-layout-was-believed.md).
+- [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
+- [A call stayed parked on a part whose deletion had been forgotten](parked-on-a-forgotten-part.md).
+- [The last release's `tessel spread` changed a finalised cluster](old-mover-on-a-finalised-cluster.md).
 - [A spread parted records from their counts](spread-parted-records-from-counts.md).
 - [A spread made entries expire early](spread-turned-delays-into-dates.md).
 - [A spread broke handles on an array's elements](spread-broke-element-handles.md).
@@ -432,23 +448,6 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Checks and suspicions
 
-- [Some seeds fail after the fixes of 0.4](seeds-of-0.4.md), and are open.
-- [After a spread, a worker found a key missing for good](stale-layout-was-believed.md).
-- [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
-- [A call stayed parked on a part whose deletion had been forgotten](parked-on-a-forgotten-part.md).
-- [A consumer was lost if a host joined as it subscribed](joiner-never-gave-the-start.md).
-- [A deferred take across hosts stayed undecided for good](repeated-await-dropped-a-commit.md).
-- [A first attempt ran past a push onto a full queue](presumed-room.md).
-- [Deferred moves to another host's queue stalled each other](deciders-awaited-locks.md).
-- [After one outage, a worker never used that host's copy again](copies-forgotten-for-good.md).
-- [A feed with a short timeout never gave anything](feed-never-found-its-parts.md).
-- [A consumer that ran through finalising still went on from a lost history](reader-through-finalising.md).
-- [The last release's `tessel spread` changed a finalised cluster](old-mover-on-a-finalised-cluster.md).
-- [A restore did not know that the nodes' clocks had differed](folder-never-showed-a-skew.md).
-- [Release 0.3 restored changes that it could not hold](old-restore-took-new-changes.md).
-- [A continuous backup stalled, and said nothing](follower-stalled-in-silence.md).
-- [One of two authorities in `ca.pem` was ignored](authority-dropped-in-silence.md).
-- [A program whose node has no port was never finalised](lone-program-never-finalised.md).
 - [The simulator did not count a pop of a body's own item as a read](own-pop-was-no-read.md).
 - [The simulator excused a range's wakeup with no fault](range-wakeup-excused.md).
 - [The outside check had lost three scenarios, and excused too much](outside-check-excused-too-much.md).
