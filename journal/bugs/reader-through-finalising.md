@@ -13,3 +13,6 @@ consumer's next read.
 **Cost.** Before finalising, each poll fetches the map from its node.
 
 **Test.** `a_consumer_from_before_finalising_does_not_go_on_from_a_lost_history`.
+
+**A folder from before finalising** still fooled it, once another consumer had read. Others' positions now count only for a consumer
+that has itself read in the term (`another_consumers_reads_do_not_vouch_for_one_that_has_not_read_since_finalising`).

@@ -23,6 +23,13 @@ fn subscribe(world: &mut World, terms: Terms) -> Result<Position, Error> {
     result.take().unwrap()
 }
 
+fn finalise(world: &mut World) {
+    while world.map().formats.in_use < Format::NEWEST {
+        world.inflict(Fault::Order(Order::Finalise));
+        world.run_for(ms(500));
+    }
+}
+
 /// For all the replicas together, how many have a consumer, and the size of their backlogs.
 fn kept(world: &World) -> (usize, u64) {
     let replicas =
@@ -142,10 +149,7 @@ fn a_consumer_from_before_finalising_does_not_go_on_from_a_lost_history() {
         last.borrow().clone()
     };
     write_and_read(&mut world).unwrap();
-    while world.map().formats.in_use < Format::NEWEST {
-        world.inflict(Fault::Order(Order::Finalise));
-        world.run_for(ms(500));
-    }
+    finalise(&mut world);
     world.inflict(Fault::BackUp(NodeId(1)));
     write_and_read(&mut world).unwrap();
     world.inflict(Fault::Kill(NodeId(1)));
@@ -153,4 +157,25 @@ fn a_consumer_from_before_finalising_does_not_go_on_from_a_lost_history() {
     world.run_for(ms(5000));
     let read = write_and_read(&mut world);
     assert!(matches!(read, Err(Error::Feed(Lapse::NeverGiven(_)))), "{read:?}");
+}
+
+/// The host may have been put back from a folder from before finalising, and so have lost that position.
+#[test]
+fn another_consumers_reads_do_not_vouch_for_one_that_has_not_read_since_finalising() {
+    let hardware = Hardware { format: Format::OLDEST, ..Hardware::plain(1, 1) };
+    let (mut world, terms) = (
+        World::ready_on(hardware, 0).unwrap(),
+        Terms { keep_bytes: u64::MAX, is_temporary: false },
+    );
+    subscribe(&mut world, terms).unwrap();
+    finalise(&mut world);
+    world.complete(0, [Set(A)]).unwrap();
+    let checked = Rc::new(RefCell::new(None));
+    let told = checked.clone();
+    world.spawn(0, async move |context| {
+        let later = context.worker.subscribe("another", terms).await.unwrap();
+        told.replace(Some(context.worker.check_position("it", later).await));
+    });
+    world.run_until("an answer", |_| checked.borrow().is_some()).unwrap();
+    assert!(matches!(checked.take(), Some(Err(Error::Feed(Lapse::NeverGiven(_))))));
 }

@@ -27,7 +27,9 @@ impl Leader {
             // This host has yet to hear that the upgrade is finalised.
             None => self.participant.last_timestamp(),
             // A history forks only where a term begins, so the others' positions are good for it too.
-            Some(&own) if own >= self.participant.first_of_term() => {
+            Some(&own)
+                if own >= self.participant.first_of_term() && !self.feed.unread.contains(name) =>
+            {
                 backlog.given().values().copied().fold(own, Ord::max)
             }
             Some(&own) => own,
@@ -38,6 +40,7 @@ impl Leader {
     /// Logs that a consumer may be given any position up to the clock.
     /// The cluster is known to use the format of the request, even if this node has yet to hear so.
     pub(super) fn give(&mut self, name: &str, of_request: Format, step: &mut Step) {
+        self.feed.unread.remove(name);
         let (backlog, clock) = (step.state().backlog(), self.participant.last_timestamp());
         if of_request.max(self.participant.timer_clocks.format()) >= Format::V0_4
             && backlog.consumers().contains_key(name)
@@ -50,9 +53,11 @@ impl Leader {
     /// Starts the record of each consumer from before the upgrade was finalised, which may be slow to read again.
     pub(super) fn give_to_old_consumers(&mut self, step: &mut Step) {
         let backlog = step.state().backlog();
+        self.feed.unread.retain(|name| backlog.consumers().contains_key(name));
         let old = backlog.consumers().keys().filter(|&it| !backlog.given().contains_key(it));
         for name in Vec::from_iter(old.cloned()) {
             self.give(&name, Format::OLDEST, step);
+            self.feed.unread.insert(name);
         }
     }
 

@@ -10,7 +10,7 @@
 mod given;
 mod timer_readings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_state::{Backlog, State};
@@ -43,6 +43,8 @@ pub struct Feed {
     expiries: BTreeMap<String, Time>,
     /// At the directory, the hosts in the map that has this version.
     listed: (Timestamp, Vec<HostId>),
+    /// The consumers whose records of [`given`] positions this leader has begun, and that have not read since.
+    unread: BTreeSet<String>,
     timer_readings: timer_readings::Recorded,
     due: Option<Time>,
 }
