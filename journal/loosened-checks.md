@@ -53,5 +53,6 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `3b74fad8` | On a full host, a first take from an array's element passes, and claims go on beyond the overdraft while jobs are finished. | **Sound.** Takes are promised to go on. The new test shows that both stop at the overdraft if jobs are only put off. |
 | `dcd5741a`, `953b1fc1` | A member must be logged out by 45 s, and at once if another is back. It may be from 39 s. | **Stricter** where a time is promised. |
 | `bbe5cb94`, `eec2e3e7` | Snapshots in the test of memory last an hour. The generated load has more steps of jobs. | **Stricter.** Only a want of memory can now end those snapshots. |
-| `36c46156` | A follower that gains nothing on an idle host is no longer slow. The test of the time allowed for a large snapshot is gone. | **Looser, on purpose.** A snapshot on its way now has no time limit, and four snapshots or restarts make a follower slow instead. Nothing checks that a transfer which never ends is noticed. |
+| `36c46156` | A follower that gains nothing on an idle host is no longer slow. The test of the time allowed for a large snapshot is gone. | **Looser, on purpose.** A snapshot on its way now has no time limit, and four snapshots or restarts make a follower slow instead. That is now a known issue, with no test. |
 | `73fe4865`, `db9a9fbb`, `723eae2d`, `f85abdf1`, `4f3c6d0a` | Tests of room, of ordered maps and of a stalled backup gained cases, or changed their set-up. | **As strict, or stricter.** |
+| `8eb11931` | On real processes, one of five restarts only once the two dead are seen to be logged out, which may take 90 s in place of 45. | **Looser.** Only the simulator now checks the promised 45 s, and a starved node can miss them. |
