@@ -3,7 +3,6 @@
 use tessel_sim::KindStep::*;
 use tessel_sim::deferred::Deferred;
 use tessel_wire::Value;
-use tessel_wire::peer::PeerMessage;
 use tessel_worker::{Copied, Copies, HostCopy, Stop, Tx};
 
 use super::jobs::transact_as;
@@ -131,16 +130,16 @@ fn a_change_wakes_a_crowd_of_claims_in_turn_but_no_item_waits_for_that() {
 
 #[test]
 fn a_copy_that_was_unreachable_is_used_in_a_later_outage_of_the_others() {
-    let world = &mut World::ready(3, 1, 0).unwrap();
+    let world = &mut World::ready(7, 1, 0).unwrap();
     let var = transact_as(world, 0, async |tx| {
-        let var = Copied::create(tx, HostId(2), &[HostId(3)], &b"on"[..].into())?;
+        let var = Copied::create(tx, HostId(3), &[HostId(6)], &b"on"[..].into())?;
         tx.write(A, Value::new(b"", vec![var.0])).map(|()| var)
     });
     transact_as(world, 0, async move |tx| var.read(tx).await);
-    for host in [2, 3, 2].map(HostId) {
-        world.hold(move |it| matches!(&it.message, PeerMessage::ToHost(it) if it.host == host));
+    for host in [3, 6, 3].map(HostId) {
+        let majority = world.map().hosts[&host][..2].to_vec();
+        majority.into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
         assert_eq!(transact_as(world, 0, async move |tx| var.read(tx).await).bytes(), b"on");
-        world.release();
         world.settle().unwrap();
     }
 }
