@@ -15,3 +15,6 @@ That difference was not explained, so the cause was found by reading.
 the collection's own variable.
 
 **Test.** `no_remembered_list_of_parts_makes_an_entry_missing`, which fails without `RememberedLayoutsAreDoubted`.
+
+**The first fix** gave an attempt that had been misled the same state as one that reads its lists. So `len`, which reads the parts side by side,
+believed the second missing one. An outside test of the fix found that (`a_call_that_finds_several_parts_missing_at_once_runs_again`).

@@ -28,16 +28,18 @@ pub enum LayoutUse {
     None,
     /// It has used those of this generation.
     Remembered(u64),
-    /// It reads them, or has been cut short so that the next attempt can.
+    /// It has used some, and has then found a variable missing.
+    Misled,
+    /// It reads them.
     Read,
 }
 
 impl LayoutUse {
     /// Notes that a variable is missing. Returns whether a remembered layout may have led to it.
     pub(super) fn note_missing(&mut self) -> bool {
-        let may_be_misled = matches!(self, Self::Remembered(_));
+        let may_be_misled = matches!(self, Self::Remembered(_) | Self::Misled);
         if may_be_misled {
-            *self = Self::Read;
+            *self = Self::Misled;
         }
         may_be_misled && rules::RememberedLayoutsAreDoubted.kept()
     }
@@ -52,6 +54,7 @@ impl Tx {
             (Source::Leaders, LayoutUse::Remembered(used)) if used != current => {
                 Err(Stop::Conflict)
             }
+            (_, LayoutUse::Misled) => Err(Stop::Conflict),
             (Source::Leaders, LayoutUse::None | LayoutUse::Remembered(_)) => {
                 attempt.layouts = LayoutUse::Remembered(current);
                 Ok(Some(current))

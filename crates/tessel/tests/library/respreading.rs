@@ -225,6 +225,19 @@ async fn a_consumer_outlasts_spreads_whether_it_is_open_or_not() {
     assert_eq!(values(&open("late").await, 6).await, [1, 1, 2, 2, 3, 3]);
 }
 
+#[tokio::test]
+async fn a_call_that_finds_several_parts_missing_at_once_runs_again() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let (mover, tessel) = (cluster.worker(0).await, cluster.worker(1).await);
+    let map = tessel.atomically(async |tx| tx.spread_map::<u8, u8>(FIRST)).await.unwrap();
+    tessel.atomically(async |tx| map.insert(tx, 1, 1).await).await.unwrap();
+    for _ in 0..20 {
+        spread(&mover, &map.erase(), &mover.hosts().await.unwrap()).await;
+        assert_eq!(tessel.atomically(async |tx| map.len(tx).await).await.unwrap(), 1);
+    }
+}
+
 /// Each call is dropped before a second answer can come, and finding the parts takes many rounds.
 #[tokio::test]
 async fn a_feed_of_many_variables_gets_on_though_each_call_is_dropped() {

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use futures_util::future::try_join;
 use rayon::prelude::*;
 use tessel_sim::check::Promise;
 use tessel_sim::{Fault, Options, Step, World, list, ms, rules, run};
@@ -128,7 +129,7 @@ fn no_remembered_list_of_parts_makes_an_entry_missing() {
                 if writes {
                     tx.write(cell, Value::default())
                 } else {
-                    tx.read(cell).await.map(drop)
+                    try_join(tx.read(cell), tx.read(cell.var.at(ENTRY + 1))).await.map(drop)
                 }
             };
             told.set(context.call_with_timer_events(body, ms(5000)).await.is_some());

@@ -301,7 +301,7 @@ impl Call {
             return Box::pin(self.finish_on_cut(reader, &attempt, noted)).await;
         }
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        self.reads_layouts |= attempt.layouts == LayoutUse::Read;
+        self.reads_layouts |= attempt.layouts == LayoutUse::Misled;
         let may_pop_again = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
         let presumed = attempt.has_presumed();
         let was_slow_reader = self.was_slow_reader(&attempt, stopwatch);
