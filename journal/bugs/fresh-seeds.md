@@ -50,3 +50,8 @@ With the release's protocols, 100,500 seeds ran from 60,000,000, in eleven mixes
 
 - **`--deferred --kinds`, 60009021 and 60003752:** a commit "has two outcomes". [The session was wrong](released-while-being-asked-about.md).
 - **`--deferred --sponsors`, 60009058:** a body "read on past" a deferred step. [The check was wrong](own-pop-was-no-read.md).
+
+## A peek that the search placed too late
+
+Seed 2850 of `--spreads --random-scheduler` had "no serial order". In its trace, the peek was answered before the pop of its item was sent, and had the
+lower timestamp. The search had placed the pop first, and ran out of dead ends. It now tries again with such peeks first. It still passes only an order that it has replayed.

@@ -40,6 +40,8 @@ struct Transaction<'a> {
     uses: Vec<(Key, Access)>,
     /// The queues that it left as they were, but only because of what they held. See [`rotates`].
     rotated: Vec<Key>,
+    /// Whether the search is to place it before those that pop an item which it has peeked at.
+    peeks_first: bool,
     is_on_cut: bool,
     /// For an attempt on a cut, the first acceptance that it seems to lack.
     lacks_from: Option<usize>,
@@ -53,9 +55,14 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     locate_cuts(&mut transactions);
     transactions.sort_by_key(|tx| (tx.timestamp, tx.effect));
     // Queues do not always change in the order of acceptance, so a cut may have been located wrongly.
-    find_order(&transactions).or_else(|_| {
+    let verdict = find_order(&transactions).or_else(|_| {
         transactions.iter_mut().for_each(|tx| tx.lacks_from = None);
         find_order(&transactions)
+    });
+    // A pop that is placed ahead of a peek at its item can take more backtracking than is allowed.
+    verdict.or_else(|violation| {
+        transactions.iter_mut().for_each(|tx| tx.peeks_first = true);
+        find_order(&transactions).or(Err(violation))
     })
 }
 
@@ -123,6 +130,7 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
             ops,
             uses,
             rotated,
+            peeks_first: false,
             is_on_cut: false,
             lacks_from: None,
             accepted,
@@ -142,6 +150,7 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
         ops: &attempt.ops,
         uses: Vec::new(),
         rotated: Vec::new(),
+        peeks_first: false,
         is_on_cut: true,
         lacks_from: None,
         accepted: None,
@@ -222,6 +231,13 @@ impl Transaction<'_> {
             || self.rotates_a_queue_of(other)
             || other.rotates_a_queue_of(self)
             || self.lacks_from.is_some_and(|first| Some(first) <= other.accepted)
+            || (self.peeks_first && self.peeks_at_a_pop_of(other))
+    }
+
+    fn peeks_at_a_pop_of(&self, other: &Self) -> bool {
+        model::acts(self.ops).any(|(key, act)| {
+            matches!(act, Act::Peek(item) if other.ops.contains(&Op::On(key, Act::Pop(item.clone()))))
+        })
     }
 
     /// A rotation changes no version, so a later reader may have an earlier timestamp. Only writers count.
