@@ -16,5 +16,6 @@ each such key. Another spread drops them all at once.
 
 **The cost.** When one count of a record changes between passes, the whole record is written again.
 
-**The tests.** `seeds_need_the_rules_of_spreading` in `lab/sim/tests/stories/spreading.rs` fails without `RecordsAreCopiedWhole`. The spoilt records are in
+**The tests.** `seeds_need_the_rules_of_spreading` in `lab/sim/tests/stories/spreading.rs` fails without `CopiesAwaitTheSwitch`, since
+[no copy now expires early](copy-expired-before-the-switch.md). The spoilt records are in
 `spoilt_records_stop_no_scan_and_can_be_replaced_or_removed` and `a_record_that_has_lost_its_count_is_left_out`.

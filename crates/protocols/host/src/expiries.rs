@@ -37,7 +37,9 @@ impl Leader {
             Some(&Content::Count(count)) => count,
             _ => 0,
         };
-        if count(Shape::REMOVALS) > count(Shape::TURNOVER) {
+        // The commit that marks a spread's new part may be undecided still.
+        let is_being_marked = view.intents.any_on(table.at(Shape::REMOVALS));
+        if count(Shape::REMOVALS).max(is_being_marked.into()) > count(Shape::TURNOVER) {
             return false;
         }
         let (mut free, mut busy) = (Vec::new(), Vec::new());

@@ -126,8 +126,6 @@ tessel_base::rules! {
 
     // Spreading a collection anew.
 
-    /// A record is copied together with all its counts, since its host may have removed an earlier copy.
-    RecordsAreCopiedWhole,
     /// A copy gets what is left of its original's delay, and not a date.
     DelaysAreCopiedAsDelays,
     /// The entries that would expire while their renewals wait for a freeze get that time back.

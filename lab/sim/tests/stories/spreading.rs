@@ -20,7 +20,7 @@ use super::jobs::transact;
 #[test]
 fn seeds_need_the_rules_of_spreading() {
     for (rule, evidence) in [
-        (rules::RecordsAreCopiedWhole, "a record and its count had parted"),
+        (rules::CopiesAwaitTheSwitch, "a table's length was wrong"),
         (rules::DelaysAreCopiedAsDelays, "a record had expired early"),
         (rules::FirstPartsForward, "NotFound"),
         (rules::ImagesKeepDeletedParts, "NotFound"),

@@ -35,9 +35,6 @@ impl Change {
     fn counts(&self) -> BTreeMap<Key, i64> {
         let [before, after] =
             [&self.before, &self.after].map(|it| it.iter().flat_map(|it| &it.counts));
-        if !rules::RecordsAreCopiedWhole.kept() && before.clone().eq(after.clone()) {
-            return BTreeMap::new();
-        }
         let all = before.map(|&(index, _)| (index, 0)).chain(after.copied());
         all.map(|(index, count)| (self.key.var.at(index), count)).collect()
     }
