@@ -200,7 +200,11 @@ fn read_pem<T>(
     // The parser skips a section that does not begin its line, as after a byte order mark or `cat`.
     let parse = |bytes: Vec<u8>| {
         let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
-        read(text.replace("----------BEGIN", "-----\n-----BEGIN").as_bytes())
+        let split = |line: &str| match line.starts_with("-----END") {
+            true => line.replace("----------BEGIN", "-----\n-----BEGIN"),
+            false => line.to_owned(),
+        };
+        read(text.split_inclusive(['\r', '\n']).map(split).collect::<String>().as_bytes())
     };
     std::fs::read(folder.join(name)).map_err(pem::Error::Io).and_then(parse).map_err(|why| {
         format!("{name}: {why}; name one of the folders inside the one that `tessel certs` made")
@@ -218,7 +222,9 @@ fn no_authority_is_lost_after_a_byte_order_mark_or_a_missing_newline() {
 #[test]
 fn an_authority_that_is_commented_out_is_not_trusted() {
     let dir = tempfile::tempdir().unwrap();
-    let text = b"# J\xf6rg's\n# -----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
-    std::fs::write(dir.path().join(AUTHORITY_FILE), text).unwrap();
-    assert_eq!(read_pem(dir.path(), AUTHORITY_FILE, certificates).unwrap().len(), 0);
+    let section = b"-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
+    for comment in [&b"# caf\xe9\n# "[..], b"# -----END CERTIFICATE-----"] {
+        std::fs::write(dir.path().join(AUTHORITY_FILE), [comment, section].concat()).unwrap();
+        assert_eq!(read_pem(dir.path(), AUTHORITY_FILE, certificates).unwrap().len(), 0);
+    }
 }
