@@ -56,3 +56,7 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `36c46156` | A follower that gains nothing on an idle host is no longer slow. The test of the time allowed for a large snapshot is gone. | **Looser, on purpose.** A snapshot on its way now has no time limit, and four snapshots or restarts make a follower slow instead. That is now a known issue, with no test. |
 | `73fe4865`, `db9a9fbb`, `723eae2d`, `f85abdf1`, `4f3c6d0a` | Tests of room, of ordered maps and of a stalled backup gained cases, or changed their set-up. | **As strict, or stricter.** |
 | `8eb11931` | On real processes, one of five restarts only once the two dead are seen to be logged out, which may take 90 s in place of 45. | **Looser.** Only the simulator now checks the promised 45 s, and a starved node can miss them. |
+| `bc3fbf80` | Where the search for an order gives up, a third search puts peeks ahead of their items' pops. | **As strict.** It tries a subset of the same orders, under the same tests. |
+| `3d6b3e98` | The switch that broke whole copying of records is gone, and one that expires undecided copies takes its place. | **As strict,** but no test now shows that whole copying is needed. |
+| `8b13e8d9`, `f558dfd4`, `28bcd920` | The outside check accepts a loss only when it is due, and `FeedLost` only with its cause. | **Stricter,** with one gap: an order to override excuses later losses even if it was refused. |
+| `3446deec`, read again | Interrupted calls gained closes and saves. | **As strict, with two gaps.** No test of a save asserts that a doubt was reached. The Rust test of a narrow counter has a struct in place of its map. The number of calls has since been raised, so that each way is tried as often as before. |

@@ -19,7 +19,7 @@ from harness import Driver, from_wire
 from programs import LANGUAGES
 
 SEED = int(os.environ.get("TESSEL_SEED", "0"))
-CALLS = 300
+CALLS = 375
 
 QUEUES = ["get", "orders"], ["get", "couriers"]
 COUNT = ["counter.add", ["get", "count"], 1]
