@@ -14,7 +14,6 @@ and gives it its true length in that commit. It no longer reads an entry before 
 **Test.** `a_copy_expires_only_after_the_switch`, which fails without `CopiesAwaitTheSwitch`. The test of
 `FreezesStopDelays` now makes its first renewal slow, since a prompt one no longer needs that rule.
 
-**Before finalising** only the mover of 0.3 can spread, so a consumer is lost there, as it was in 0.3
-(`a_consumer_is_lost_at_a_spread_from_before_finalising`).
+**Before finalising** only the mover of 0.3 can spread, so a consumer is lost there, [as it was in 0.3](feed-guessed-the-mover.md).
 
 **The mark may be undecided** when the first copy arrives. Seed 68 of `--spreads --random-scheduler` showed that, so an intent counts as a mark too.

@@ -43,6 +43,13 @@ impl Freeze {
         Some(Self { forward: Some(Value::new(forward.bytes(), value.refs().into())), ..record })
     }
 
+    /// Whether this value of `key` is a freeze that a mover of release 0.3 has put in force.
+    pub fn is_of_0_3(key: Key, value: &Value) -> bool {
+        key == Self::key(key.host())
+            && Self::stored_in(value)
+                .is_some_and(|it| !it.frozen.is_empty() && it.forward.is_none())
+    }
+
     pub fn to_value(&self) -> Value {
         match &self.forward {
             None => Value::new(&[MARK, &frame::encode(self)].concat(), Vec::new()),

@@ -37,7 +37,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tessel_wire::feed::{self as wire, Terms};
-use tessel_wire::{Format, limits};
+use tessel_wire::limits;
 use tessel_worker::Follower;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -293,9 +293,7 @@ impl Feed {
             }
         }
         // The mover of release 0.3 lets entries expire in the new parts before the switch, and so unseen.
-        if reader.ready.front().is_some_and(|it| reader.selection.is_switch(it))
-            && self.0.tessel.map().await?.formats.in_use < Format::V0_4
-        {
+        if reader.ready.front().is_some_and(|it| reader.selection.is_switch_of_0_3(it)) {
             return Err(Error::FeedLost(Loss::Respread));
         }
         if let Some(switch) = reader.ready.pop_front_if(|it| reader.selection.is_switch(it)) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel_wire::forward::Moved;
-use tessel_wire::{Key, VarId, feed as wire, frame};
+use tessel_wire::{Content, Freeze, Key, VarId, feed as wire, frame};
 use tessel_worker::{Copies, WorkQueue, Worker};
 use twox_hash::XxHash64;
 
@@ -59,6 +59,13 @@ impl Selection {
 
     /// The variables to ask the hosts for, or `None` for all.
     pub fn vars(&self) -> Option<BTreeSet<VarId>> {
+        let parts = self.roles.keys().filter(|_| !self.lists.is_empty());
+        let freezes = parts.map(|part| Freeze::key(part.host).var);
+        Some(self.stored()?.into_iter().chain(freezes).collect())
+    }
+
+    /// The variables that hold what has been chosen, unless that is everything.
+    fn stored(&self) -> Option<BTreeSet<VarId>> {
         (!self.has_everything).then(|| self.roles.keys().chain(&self.lists).copied().collect())
     }
 
@@ -107,6 +114,15 @@ impl Selection {
         })
     }
 
+    /// Whether this is a switch that ends a freeze which the mover of release 0.3 began.
+    pub fn is_switch_of_0_3(&self, transaction: &wire::Transaction) -> bool {
+        let ends_such_a_freeze = |change: &wire::Change| {
+            matches!(change, wire::Change::Cell { key, old: Content::Value(old), .. }
+                if Freeze::is_of_0_3(*key, old))
+        };
+        self.is_switch(transaction) && transaction.changes.iter().any(ends_such_a_freeze)
+    }
+
     /// The chosen variables that `var` belongs to.
     pub fn roles(&self, var: VarId) -> &[(Id, Role)] {
         self.roles.get(&var).map_or(&[], Vec::as_slice)
@@ -115,7 +131,7 @@ impl Selection {
     pub fn digest(&self) -> Digest {
         let ids = self.handles.keys().filter(|_| !self.has_everything);
         let chosen = ids.fold(0, |seed, id| XxHash64::oneshot(seed, id.to_string().as_bytes()));
-        let stored = XxHash64::oneshot(0, &frame::encode(&self.vars()));
+        let stored = XxHash64::oneshot(0, &frame::encode(&self.stored()));
         Digest { chosen: chosen as u32, stored: stored as u32 }
     }
 }

@@ -124,10 +124,8 @@ fn check_format(request: &Request, format: Format) -> Verdict {
         return require(!queries.iter().any(is_early), feed::OLD_FORMAT);
     }
     let Request::Commit { parts, .. } = request else { return Ok(()) };
-    let is_old_freeze = |write: &Write| {
-        matches!(write, Write::Set(key, value) if *key == Freeze::key(key.host())
-            && Freeze::stored_in(value).is_some_and(|it| !it.frozen.is_empty() && it.forward.is_none()))
-    };
+    let is_old_freeze =
+        |write: &Write| matches!(write, Write::Set(key, value) if Freeze::is_of_0_3(*key, value));
     let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
     let complaint = "the upgrade to release 0.4 is finalised; use that release's `tessel spread`";
     require(format < Format::V0_4 || !writes.any(is_old_freeze), complaint)
