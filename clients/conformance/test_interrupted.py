@@ -59,14 +59,16 @@ class Interrupter:
         self._span *= 0.8 if ending == "returned" else 1.1
         return ending, from_wire(reply["value"]) if ending == "returned" else reply["message"]
 
-    def take_items(self, way: str) -> Any:
+    def take_items(self, way: str, stranger: Driver) -> Any:
         """Returns the items of a call, if it turns out to have been applied."""
         timeout = self.draw_seconds() if way == "Timeout" else None
         match self.run(draw_call(self.dice, timeout), way):
             case "returned", items:
                 return items
             case "InDoubt", id:
-                return self.driver.ask("resolved", id)
+                items = self.driver.ask("resolved", id)
+                assert stranger.ask("resolved", id) == items, "another process is told otherwise"
+                return items
         return None
 
 
@@ -77,9 +79,17 @@ def interrupter(language: str, tmp_path: Path) -> Iterator[Interrupter]:
         yield Interrupter(driver, cluster.address)
 
 
+@pytest.fixture
+def stranger(language: str, interrupter: Interrupter) -> Iterator[Driver]:
+    """A program in another language, which is given only the ids of the doubts."""
+    with Driver(LANGUAGES[LANGUAGES.index(language) - 1]) as driver:
+        driver.ask("connect", interrupter.address)
+        yield driver
+
+
 @pytest.mark.parametrize("language", LANGUAGES)
 def test_interrupted_calls_report_what_they_applied(
-    language: str, interrupter: Interrupter
+    language: str, interrupter: Interrupter, stranger: Driver
 ) -> None:
     driver, applied = interrupter.driver, 0
     # Rust cannot close a connection while a call borrows it.
@@ -89,7 +99,7 @@ def test_interrupted_calls_report_what_they_applied(
         driver.ask("atomically", ["let", queue[1], ["new.queue"]])
         driver.ask("atomically", ["repeat", CALLS, ["queue.push", queue, ["get", "i"]]])
     for way in interrupter.dice.choices(ways, k=CALLS):
-        items = interrupter.take_items(way)
+        items = interrupter.take_items(way, stranger)
         assert items in (None, [applied, applied]), way
         applied += items is not None
         data = ["list", ["counter.get", COUNT[1]], *(["queue.len", it] for it in QUEUES)]

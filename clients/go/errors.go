@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // The kinds of error, for use with [errors.Is]. Each means that the transaction applied nothing.
@@ -40,7 +41,8 @@ var ErrInternal = errors.New("tessel: internal error")
 type InDoubtError struct{ ID string }
 
 func (e *InDoubtError) Error() string {
-	return "tessel: the transaction may or may not have committed; resolve " + e.ID + " to find out"
+	id := strings.SplitAfterN(e.ID, "+", 2)[0] // Taken items follow a plus.
+	return "tessel: the transaction may or may not have committed; resolve " + id + " to find out"
 }
 
 // stillInDoubt corrects the error of a resolve that was cut short, which would say that nothing was applied.

@@ -84,8 +84,10 @@ impl Call {
         match ended {
             GaveUp::InDoubt(id) => (Some(id.to_string()), false),
             GaveUp::Committed => {
-                let State { cluster, committed, .. } = &mut *lock(state);
-                let id = committed.get_or_insert_with(|| binding::id_of_committed(*cluster));
+                let State { call, cluster, committed, .. } = &mut *lock(state);
+                let id = committed.get_or_insert_with(|| {
+                    binding::id_of_committed(*cluster, call.results().iter())
+                });
                 (Some(id.to_string()), true)
             }
             GaveUp::NotApplied => (None, false),

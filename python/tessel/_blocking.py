@@ -29,7 +29,7 @@ from ._kinds import (
     TSpreadArray,
     TVar,
 )
-from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
+from ._later import Later, as_claim_later, deliver, untyped
 from ._lending import pauses
 from ._load import Load, Progress, in_background
 from ._retries import Retries
@@ -410,12 +410,10 @@ class Tessel(Client):
     ) -> list[Later[Any]] | None:
         """As `resolve`, but gives None if the commit was not applied, and otherwise its `Later`s.
 
-        They are in the order in which the body made them, and `of` gives each its type. Ask in
-        the process that made the commit: any other may get an empty list.
+        They are in the order in which the body made them, and `of` gives each its type.
         """
-        if (results := results_of_committed.get(id)) is None:
-            with resolving(id):
-                results = _block(self._connection().resolve_with_results(id, timeout))
+        with resolving(id):
+            results = _block(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 
     def close(self) -> None:

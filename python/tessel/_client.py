@@ -22,13 +22,15 @@ from ._attempt import Attempt, Then
 from ._errors import Closed, Error, InDoubt, Misuse, Stopped
 from ._handle import Handle, reference_of
 from ._kinds import Delay
-from ._later import results_of_committed
 from ._running import in_body, running
 from ._typing import Any, Concatenate, ParamSpec, TypeVar
 from ._variables import Variables
 
 P = ParamSpec("P")
 R = TypeVar("R")
+
+#: The handles in the results of each commit that succeeded just as its caller stopped waiting.
+_kept_for_doubts: dict[str, list[Any]] = {}
 
 Addresses = str | Iterable[str]
 Folder = str | os.PathLike[str]
@@ -193,8 +195,8 @@ def routes(addresses: Addresses | None) -> list[str]:
 def doubt_of(call: _native.Call) -> str | None:
     """Ends a call, and returns an id to resolve if its commit may have been applied."""
     id, committed = call.give_up()
-    if id and committed and (results := call.results()):
-        results_of_committed[id] = results
+    if id and committed and (handles := [it for result in call.results() for it in result[3]]):
+        _kept_for_doubts[id] = handles
     return id
 
 

@@ -79,9 +79,10 @@ class InDoubt(Exception):
         return self.id.split()
 
     def __str__(self) -> str:
-        if len(self.ids) > 1:
-            return f"several transactions may or may not have committed; resolve each of {self.ids}"
-        return f"the transaction may or may not have committed; resolve {self.id} to find out"
+        ids = ["".join(id.partition("+")[:2]) for id in self.ids]  # Taken items follow a plus.
+        if len(ids) > 1:
+            return f"several transactions may or may not have committed; resolve each of {ids}"
+        return f"the transaction may or may not have committed; resolve {''.join(ids)} to find out"
 
 
 class Interruption(type):

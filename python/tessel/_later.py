@@ -17,10 +17,6 @@ if TYPE_CHECKING:
 
 T = TypeVar("T", covariant=True)
 
-#: The results of each commit that succeeded just as its caller stopped waiting, by its doubt's id.
-#: No host remembers them.
-results_of_committed: dict[str, list[Any]] = {}
-
 
 class Later(Generic[T]):
     """The result of `tx.take_later`, `tx.claim_later` or `TVar.add_later`.

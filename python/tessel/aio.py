@@ -60,7 +60,7 @@ from ._kinds import (
     TSpreadArray,
     TVar,
 )
-from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
+from ._later import Later, as_claim_later, deliver, untyped
 from ._lending import pauses
 from ._load import Load, Progress
 from ._running import is_from_signal, running
@@ -466,9 +466,8 @@ class Tessel(Client):
         self, id: str, *, timeout: float | None = None
     ) -> list[Later[Any]] | None:
         """See `tessel.Tessel.resolve_with_results`."""
-        if (results := results_of_committed.get(id)) is None:
-            with resolving(id):
-                results = await complete(self._connection().resolve_with_results(id, timeout))
+        with resolving(id):
+            results = await complete(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 
     async def close(self) -> None:

@@ -2,13 +2,15 @@
 
 import asyncio
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import anyio
 import pytest
-from conftest import eventually
+from conftest import PATIENCE, eventually
 
 import tessel
 import tessel.aio
@@ -95,7 +97,7 @@ def test_the_timeouts_of_asyncio_and_anyio_withdraw_a_take(cluster):
     asyncio.run(main())
 
 
-def test_an_interruption_just_after_the_commit_loses_no_item(t):
+def test_an_interruption_just_after_the_commit_loses_no_item(t, cluster):
     queue = t.queue()
     t.atomically(queue.push, "job")
 
@@ -107,3 +109,7 @@ def test_an_interruption_just_after_the_commit_loses_no_item(t):
         t.atomically(interrupted)
     assert t.resolve(doubt.value.id)
     assert [it.get() for it in t.resolve_with_results(doubt.value.id)] == ["job"]
+    ask = "import sys, tessel as t; print(t.connect(sys.argv[1]).resolve_with_results(sys.argv[2])"
+    other = [sys.executable, "-c", ask + "[0].get())", cluster.address, doubt.value.id]
+    assert subprocess.check_output(other, text=True, timeout=PATIENCE) == "job\n"
+    assert b"job".hex() not in str(doubt.value)

@@ -37,7 +37,8 @@ export class InDoubtError extends Error {
   override readonly name = "InDoubtError";
 
   constructor(readonly id: string) {
-    super(`the transaction may or may not have committed; resolve ${id} to find out`);
+    const brief = id.replace(/\+.*/, "+"); // Taken items follow a plus.
+    super(`the transaction may or may not have committed; resolve ${brief} to find out`);
   }
 }
 

@@ -65,6 +65,11 @@ impl Results {
         self.0.is_empty()
     }
 
+    /// Each result, in order.
+    pub fn iter(&self) -> impl Iterator<Item = &AnyResult> {
+        self.0.iter().map(|(_, result)| result)
+    }
+
     /// A list with `[number, item, tries, handles, id]` for each. `handles` has those in the item. For a
     /// claim, `tries` is above zero, `id` is the job's, and the lease comes first among them.
     pub fn to_dynamic(&self) -> Dynamic {

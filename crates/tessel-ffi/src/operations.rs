@@ -441,7 +441,7 @@ fn was_applied(outcome: Outcome, id: &DoubtId) -> Result<bool, Fault> {
         Outcome::Committed => Ok(true),
         Outcome::NotApplied => Ok(false),
         Outcome::Forgotten => {
-            let message = format!("the cluster no longer knows whether {id} committed");
+            let message = format!("the cluster no longer knows whether {id:?} committed");
             Err(Fault::new(ErrorKind::Forgotten, message))
         }
     }

@@ -72,14 +72,18 @@ pub fn committed_at(tx: &Tx) -> Option<u64> {
 /// The id of a [shared](share) attempt's claim, once its call has been given up and has begun to
 /// withdraw that claim.
 pub fn withdrawing(tx: &Tx) -> Option<crate::DoubtId> {
-    tx.notes.lock().withdrawing.clone().map(crate::DoubtId)
+    tx.notes.lock().withdrawing.clone().map(|claim| crate::DoubtId::new(claim, &[]))
 }
 
-/// A new id that any program resolves as committed. It is for a call that has succeeded, but whose
-/// caller was interrupted before it could hear that.
-pub fn id_of_committed(cluster: crate::ClusterId) -> crate::DoubtId {
+/// A new id that any program resolves as committed, with these `results`. It is for a call that has succeeded,
+/// but whose caller was interrupted before it could hear that.
+pub fn id_of_committed<'a>(
+    cluster: crate::ClusterId,
+    results: impl IntoIterator<Item = &'a crate::AnyResult>,
+) -> crate::DoubtId {
     let unique = getrandom::u64().expect("the system has random numbers");
-    crate::DoubtId(worker::InDoubt::committed(cluster, unique))
+    let results = Vec::from_iter(results.into_iter().map(|it| it.result.clone()));
+    crate::DoubtId::new(worker::InDoubt::committed(cluster, unique), &results)
 }
 
 /// Ends an attempt whose call has passed its limit. Its operations fail from now on, and no

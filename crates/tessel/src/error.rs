@@ -3,12 +3,11 @@
 use std::any::Any;
 use std::error::Error as StdError;
 use std::fmt;
-use std::str::FromStr;
 
 use tessel_wire::{ClusterId, HostId, Key};
 use tessel_worker::{self as worker, Stop};
 
-use crate::{Id, Kind, export};
+use crate::{DoubtId, Id, Kind, export};
 
 /// The result of a call outside a transaction.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -236,28 +235,8 @@ pub enum Failure {
     NotApplied(#[from] Error),
     /// The caller stopped waiting while its commit was on the way. Do not simply run it again:
     /// [`Tessel::resolve`](crate::Tessel::resolve) says whether it was applied.
-    #[error("the transaction may or may not have committed; resolve {0} to find out")]
+    #[error("the transaction may or may not have committed; resolve {0:?} to find out")]
     InDoubt(DoubtId),
-}
-
-/// Names a commit whose outcome its caller did not wait for.
-///
-/// It can be printed, kept, parsed again, and resolved by any process in the cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct DoubtId(pub(crate) worker::InDoubt);
-
-impl fmt::Display for DoubtId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl FromStr for DoubtId {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        text.parse().map(Self).map_err(Error::from_core)
-    }
 }
 
 /// What became of a commit that was in doubt. An answer never changes, except to `Forgotten`.

@@ -63,8 +63,8 @@ def kept_by_doubts(record: Record) -> int:
     doubts = (it for it in record.applied if it.outcome == "InDoubt" and "_later" in it.kind)
     live = [call for call in doubts if call.worker not in record.killed]
     taken = {op[2] for call in live for op in call.ops if op[0] == "take"}
-    # A host's record keeps no lease. A worker keeps that of a result which no host can tell.
-    leases = [it for it in live if it.kind == "claim_later" and not it.results[-1]["got"]]
+    # A host's record keeps no lease. A worker keeps that of a result which its id carries.
+    leases = [it for it in live if it.kind == "claim_later" and "+" in it.end["doubt"]]
     return sum(lengths.get(item, 0) for item in taken - held) + len(leases)
 
 

@@ -30,14 +30,19 @@ impl Worker {
     }
 
     /// As [`Self::resolve`], and also gives the results of the operations that a host ran for the commit.
+    /// If the worker ran them, and the commit was applied, it gives `own_results`.
     ///
     /// The commit's record keeps what they refer to, for as long as the session that made it lasts. Any
     /// other session therefore waits until the hosts of those variables have heard of its own holds.
     pub async fn resolve_with_results(
         &self,
         doubt: &InDoubt,
+        own_results: Vec<Returned>,
     ) -> Result<(Resolution, Vec<Later>), Error> {
-        let (resolution, results) = self.await_outcome(doubt).await?;
+        let (resolution, mut results) = self.await_outcome(doubt).await?;
+        if matches!(resolution, Resolution::Committed(_)) && results.is_empty() {
+            results = own_results;
+        }
         let adopted = Vec::from_iter(results.iter().map(|it| self.adopt_result(it)));
         if doubt.id.session != self.session().names.session {
             for var in Vec::from_iter(results.iter().flat_map(Returned::handles)) {
@@ -68,7 +73,7 @@ impl Worker {
     }
 
     /// Holds what a result refers to, though another session may have got it.
-    pub fn adopt_result(&self, result: &Returned) -> Later {
+    fn adopt_result(&self, result: &Returned) -> Later {
         let vars = result.handles();
         let later = Later::default();
         later.finalise(result.clone(), vars.map(|var| self.adopt(var)).collect());

@@ -1,7 +1,6 @@
 //! Operations that a host runs at the commit. This is the typed wrapper of the worker's deferred steps.
 
 pub(crate) mod dynamic;
-mod own;
 mod take;
 mod update;
 
@@ -13,7 +12,6 @@ use tessel_wire::deferred::Returned;
 use tessel_wire::{HostId, VarId};
 use tessel_worker::{self as worker, Items, Store};
 
-pub(crate) use self::own::OwnResults;
 pub use self::take::Source;
 pub use self::update::Integer;
 pub(crate) use self::update::bounds;
@@ -178,7 +176,7 @@ impl<T> TBoundedBag<T> {
 
 /// The result of an operation of a transaction that has committed, of whatever type.
 pub struct AnyResult {
-    result: Returned,
+    pub(crate) result: Returned,
     _holds: worker::Later,
     cluster: crate::ClusterId,
     worker: worker::Worker,
@@ -227,19 +225,14 @@ impl fmt::Debug for AnyResult {
 impl Tessel {
     /// As [`resolve`](Self::resolve). If the commit was applied, it also gives the results of its
     /// [`Later`] operations, in the order in which the body made them.
-    ///
-    /// Ask in the process that made the commit. Any other gets no results if the worker ran the
-    /// operations itself, as it does when a host cannot.
     pub async fn resolve_with_results(&self, id: &DoubtId) -> Result<(Outcome, Vec<AnyResult>)> {
-        let worker = &self.link().worker;
+        let (worker, carried) = (&self.link().worker, id.results()?);
         // This is boxed so that it does not enlarge every future that might need it.
-        let (resolution, mut results) =
-            Box::pin(worker.resolve_with_results(&id.0)).await.map_err(Error::from_core)?;
+        let resolving = Box::pin(worker.resolve_with_results(&id.commit, carried));
+        let (resolution, results) = resolving.await.map_err(Error::from_core)?;
         let outcome = Outcome::of(resolution);
         if outcome == Outcome::NotApplied {
-            self.own_results().forget(id.0.id);
-        } else if outcome == Outcome::Committed && results.is_empty() {
-            results = self.own_results().get(id.0.id, worker);
+            self.forget_results(id);
         }
         let untyped = |later: worker::Later| {
             Some(AnyResult {

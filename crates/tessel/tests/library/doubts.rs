@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessel::{Attempt, DoubtId, Failure, Outcome, TQueue, TVar, Tessel, Tx};
+use tessel::{Attempt, DoubtId, Error, Failure, Outcome, TQueue, TVar, Tessel, Tx};
 
 use crate::support::*;
 
@@ -46,7 +46,7 @@ async fn a_doubt_gives_every_result_in_order_whichever_variables_the_body_had_re
             Vec::from_iter(results.iter().map(|it| it.get::<usize>().unwrap()))
         };
         assert_eq!(items(&behind).await, [0, 1]);
-        assert!(matches!(items(&node).await[..], [] | [0, 1]));
+        assert_eq!(items(&node).await, [0, 1]);
     }
 }
 
@@ -82,4 +82,14 @@ async fn an_item_that_the_worker_took_outlasts_its_connection() {
     behind.close().await;
     let (_, results) = in_time(node.resolve_with_results(&id)).await.unwrap();
     assert_eq!(Vec::from_iter(results.iter().map(|it| it.get::<u8>().unwrap())), [7]);
+
+    // An id that has been cut short still gives the outcome, but does not pass for one with no results.
+    let text = id.to_string();
+    assert!(!Failure::InDoubt(id).to_string().contains(&text), "the message has the item");
+    for end in text.find('+').unwrap() + 1..text.len() {
+        let cut: DoubtId = text[..end].parse().unwrap();
+        assert_eq!(in_time(node.resolve(&cut)).await.unwrap(), Outcome::Committed);
+        let results = in_time(node.resolve_with_results(&cut)).await;
+        assert!(matches!(results, Err(Error::Invalid(_))), "{results:?}");
+    }
 }
