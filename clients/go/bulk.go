@@ -30,6 +30,9 @@ func (m Map[K, V]) GetMany(tx *Tx, keys []K) (values []V, found []bool, err erro
 // InsertMany inserts entries in order, in one round trip, and returns how many of their keys are new.
 // For more than fit in a transaction, use [Map.Load].
 func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
+	if err := m.readForms(tx, entries...); err != nil {
+		return 0, err
+	}
 	keys, values := keysAndValues(entries)
 	replaced, err := get[[]Entry[int, V]](tx, "map.insert_many", m.Handle, keys, values)
 	if err != nil {

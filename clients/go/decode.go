@@ -30,6 +30,9 @@ func (e *exchange) decode(result any) error {
 	if it, ok := result.(homed); ok {
 		return e.decodeHomed(it)
 	}
+	if it, ok := result.(homeless); ok {
+		return e.decodeHomeless(it)
+	}
 	if maybe, ok := result.(ifItFits); ok {
 		reply, losses := e.reply, e.losses
 		if e.decode(maybe.pointer) == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"reflect"
 	"sync/atomic"
 	"time"
 )
@@ -68,7 +69,7 @@ func decodeChanged[T any](c Change, reply []byte) (value T, err error) {
 	e := exchanges.Get().(*exchange)
 	defer e.release()
 	var cluster int64
-	if err := cmp.Or(e.read(reply, &value), askProcess(&cluster, "cluster_of", string(c.position))); err != nil {
+	if err := cmp.Or(e.read(reply, homeless{&value, reflect.TypeFor[T]()}), askProcess(&cluster, "cluster_of", string(c.position))); err != nil {
 		return value, err
 	}
 	return value, report(e, tellerFor(cluster))

@@ -1,6 +1,7 @@
 package tessel
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -115,6 +116,45 @@ func TestALaterRewriteKeepsNilAndMissingFields(t *testing.T) {
 				t.Errorf("%s and %s stored %#v", reading, writing, after)
 			}
 		}
+	}
+}
+
+func TestARewriteOfARecordFromTheFeedKeepsItsForms(t *testing.T) {
+	type followed shelf
+	c, ctx := connect(t), t.Context()
+	untyped := must(Atomically(ctx, c, NewMap[int, any]))
+	m, feed := must(As[Map[int, followed]](untyped)), must(c.Feed(ctx, "", untyped))
+	defer feed.Close()
+	must(untyped.Load(ctx, c, maps.All(map[int]any{0: storedShelf(0), 1: storedShelf(0)}), nil))
+	it := must(ValueOf[followed](must(feed.Next(ctx))[0].Changes[0]))
+	it.Count++
+	after := must(Atomically(ctx, c, func(tx *Tx) ([]any, error) {
+		_, _, err := m.Insert(tx, 0, it)
+		err = cmp.Or(err, errorOf(m.InsertMany(tx, []Entry[int, followed]{{1, it}})))
+		values, _, readErr := untyped.GetMany(tx, []int{0, 1})
+		return values, cmp.Or(err, readErr)
+	}))
+	if !reflect.DeepEqual(after, []any{storedShelf(1), storedShelf(1)}) {
+		t.Errorf("stored %#v", after)
+	}
+}
+
+func TestARewriteOfARecordFromTheScanOfAnArrayKeepsItsForms(t *testing.T) {
+	type scanned shelf
+	c, ctx := connect(t), t.Context()
+	untyped := must(Atomically(ctx, c, func(tx *Tx) (VarArray[any], error) { return NewVarArray[any](tx, 1, storedShelf(0)) }))
+	array := must(As[VarArray[scanned]](untyped))
+	var it scanned
+	expectError(t, c.Snapshot(ctx, func(s *Tx) error {
+		for entry, err := range array.Scan(s) {
+			it = must(entry, err).Value
+		}
+		return nil
+	}), nil)
+	it.Count++
+	expectError(t, c.Atomically(ctx, func(tx *Tx) error { return must(array.At(0)).Write(tx, it) }), nil)
+	if after := must(Atomically(ctx, c, must(untyped.At(0)).Read)); !reflect.DeepEqual(after, storedShelf(1)) {
+		t.Errorf("stored %#v", after)
 	}
 }
 

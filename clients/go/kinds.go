@@ -31,7 +31,7 @@ func (v Var[T]) Read(tx *Tx) (T, error) {
 // Write sets it, if the transaction commits.
 func (v Var[T]) Write(tx *Tx, value T) error {
 	return tx.locked(v.Handle, func() error {
-		if mayHaveLost(value) {
+		if mayHaveLost(value) || mayBeHomeless[T]() {
 			if err := tx.readTarget("var.read", v.Handle, value); err != nil {
 				return err
 			}
@@ -319,6 +319,9 @@ func (m Map[K, V]) WaitFor(tx *Tx, key K) (V, error) {
 
 // Insert sets the value for key, and returns the value that it replaces, if there was one.
 func (m Map[K, V]) Insert(tx *Tx, key K, value V) (V, bool, error) {
+	if err := m.readForms(tx, Entry[K, V]{key, value}); err != nil {
+		return optional[V](nil, err)
+	}
 	return optional(get[[]V](tx, "map.insert", m.Handle, mapKey{key}, value))
 }
 
@@ -406,7 +409,7 @@ func (m MVar[T]) Read(tx *Tx) (T, error) {
 
 // Write fills it, in place of whatever it holds.
 func (m MVar[T]) Write(tx *Tx, value T) error {
-	if mayHaveLost(value) {
+	if mayHaveLost(value) || mayBeHomeless[T]() {
 		isEmpty, err := m.IsEmpty(tx)
 		if err == nil && !isEmpty {
 			err = tx.readTarget("mvar.read", m.Handle, value)

@@ -37,8 +37,7 @@ func (r Result) Decode(pointer any) error {
 }
 
 // ResolveWithResults is like [Client.Resolve]. If the commit was applied, it also returns the results
-// of its [Later] operations, in the order in which the body made them. Ask in the process that made the
-// commit: any other may get no results.
+// of its [Later] operations, in the order in which the body made them.
 func (c *Client) ResolveWithResults(ctx context.Context, id string) (_ []Result, committed bool, err error) {
 	var found results
 	err = c.ask(ctx, &found, "resolve_with_results", id)

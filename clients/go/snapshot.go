@@ -3,6 +3,7 @@ package tessel
 import (
 	"context"
 	"iter"
+	"reflect"
 	"time"
 )
 
@@ -73,7 +74,7 @@ func scanElements[T any](s *Tx, collection Handle) iter.Seq2[Entry[int, T], erro
 		for position := any(nil); ; {
 			var items []T
 			var place pagePlace
-			if err := s.do(tuple{&items, &place}, "scan", collection, position); err != nil {
+			if err := s.do(tuple{homeless{&items, reflect.TypeFor[T]()}, &place}, "scan", collection, position); err != nil {
 				yield(Entry[int, T]{}, err)
 				return
 			}
