@@ -9,6 +9,13 @@
 **The fix.** Rust, Go and Java give the type's limit. The commit has the host check that the count is low enough, by escrow, as
 for a bounded bag.
 
-**What it cost.** A commit that adds to a narrow field has an upper bound in its condition.
+Rust at first missed a field in an enum or a flattened struct, which `serde` decodes from a buffer. Its type may also differ between
+variants. So `add` now reads such a record, and tries to decode it with the count at the end of each type of integer.
 
-**The tests.** `a_counter_field_stays_within_its_type`, and its namesakes in Go and Java.
+A program with a wider type can still store a count that a narrower one cannot read. So it can by any write of any field. Nothing stored names
+a type, and the narrower program gets `WrongType` and no wrong number, so that is not counted as a bug.
+
+**What it cost.** A commit that adds to a narrow field has an upper bound in its condition. For an enum or a flattened struct, `add` takes one
+more round trip, whatever the field's width.
+
+**The tests.** `a_counter_field_stays_within_its_type`, and its namesakes in Go and Java. `so_does_one_in_an_enum_or_a_flattened_struct` follows it.

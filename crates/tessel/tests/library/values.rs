@@ -192,3 +192,41 @@ async fn a_counter_field_stays_within_its_type() {
     assert_eq!(refused.count(), 45, "the count has outgrown its type");
     assert_eq!(t.atomically(async |tx| bins.wait_for(tx, 0).await).await.unwrap().count, u8::MAX);
 }
+
+#[tokio::test]
+async fn so_does_one_in_an_enum_or_a_flattened_struct() {
+    #[derive(Serialize, Deserialize)]
+    struct Stock {
+        count: i16,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Bin {
+        Drawer {
+            count: u8,
+        },
+        Shelf {
+            #[serde(flatten)]
+            stock: Stock,
+        },
+        Yard {
+            count: u64,
+        },
+    }
+    let (t, _folder) = alone().await;
+    let bins = t.ordered_map::<i64, Bin>(&tessel::Schema::new().counter("count")).await.unwrap();
+    let all = [
+        (255, Bin::Drawer { count: 0 }),
+        (32767, Bin::Shelf { stock: Stock { count: 0 } }),
+        (u32::MAX.into(), Bin::Yard { count: 0 }),
+    ];
+    for (most, bin) in all {
+        t.atomically(async |tx| bins.insert(tx, most, &bin).await).await.unwrap();
+        t.atomically(async |tx| bins.add(tx, most, "count", most).await).await.unwrap();
+        match t.atomically(async |tx| bins.add(tx, most, "count", 1).await).await {
+            Ok(()) => assert!(matches!(bin, Bin::Yard { .. }), "the count has outgrown its type"),
+            Err(error) => assert!(matches!(error, Error::Overflow(_)) && most <= 32767),
+        }
+        t.atomically(async |tx| bins.wait_for(tx, most).await).await.unwrap();
+    }
+}

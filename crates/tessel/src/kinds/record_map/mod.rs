@@ -67,7 +67,8 @@ impl<K, V> TRecordMap<K, V> {
     /// Raises a counter field. Like [`deduct`](Self::deduct), a first attempt leaves it to the commit
     /// to find out whether the record exists.
     ///
-    /// It fails with [`Error::Overflow`] if the field's type could not hold the sum.
+    /// It fails with [`Error::Overflow`] if the field's type could not hold the sum. If the field is in an enum or
+    /// a flattened struct, it reads the record to learn that type, though not the record's counts.
     pub fn add(
         &self,
         tx: &Tx,
@@ -78,7 +79,14 @@ impl<K, V> TRecordMap<K, V> {
     where
         V: DeserializeOwned,
     {
-        self.add_within(tx, key, field, amount, width::most_in::<V>(field))
+        tx.operation("`TRecordMap::add`", async move {
+            let slot = Slot::of(tx, &self.any, &key).await?;
+            let most = match width::most_in::<V>(field) {
+                Some(most) => most,
+                None => Box::pin(slot.most_in::<V>(field)).await?,
+            };
+            slot.change(field, FieldChange::Add(amount), most).await
+        })
     }
 
     /// As [`add`](Self::add), for a binding whose type of field holds at `most` this.

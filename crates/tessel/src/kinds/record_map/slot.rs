@@ -4,10 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tessel_wire::{Bounds, Key, Value, VarId, fields};
 use tessel_worker::{FieldChange, RecordKey, field_count};
 
 use super::layout::{RecordLayout, field_of};
+use super::width;
 use crate::key::Canonical;
 use crate::kinds::map::note_turnover;
 
@@ -173,6 +175,20 @@ impl<'a> Slot<'a> {
             _ => core.change_field(record, counter, change).await?,
         };
         if exists { Ok(()) } else { Err(self.missing().into()) }
+    }
+
+    /// The largest count with which the stored record would still be a `V`.
+    pub async fn most_in<V: DeserializeOwned>(&self, name: &str) -> Attempt<i64> {
+        let (counter, cluster) = (self.counter(name)?.index, self.tx.welcome.cluster);
+        let (stored, _) = self.tx.core.read_record(self.cell, &[]).await?;
+        let (_, record) = self.parse(&stored)?.0.ok_or_else(|| self.missing())?;
+        Ok(width::most_that(|count| {
+            let mut record = record.clone();
+            for (index, field) in RecordLayout::pointers(&mut record) {
+                *field = if index == counter { count } else { 1 }.into();
+            }
+            value::encode(&record, cluster).is_ok_and(|it| value::parse::<V>(&it).is_ok())
+        }))
     }
 
     /// The bytes of a cell that holds this key, as far as its record. No other key's bytes begin with a
