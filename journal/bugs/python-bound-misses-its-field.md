@@ -14,6 +14,22 @@ Python has always stored such a key there, and nothing tells that entry from a n
 **What failed.** At first `equal` also looked for a serialized bound unconverted, and so took five cents for five. A serializer that
 rounds also moved the bound. Another outside test found both.
 
-**What it cost.** `equal` on a UUID reads two spans of the index. Other bounds on UUIDs still miss those that are stored as text.
+**Later fixes.** These were known issues.
 
-**The tests.** `test_declared_types.py`.
+- Other bounds missed UUIDs that were stored as text, or let them all in. Now any part of a bound may have spellings, and each entry is compared
+  with the spelling that it has (`ordered_map/spans.rs`). That replaces the special case for `equal`.
+- Listed keys lost their nanoseconds in a dataclass, a set or a pickle. The rule was written for tuples, and is now in the encoder of times.
+- A bound on a union of pydantic models ignored their serializers.
+- Reading that code showed one more. Before finalising, a time from a value made a key with nanoseconds, which 0.3 could not find.
+
+**What it cost.** A typed bound reads two spans of the tree for each UUID in it, and at most 64. Once a process has read a time with
+nanoseconds, it looks through each key that it lists or converts.
+
+**What is left.** Text sorts before bytes in the stored trees, which all five languages share, and which do not know that a field is a UUID. To sort
+such text as bytes would reorder the text keys of programs that never meant them as UUIDs.
+
+The fallback to a microsecond has no fix. The manual of 0.3 says that a time loses its nanoseconds in a key. So one program has stored an event under
+its time, and must find it there, while another has stored a neighbour at the whole microsecond, and should not. Both maps have the same bytes, and both
+programs make the same call. The two times are also equal in Python.
+
+**The tests.** `test_declared_types.py`, where random bounds on mixed UUIDs are compared with a sorted list.

@@ -6,7 +6,7 @@ from ._maps import TRecordMap
 from ._native import Key
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
-from ._values.keys import bound_on_keys, conversions, converted
+from ._values.keys import conversions, converted, spelled_bound
 
 if TYPE_CHECKING:
     from typing_extensions import TypedDict, Unpack
@@ -111,7 +111,7 @@ class TOrderedMap(TRecordMap[K, T]):
                 continue
             if "index" in given:
                 on_fields += conversions(given[name], self._type(1))
-            given[name] = bound_on_keys(given[name], None if "index" in given else self._type(0))
+            given[name] = spelled_bound(given[name], None if "index" in given else self._type(0))
         return Key(given | {"conversions": on_fields})
 
     # An index sorts by what is stored, so plain data must be stored as its declared type is.

@@ -1,9 +1,14 @@
 """Every route to and from a typed variable has the same checks."""
 
 import contextlib
+import itertools
+import pickle
+import random
 from dataclasses import dataclass, make_dataclass
 from datetime import date, datetime, timezone
 from decimal import Decimal
+from multiprocessing.reduction import ForkingPickler
+from operator import eq, ge, gt, le, lt
 from typing import Annotated, Literal, NamedTuple
 from uuid import UUID
 
@@ -153,6 +158,50 @@ def test_a_bound_finds_a_uuid_that_is_stored_as_text(t, bound):
             assert [key for key, _ in found] == sorted([0, 1], reverse=reverse)
 
 
+EDGES = {"start": ge, "after": gt, "before": lt, "through": le, "equal": eq}
+
+
+@pytest.mark.parametrize("index", [None, "by", "all", "pair"])
+def test_any_bounds_find_uuids_whether_those_are_stored_as_text_or_as_bytes(t, index):
+    @dataclass
+    class Move:
+        by: UUID
+        day: int
+        to: UUID
+        pair: tuple[UUID, UUID]
+
+    dice = random.Random(0)
+    ids = [UUID(int=dice.getrandbits(128)) for _ in range(4)]
+    fields = {"by": ["by"], "all": ["by", "day", "to"], "pair": ["pair"]}
+    moves = t.ordered_map(indexes=fields, of=(tuple[UUID, int, UUID], Move))
+    keys = list(itertools.product(ids, (1, 2), ids))
+
+    def spelled(parts):
+        return tuple(dice.choice([it, str(it)]) if isinstance(it, UUID) else it for it in parts)
+
+    def sorted_by(key):
+        return {"by": key[:1], "pair": key[::2]}.get(index, key)
+
+    def found_in_pages(**options):
+        page, resume = t.atomically(moves.range_page, index=index, limit=7, **options)
+        return page + (found_in_pages(**options | {"resume": resume}) if resume else [])
+
+    t.load(moves.of(), {spelled(key): vars(Move(*spelled(key), spelled(key[::2]))) for key in keys})
+    for _ in range(60):
+        width = dice.randint(1, 3) if index == "all" else 3
+        edges = dice.sample(list(EDGES), dice.randint(1, 2))
+        bounds = {edge: sorted_by(dice.choice(keys))[:width] for edge in edges}
+        given = {edge: spelled(bound) for edge, bound in bounds.items()}
+        found = found_in_pages(reverse=dice.random() < 0.5, **given)
+        assert sorted(key for key, _ in found) == [
+            key
+            for key in sorted(keys)
+            if all(EDGES[edge](sorted_by(key)[:width], it) for edge, it in bounds.items())
+        ], given
+    for id in ids:
+        assert len(found_in_pages(prefix=spelled([id]))) == 8
+
+
 NANOSECOND = "2031-05-01T10:00:00.000000001Z"
 
 
@@ -162,6 +211,34 @@ def test_a_listed_key_with_nanoseconds_never_finds_its_neighbour(t):
     key, _ = t.atomically(scans.last)
     assert [t.atomically(scans.remove, key) for _ in range(2)] == ["own", None]
     assert t.atomically(scans.insert, key, "again") is None
+
+
+@dataclass(frozen=True)
+class Scan:
+    at: datetime
+    gate: int
+
+
+@pytest.mark.parametrize("dumps", [None, pickle.dumps, ForkingPickler.dumps])
+@pytest.mark.parametrize("kind", [datetime, tuple[datetime, int], Scan, frozenset[datetime]])
+def test_listed_keys_that_differ_in_nanoseconds_stay_apart_in_another_map(t, kind, dumps):
+    scans, copy = t.map(of=(kind, int)), t.map(of=(kind, int))
+    for digit in 1, 2:
+        at = NANOSECOND.replace("1Z", f"{digit}Z")
+        stored = {datetime: at, Scan: Scan(at, 0), frozenset[datetime]: (at,)}.get(kind, (at, 0))
+        t.atomically(scans.of().insert, stored, digit)
+    for key, digit in t.atomically(scans.items):
+        key = pickle.loads(dumps(key)) if dumps else key
+        assert t.atomically(scans.get, key) == digit
+        assert t.atomically(copy.insert, key, digit) is None
+    assert sorted(t.atomically(scans.get, key) for key, _ in t.atomically(copy.items)) == [1, 2]
+
+
+def test_a_key_that_release_0_3_rounded_and_did_not_convert_is_found(t):
+    scans = t.map(of=(tuple[UUID, datetime], str))
+    t.atomically(scans.of().insert, (str(ID), TEN), "old")
+    at = t.atomically(t.var(NANOSECOND).of(datetime).read)
+    assert t.atomically(scans.insert, (str(ID), at), "new") == "old"
 
 
 def test_keys_that_are_given_as_text_keep_their_nanoseconds(t):
@@ -180,7 +257,11 @@ def test_a_bound_is_converted_from_any_text_that_a_time_is(t):
             assert [key.hour for key, _ in found] == [hour]
 
 
-def test_a_bound_is_serialized_as_its_field_is(t):
+@pytest.mark.parametrize("in_union", [False, True])
+def test_a_bound_is_serialized_as_its_field_is(t, in_union):
+    class Gift(pydantic.BaseModel):
+        name: str
+
     class Offer(pydantic.BaseModel):
         price: Annotated[
             Decimal,
@@ -188,7 +269,9 @@ def test_a_bound_is_serialized_as_its_field_is(t):
             pydantic.BeforeValidator(lambda it: Decimal(it) / 100 if type(it) is int else it),
         ]
 
-    offers = t.ordered_map(indexes={"price": ["price"]}, of=(int, Offer))
+    offers = t.ordered_map(
+        indexes={"price": ["price"]}, of=(int, Gift | Offer if in_union else Offer)
+    )
     t.load(offers, {it: Offer(price=Decimal(it)) for it in (10, 100)})
     for start in (Decimal(50), 5000):
         assert [key for key, _ in t.atomically(offers.range, index="price", start=start)] == [100]
@@ -218,10 +301,10 @@ class Mismatched(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=Mismatched)
-def test_known_issue_a_range_of_uuids_finds_one_that_is_stored_as_text(t):
-    refunds = t.ordered_map(indexes={"by": ["by"]}, of=(int, Refund))
-    t.atomically(refunds.of().insert, 0, {"at": TEN, "by": str(ID)})
-    if not t.atomically(refunds.range, index="by", start=str(ID)):
+def test_known_issue_a_uuid_that_is_stored_as_text_sorts_by_its_value(t):
+    visits = t.ordered_map(of=(UUID, int))
+    t.load(visits.of(), {UUID(int=1): 1, str(UUID(int=2)): 2})
+    if t.atomically(visits.first)[1] == 2:
         raise Mismatched
 
 

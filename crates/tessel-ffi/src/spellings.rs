@@ -13,7 +13,20 @@ pub(crate) fn lists_in(keys: &mut Dynamic) -> Vec<&mut Vec<Dynamic>> {
     items.iter_mut().flat_map(lists_in).collect()
 }
 
-/// Makes the first spelling of each list the one that a new entry gets.
+/// Has a new entry get the key as it was given. That is the last but one of each list, unless the list begins and ends with it.
 pub(crate) fn keep_given(lists: Vec<&mut Vec<Dynamic>>) {
-    lists.into_iter().for_each(|list| list.push(list[1].clone()));
+    for list in lists.into_iter().filter(|list| list.last() != list.get(1)) {
+        list.push(list[list.len() - 2].clone());
+    }
+}
+
+#[test]
+fn a_new_entry_gets_the_given_key_from_each_clients_list() {
+    let lists = [&["given", "own"][..], &["precise", "given", "own"], &["given", "other", "given"]];
+    for spellings in lists {
+        let mut list = vec![Mark::Spellings.to_dynamic()];
+        list.extend(spellings.iter().copied().map(Dynamic::from));
+        keep_given(vec![&mut list]);
+        assert_eq!(list.last().and_then(Dynamic::as_str), Some("given"));
+    }
 }

@@ -11,15 +11,15 @@ from .hints import SCALARS, is_model
 from .overwriting import read_aside
 
 
-def serialized(bound: Any, hint: Any, name: str) -> Any:
+def serialized(bound: Any, kind: type, name: str) -> Any:
     """What stands for a bound among this field's stored values, or None if it needs no serializer.
 
     A bound that is plain data stands for the stored form already.
     """
     is_plain = type(bound) in SCALARS or isinstance(bound, (list, tuple))
-    if is_plain or not (isinstance(hint, type) and is_model(hint)):
+    if is_plain or not is_model(kind):
         return None
-    return _unless_it_fails(lambda: _place_of(bound, hint, name))
+    return _unless_it_fails(lambda: _place_of(bound, kind, name))
 
 
 def _place_of(bound: Any, model: Any, name: str) -> Any:

@@ -10,9 +10,10 @@ from types import UnionType
 from .. import _native
 from .._typing import Any
 from .bounds import serialized
-from .codecs import mark_of_codec
+from .codecs import codec_for, mark_of_codec
 from .hints import (
     hints_of,
+    is_dataclass,
     is_plain_type,
     is_record,
     is_typed_dict,
@@ -20,10 +21,10 @@ from .hints import (
     split,
 )
 from .overwriting import read_aside
-from .parts import frozen
+from .parts import attributes_of, frozen, walk
 from .simple import is_simple
 from .storing import Spellings
-from .unchanged import note_in_key, precise_form, was_in_key
+from .unchanged import note_in_key, precise_form, precise_times, was_in_key
 
 
 def converted(value: Any, hint: Any) -> Any:
@@ -40,8 +41,10 @@ def spelled(key: Any, hint: Any) -> Any:
     An entry is also found if an earlier release has stored its key as it was given, or if another
     language has stored the nanoseconds that the key was read with.
     """
-    given, own = _precise(key), _unrounded(key, converted(key, hint))
-    return given if given is own else Spellings(given, own)
+    precise, own = _precise(key), _unrounded(key, converted(key, hint))
+    if precise is not key:
+        return Spellings(precise, key, own)
+    return key if key is own else Spellings(key, own)
 
 
 def listed_key(key: Any) -> Any:
@@ -51,13 +54,26 @@ def listed_key(key: Any) -> Any:
 
 
 def _unrounded(given: Any, own: Any) -> Any:
-    """`own`, but with the nanoseconds of each time that was given as text or read from a key."""
-    if _is_tuple(given) and _is_tuple(own) and len(given) == len(own):
-        items = list(map(_unrounded, given, own))
-        return own if all(map(operator.is_, items, own)) else items
-    if type(given) is str:
-        return precise_form(own) or own
-    return precise_form(given) if was_in_key(given) else own
+    """Has `own` keep the nanoseconds of each time that was given as text or read from a key."""
+    if own is not given and (times := precise_times(own)):
+        noted = precise_times(given)
+        rounded = [precise_form(it) for it in noted if not was_in_key(it)]
+        for time in times:
+            if precise_form(time) not in rounded:
+                note_in_key(time)
+    return own
+
+
+def spelled_bound(bound: Any, hint: Any) -> Any:
+    """As `bound_on_keys`. If it has a type, each of its UUIDs also stands for that UUID's text."""
+    own = bound_on_keys(bound, hint)
+    return own if hint is None else _with_texts(own)
+
+
+def _with_texts(bound: Any) -> Any:
+    if _is_tuple(bound):
+        return list(map(_with_texts, bound))
+    return Spellings(str(bound), bound) if _is_uuid(bound) else bound
 
 
 def bound_on_keys(bound: Any, hint: Any) -> Any:
@@ -76,24 +92,26 @@ def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
     A second conversion gives the form in which a record that was not converted may be stored.
     """
     given = [bound, *bound] if _is_tuple(bound) else [bound]
-    for name, field in _fields(hint):
+    for kind, name, field in _fields(hint):
         for part in given:
-            if (stored := serialized(part, hint, name)) is not None:
+            if (stored := serialized(part, kind, name)) is not None:
                 yield name, _precise(part), stored
-            elif _is_stored_otherwise(part, own := bound_on_keys(part, field)) or _is_uuid(part):
-                yield name, _precise(part), own
-                yield name, _precise(part), str(part) if _is_uuid(part) else _precise(part)
+            elif _is_stored_otherwise(part, own := bound_on_keys(part, field)):
+                yield name, _precise(part), _with_texts(own)
+                yield name, _precise(part), _precise(part)
+            elif any(map(_is_uuid, walk(own))):
+                yield name, _precise(part), _with_texts(own)
 
 
 def _is_uuid(value: Any) -> bool:
     return isinstance(value, getattr(sys.modules.get("uuid"), "UUID", ()))
 
 
-def _fields(hint: Any) -> list[tuple[str, Any]]:
-    """The names and types of the fields of a record, or of a union of records."""
+def _fields(hint: Any) -> list[tuple[type, str, Any]]:
+    """The class, name and type of each field of a record, or of a union of records."""
     kind, parts = split(hint)
     if isinstance(kind, type) and (is_record(kind) or is_typed_dict(kind)):
-        return list(hints_of(kind, parts).items())
+        return [(kind, name, field) for name, field in hints_of(kind, parts).items()]
     return [it for part in parts for it in _fields(part)] if kind is UnionType else []
 
 
@@ -110,6 +128,8 @@ def _is_stored_otherwise(given: Any, own: Any) -> bool:
 
 def _precise(key: Any) -> Any:
     """`key`, with the text that each of its times was read from, if that had nanoseconds."""
+    if is_dataclass(type(key)) and not codec_for(type(key)) and precise_times(key):
+        return {name: _precise(it) for name, it in attributes_of(key).items()}
     if not _is_tuple(key):
         return precise_form(key) or key
     items = list(map(_precise, key))
@@ -128,4 +148,4 @@ def decimal_fields(hint: Any) -> list[str]:
         kinds = {split(it)[0] for it in parts} - {int, type(None)} if kind is UnionType else {kind}
         return {isinstance(it, type) and mark_of_codec(it) for it in kinds} == {"decimal"}
 
-    return [name for name, field in _fields(hint) if is_decimal(field)]
+    return [name for _, name, field in _fields(hint) if is_decimal(field)]

@@ -13,7 +13,7 @@ from .codecs import codec_for, mark_of_codec
 from .hints import fields_of, is_dataclass, is_enum, is_model
 from .parts import holds_iterator
 from .simple import is_simple
-from .unchanged import note_set, precise_form
+from .unchanged import note_set, precise_form, was_in_key
 from .unknown import check_models, check_unmarked, class_of, has_layout, layout_of
 
 
@@ -36,14 +36,18 @@ def simplifier_of(kind: Any) -> Callable[[Any, bool], Any] | tuple[str, ...]:
     if kind is Spellings:
         return lambda key, _: key.forms
     if codec := codec_for(kind):
-        # Times that are equal in Python must be one key.
-        return lambda value, is_key: (not is_key and precise_form(value)) or codec.encode(value)
+        return lambda value, is_key: _with_nanoseconds(value, is_key) or codec.encode(value)
     if is_model(kind):
         return _simplify_model
     if is_dataclass(kind):
         has_only_fields = not hasattr(kind, "__pydantic_validator__") and not has_layout(kind)
         return tuple(fields_of(kind)) if has_only_fields else _simplify_dataclass
     return _simplify_enum if is_enum(kind) else _simplify_other
+
+
+def _with_nanoseconds(time: Any, is_key: bool) -> Any:
+    """Times that are equal in Python are one key, unless they were read from different keys."""
+    return (not is_key or was_in_key(time)) and precise_form(time)
 
 
 def _simplify_model(model: Any, _: bool) -> Any:

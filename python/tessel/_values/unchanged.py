@@ -19,6 +19,7 @@ from .. import _native
 from .._running import is_from_signal
 from .._typing import Any
 from .caches import per_type
+from .parts import walk
 from .pickles import with_optional_note
 from .unknown import Trial
 
@@ -45,7 +46,7 @@ def note_set(items: list[Any]) -> None:
         sets.add(repr(_native.as_stored(items)))
 
 
-def note_precise(time: Any, stored: Any) -> None:
+def note_precise(time: Any, stored: Any, in_key: bool = False) -> None:
     global _sweep_at
     if _merging.get() is not None:
         return
@@ -55,7 +56,7 @@ def note_precise(time: Any, stored: Any) -> None:
             if _count_references(entry) <= unused:
                 _precise.pop(key, None)
         _sweep_at = 1024 + 2 * len(_precise)
-    _precise[id(time)] = time, stored, False
+    _precise[id(time)] = time, stored, in_key
     _keep_notes_in_copies(type(time))
 
 
@@ -74,11 +75,11 @@ def _keep_notes_in_copies(kind: type) -> None:
 
 def _reduce_with_note(time: Any) -> Any:
     plain, stored = time.__reduce_ex__(4), precise_form(time)
-    return (_restore_with_note, (*plain, stored)) if stored else plain
+    return (_restore_with_note, (*plain, stored, was_in_key(time))) if stored else plain
 
 
-def _restore_with_note(kind: type, arguments: tuple[Any, ...], stored: Any) -> Any:
-    note_precise(time := kind(*arguments), stored)
+def _restore_with_note(kind: type, arguments: tuple[Any, ...], stored: Any, in_key: bool) -> Any:
+    note_precise(time := kind(*arguments), stored, in_key)
     return time
 
 
@@ -87,12 +88,13 @@ def _reduce_for_any_program(time: Any) -> Any:
     if not stored:
         return plain
     note = tuple(stored.items()) if isinstance(stored, dict) else stored
-    return with_optional_note(time, plain, note, _restore_if_imported)
+    return with_optional_note(time, plain, (note, was_in_key(time)), _restore_if_imported)
 
 
 def _restore_if_imported(note: Any, time: Any) -> Any:
     """Stored pickles name this function."""
-    note_precise(time, dict(note) if isinstance(note, tuple) else note)
+    stored, in_key = note
+    note_precise(time, dict(stored) if isinstance(stored, tuple) else stored, in_key)
     return time
 
 
@@ -105,13 +107,15 @@ def precise_form(time: Any) -> Any:
     return (entry := _precise.get(id(time))) and entry[1]
 
 
+def precise_times(value: Any) -> list[Any]:
+    """The parts of `value` that have a `precise_form`."""
+    return [it for it in walk(value) if id(it) in _precise] if _precise else []
+
+
 def note_in_key(key: Any) -> None:
     """Notes that the times in `key` were read from a map's key."""
-    if entry := _precise.get(id(key)):
-        _precise[id(key)] = key, entry[1], True
-    elif _precise and isinstance(key, tuple):
-        for part in key:
-            note_in_key(part)
+    for time in precise_times(key):
+        _precise[id(time)] = time, precise_form(time), True
 
 
 def was_in_key(time: Any) -> bool:

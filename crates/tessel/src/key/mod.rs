@@ -31,7 +31,8 @@ pub enum Mark {
     Time = b't',
     /// The text of a decimal.
     Decimal = b'd',
-    /// Spellings of a whole key. The first that has an entry is used, and otherwise the last.
+    /// Spellings of a whole key. The first that has an entry is used, and otherwise the last. In a bound
+    /// of a range, any part may have spellings.
     Spellings = b'o',
     /// The text of a decimal in a Rust wrapper, which earlier releases took for plain text.
     WrappedDecimal = b'w',

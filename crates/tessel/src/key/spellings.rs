@@ -3,6 +3,8 @@
 //! A new entry gets its key's own spelling. An entry that an earlier release or another language has stored under
 //! one of the others is still found, and stays where it is.
 
+use std::slice::from_ref;
+
 use super::{Mark, text};
 use crate::Dynamic;
 
@@ -17,6 +19,28 @@ pub(super) fn split(key: Dynamic) -> (Vec<Dynamic>, Dynamic) {
     let as_decimal = |text: &Dynamic| Some(vec![Mark::Decimal.to_dynamic(), text.clone()].into());
     let as_text = respelled(&key, Mark::WrappedDecimal, |text| Some(text.clone()));
     (vec![as_text], respelled(&key, Mark::WrappedDecimal, as_decimal))
+}
+
+/// Each way to spell a marked bound, with its own last. If many parts have several, only the first few of those vary.
+pub(crate) fn all(bound: &Dynamic) -> Vec<Dynamic> {
+    const MOST: usize = 64;
+    match (bound, Mark::on(bound)) {
+        (_, Some((Mark::Spellings, spellings @ [_, ..]))) => {
+            spellings.iter().flat_map(all).collect()
+        }
+        (Dynamic::Array(items), None) => {
+            let mut tuples = vec![Vec::new()];
+            for mut spellings in items.iter().map(all) {
+                if tuples.len() * spellings.len() > MOST {
+                    spellings.drain(..spellings.len() - 1);
+                }
+                let longer = |it| tuples.iter().map(move |tuple| [tuple, from_ref(it)].concat());
+                tuples = spellings.iter().flat_map(longer).collect();
+            }
+            tuples.into_iter().map(Dynamic::Array).collect()
+        }
+        _ => vec![bound.clone()],
+    }
 }
 
 /// The same key, which also finds an entry whose instants JavaScript has spelled. A whole second has `.000` there.

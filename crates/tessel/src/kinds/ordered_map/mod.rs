@@ -4,6 +4,7 @@ pub(crate) mod creating;
 pub(crate) mod layout;
 mod range;
 mod search;
+mod spans;
 mod writing;
 
 use std::borrow::Borrow;

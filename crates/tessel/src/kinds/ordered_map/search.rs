@@ -5,8 +5,9 @@ use tessel_worker::tree::{Entry, Span};
 
 use super::layout::{ALIAS, Order, OrderedLayout, entry_in, hash_in, start_of_alias};
 use super::range::{Bookmark, Edge, Range};
+use super::spans::{allowed_by, intersect};
 use crate::key::sorting::TUPLE;
-use crate::key::{Mark, times, wide};
+use crate::key::{Mark, spellings, times, wide};
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::{Attempt, Dynamic, Error, Result, Tx, value};
 
@@ -22,8 +23,8 @@ pub(super) struct Search<'a> {
     spelled: Vec<String>,
     /// The spans that all the other bounds allow.
     unspelled: Vec<Span>,
-    /// Whether bounds are taken in the last of their [forms](Range::converting), and not the first.
-    uses_last_forms: bool,
+    /// Whether the bounds ask for the fields to equal something.
+    is_one_value: bool,
 }
 
 impl<'a> Search<'a> {
@@ -41,12 +42,9 @@ impl<'a> Search<'a> {
             spans: Vec::new(),
             spelled: Vec::new(),
             unspelled: Vec::new(),
-            uses_last_forms: false,
+            is_one_value: is_one_value(&bounds),
         };
         search.spans = search.spans_within(&bounds)?;
-        if !range.conversions.is_empty() && is_one_value(&bounds) {
-            search.add_last_forms(&bounds);
-        }
         let is_spelled = |(edge, bound): &mut (Edge, Dynamic)| {
             matches!(edge, Edge::Prefix) && bound.as_str().is_some_and(times::may_begin_one)
         };
@@ -56,19 +54,6 @@ impl<'a> Search<'a> {
             search.unspelled = search.spans_within(&bounds)?;
         }
         Ok(search)
-    }
-
-    /// Also finds the records that were stored without being converted. The spans of two values never overlap in part.
-    fn add_last_forms(&mut self, bounds: &[(Edge, Dynamic)]) {
-        self.uses_last_forms = true;
-        // No record has a form that the order refuses.
-        self.spans.extend(self.spans_within(bounds).unwrap_or_default());
-        self.uses_last_forms = false;
-        self.spans.sort_by(|a, b| a.start.cmp(&b.start));
-        self.spans.dedup_by(|next, first| next.start < first.end);
-        if self.range.is_reverse {
-            self.spans.reverse();
-        }
     }
 
     /// The first `most` entries of the range.
@@ -149,76 +134,76 @@ impl<'a> Search<'a> {
     fn spans_within(&self, bounds: &[(Edge, Dynamic)]) -> Result<Vec<Span>> {
         let tuples = Entry::from_iter(self.order.opening().into_iter().chain([TUPLE]));
         let below = Span { start: Entry::new(), end: tuples.clone() };
-        let mut spans = vec![below, Span { start: tuples, end: Entry::from_slice(&[ALIAS]) }];
-        for (span, has_tuples) in spans.iter_mut().zip([false, true]) {
+        let above = Span { start: tuples, end: Entry::from_slice(&[ALIAS]) };
+        let mut all = Vec::new();
+        for (mut spans, has_tuples) in [(vec![below], false), (vec![above], true)] {
             for (edge, bound) in bounds {
                 // Only one of the meanings may fit the fields that are declared numbers.
-                let form = |has_tuples| self.form_of(*edge, bound, has_tuples);
-                let form = form(has_tuples).or_else(|why| form(!has_tuples).or(Err(why)))?;
-                let Span { start, end } = Span::of_prefix(&form);
-                let (least, beyond) = match edge {
-                    Edge::Start => (start, span.end.clone()),
-                    Edge::After => (end, span.end.clone()),
-                    Edge::Before => (Entry::new(), start),
-                    Edge::Through => (Entry::new(), end),
-                    Edge::Prefix => (start, end),
-                };
-                *span = Span {
-                    start: least.max(span.start.clone()),
-                    end: beyond.min(span.end.clone()),
-                };
+                let forms = |has_tuples| self.forms_of(*edge, bound, has_tuples);
+                let forms = forms(has_tuples).or_else(|why| forms(!has_tuples).or(Err(why)))?;
+                spans = intersect(&spans, &allowed_by(*edge, forms));
             }
-            self.range
-                .bookmark
-                .iter()
-                .for_each(|Bookmark(last)| span.skip_through(last, self.range.is_reverse));
+            all.append(&mut spans);
         }
-        spans.retain(|span| !span.is_empty());
-        match &spans[..] {
-            [low, high] if low.end == high.start => {
-                spans = vec![Span { end: high.end.clone(), ..low.clone() }]
+        if let Some(Bookmark(last)) = &self.range.bookmark {
+            all.iter_mut().for_each(|span| span.skip_through(last, self.range.is_reverse));
+        }
+        all.retain(|span| !span.is_empty());
+        all.dedup_by(|next, span| {
+            let adjoins = span.end == next.start;
+            if adjoins {
+                span.end = next.end.clone();
             }
-            _ if self.range.is_reverse => spans.reverse(),
-            _ => {}
+            adjoins
+        });
+        if self.range.is_reverse {
+            all.reverse();
         }
-        Ok(spans)
+        Ok(all)
     }
 
-    /// What the entries begin with that equal a bound, or that have it as a prefix.
-    fn form_of(&self, edge: Edge, bound: &Dynamic, has_tuples: bool) -> Result<Entry> {
-        let (order, mut form) = (self.order, self.order.opening());
+    /// What the entries begin with that equal a bound, or that have it as a prefix, for each of its spellings.
+    fn forms_of(&self, edge: Edge, bound: &Dynamic, has_tuples: bool) -> Result<Vec<Entry>> {
+        let order = self.order;
         let is_of_fields = |items: &&[Dynamic]| match items {
             [] => order.fields.len() > 1,
             [first, ..] => {
                 items.len() <= order.fields.len() && (!has_tuples || items_of(first).is_some())
             }
         };
-        match (items_of(bound).filter(is_of_fields), edge) {
-            (None, Edge::Prefix) if order.is_number(0) && bound.is_str() => {
-                return Err(Error::Invalid(
-                    "a field that is declared a number has no prefix of text".into(),
-                ));
-            }
-            (None, Edge::Prefix) if !order.is_number(0) => {
-                order.collation.write_prefix(bound, &mut form)?
-            }
-            (fields, _) => {
-                for (nth, field) in fields.unwrap_or(std::slice::from_ref(bound)).iter().enumerate()
-                {
-                    order.write_field(nth, self.converted(nth, field), &mut form)?;
+        let fields = items_of(bound).filter(is_of_fields);
+        let is_prefix = matches!((fields, edge), (None, Edge::Prefix));
+        if is_prefix && order.is_number(0) && bound.is_str() {
+            let why = "a field that is declared a number has no prefix of text";
+            return Err(Error::Invalid(why.into()));
+        }
+        let form_of = |fields: &Dynamic| {
+            let mut form = order.opening();
+            for (nth, field) in fields.as_array().into_iter().flatten().enumerate() {
+                match is_prefix && !order.is_number(0) {
+                    true => order.collation.write_prefix(field, &mut form)?,
+                    false => order.write_field(nth, field, &mut form)?,
                 }
             }
-        }
-        Ok(form)
+            Ok(form)
+        };
+        let fields = fields.unwrap_or(std::slice::from_ref(bound)).iter().enumerate();
+        let all = spellings::all(&fields.map(|(nth, it)| self.converted(nth, it)).collect());
+        let (own, others) = all.split_last().expect("a bound has a spelling");
+        // No record has a spelling that the order refuses.
+        others.iter().map(form_of).filter(Result::is_ok).chain([form_of(own)]).collect()
     }
 
-    fn converted<'b>(&'b self, nth: usize, bound: &'b Dynamic) -> &'b Dynamic {
-        let conversions = self.range.conversions.iter();
-        let mut forms = conversions.filter(|(field, given, _)| {
+    /// A bound on the `nth` field, in the forms that its [conversions](Range::converting) give it.
+    fn converted(&self, nth: usize, bound: &Dynamic) -> Dynamic {
+        let conversions = self.range.conversions.iter().filter(|(field, given, _)| {
             self.order.fields.get(nth) == Some(field) && given == bound
         });
-        let found = if self.uses_last_forms { forms.next_back() } else { forms.next() };
-        found.map_or(bound, |(_, _, converted)| converted)
+        let mut forms = conversions.map(|(_, _, converted)| converted.clone());
+        let Some(own) = forms.next() else { return bound.clone() };
+        // The other forms need not sort as their values do.
+        let others = forms.filter(|_| self.is_one_value);
+        [Mark::Spellings.to_dynamic()].into_iter().chain(others).chain([own]).collect()
     }
 }
 
