@@ -7,10 +7,16 @@
 **The cause.** The worker had run the take itself, so no host had its result, and the connection dropped its own copy as it
 closed.
 
-**The fix.** The process keeps such results, and any of its connections gives them. Another process still gets none. That would
-need hosts to log each such result, which was not attempted.
+**The fix.** At first the process kept such results, so another process got none. Now the id of the doubt carries them
+(`crates/tessel/src/doubt.rs`). Only the process that made a call can learn its id, so whoever has the id has the results. The same goes for a Python
+call that is interrupted just after its commit. The process's table of results has gone.
 
-**What it cost.** The process keeps the bytes of these results until it ends, unless their commit is resolved as not applied.
-After the close, they no longer keep the variables that they refer to.
+To have a host log them was rejected on paper. The worker runs a take exactly when a host cannot: for an item of over 64 KiB, over 64
+operations, or a call that keeps losing. Each such commit would have needed a decider, and could have joined no batch.
 
-**The tests.** `an_item_that_the_worker_took_outlasts_its_connection`, and the closes in `test_interrupted.py`.
+**What it cost.** Such an id is twice as long as its items, and a client of 0.3 refuses it. Messages show it only as far as its `+`,
+so that no log gets an item. That much still gives the outcome, and a request for its results is an error. After the close, the results no
+longer keep the variables that they refer to, and nor do those that a host has logged.
+
+**The tests.** `test_interrupted.py` has a program in another language resolve each doubt. There are also
+`an_item_that_the_worker_took_outlasts_its_connection` and `test_an_interruption_just_after_the_commit_loses_no_item`.

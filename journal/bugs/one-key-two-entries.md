@@ -15,6 +15,10 @@ A trial also looked for the type's name in a backtrace. It found `Decimal` in a 
 so two builds of one program would have used different keys. Nothing else differs between `Price(Decimal)` and `Price(Version)`: each gives the
 serializer the outer type's name and one call of `serialize_str`.
 
+That was later checked. One program printed such a key's encoding, type name and `TypeId`, and was built twice, optimised and stripped, with its inner type named
+`Decimal` and then `Version`. The two executables were the same, byte for byte. So no library can merge the first one's keys and keep the second one's apart.
+The key's own `PartialEq` could tell, but a key need not have one.
+
 One `insertMany` of a time both with and without `.000` also made two entries, since each key looked only at what was stored before
 the batch. Each now finds the keys before it, and TypeScript looks for both spellings whichever it is given. Through the C ABI, a
 list of just one spelling was hashed with its mark (`a_key_with_one_spelling_is_that_spelling`).

@@ -10,6 +10,6 @@ doubt, and was applied. Its connection was given only the second item, in the pl
 **Fix.** A commit's operations all run in one place. Once one has run in the worker, so do the rest. To merge the lists was
 rejected, since any other connection would still have got the host's results in the wrong positions.
 
-**Cost.** Such a body runs at the speed of plain reads and writes. Another connection gets none of its results.
+**Cost.** Such a body runs at the speed of plain reads and writes. Its doubt [carries its results](close-loses-a-deferred-item.md).
 
 **Test.** `a_doubt_gives_every_result_in_order_whichever_variables_the_body_had_read`.

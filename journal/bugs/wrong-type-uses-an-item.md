@@ -23,6 +23,9 @@ since a decoder is any code of the program's. Two remedies were tried as Python 
 Each also breaks a program that follows the guide of 0.3, which says that the call commits and that the `Later` gives the item untyped.
 Under the first, such a program's queue is blocked. Under the second, it handles the item again and again.
 
+No third design exists. The decoder runs in the worker, either before the commit or after it, and those are the two remedies. Any design that leaves the
+item in its queue also contradicts that guide, and so breaks that program.
+
 **What it cost.** A queue with a bad item stays blocked until a handle with no type takes it.
 
 **The tests.** `values.rs`, `test_declared_types.py` and `cases/records.yaml`.

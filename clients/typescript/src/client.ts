@@ -182,7 +182,7 @@ export class Tessel {
 
   /**
    * As `resolve`, but gives `null` if the commit was not applied, and otherwise its `Later`s, in the
-   * order in which the body made them. Ask in the process that made the commit: any other may get none.
+   * order in which the body made them.
    */
   async resolveWithResults(id: string, options?: Options): Promise<Later<unknown>[] | null> {
     const results = await this.#ask<Results | null>(options, "resolve_with_results", id).catch(

@@ -45,9 +45,10 @@ def operations(asked: list[Any], got: list[Any]) -> list[list[Any]]:
 
 
 def one_result(record: Record) -> Iterator[tuple[str, str]]:
-    """A commit's own connection learns its results. Any other learns the same ones, or none."""
+    """A commit's own connection learns its results. So does any other, unless a host forgets."""
     for call in record.applied:
-        answers = [it["got"] for it in call.results if it["got"] or it["by_owner"]]
+        is_carried = call.outcome == "InDoubt" and "+" in call.end["doubt"]
+        answers = [it["got"] for it in call.results if it["got"] or it["by_owner"] or is_carried]
         if answers:
             record.examined["S23"] += 1
             record.examined["E12"] += call.outcome == "InDoubt"

@@ -16,6 +16,7 @@ mod large;
 mod late_decisions;
 mod locks;
 mod machines;
+mod old_copies;
 mod outages;
 mod slow_machines;
 mod spreading;

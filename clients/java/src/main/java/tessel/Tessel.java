@@ -302,8 +302,7 @@ public final class Tessel implements AutoCloseable {
 
   /**
    * As {@link #resolve}, but empty if the commit was not applied. Otherwise it has the results of
-   * the commit's {@link Later} operations, in the order in which the body made them. Ask in the
-   * process that made the commit: any other may get an empty list.
+   * the commit's {@link Later} operations, in the order in which the body made them.
    */
   public Optional<List<Result>> resolveWithResults(String id) {
     List<?> reply = resolving(List.class, "resolve_with_results", id);
