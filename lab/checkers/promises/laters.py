@@ -47,7 +47,7 @@ def operations(asked: list[Any], got: list[Any]) -> list[list[Any]]:
 def one_result(record: Record) -> Iterator[tuple[str, str]]:
     """A commit's own connection learns its results. So does any other, unless a host forgets."""
     for call in record.applied:
-        is_carried = call.outcome == "InDoubt" and "+" in call.end["doubt"]
+        is_carried = call.outcome == "InDoubt" and "+" in call.end.get("doubt", "")
         answers = [it["got"] for it in call.results if it["got"] or it["by_owner"] or is_carried]
         if answers:
             record.examined["S23"] += 1
