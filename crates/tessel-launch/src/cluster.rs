@@ -29,15 +29,21 @@ impl Cluster {
     /// Starts every node that is down, founds the cluster if it is new, and waits until it has
     /// settled. From then on it can lose a node.
     pub fn start(&mut self) -> Result<(), Error> {
+        self.start_stopped()?;
+        if !self.layout.founded {
+            self.found()?;
+        }
+        self.wait_until_settled(self.timeout).map(drop)
+    }
+
+    /// Starts every node that is down, and does not wait for them.
+    pub fn start_stopped(&mut self) -> Result<(), Error> {
         for node in &mut self.nodes {
             if node.exit_status().is_some() || node.pid().is_none() {
                 node.restart()?;
             }
         }
-        if !self.layout.founded {
-            self.found()?;
-        }
-        self.wait_until_settled(self.timeout).map(drop)
+        Ok(())
     }
 
     /// The nodes, in order: the first is node 1.
@@ -130,8 +136,14 @@ impl Cluster {
 
     /// Sends every node SIGKILL at once, and waits until they are gone.
     pub fn kill_all(&mut self) {
-        self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
-        self.nodes.iter_mut().for_each(Node::kill);
+        self.kill_where(|_| true);
+    }
+
+    /// As [`Self::kill_all`], for some of the nodes.
+    pub fn kill_where(&mut self, is_killed: impl Fn(NodeId) -> bool) {
+        let killed = Vec::from_iter(self.nodes.iter_mut().filter(|node| is_killed(node.id())));
+        killed.iter().for_each(|node| node.signal(Signal::KILL));
+        killed.into_iter().for_each(Node::kill);
     }
 
     /// The sum of [`Node::cpu_time`].

@@ -15,6 +15,9 @@ pub struct Common {
     /// Hosts in that cluster, which all get the same data [default: one for each node]
     #[arg(long, conflicts_with = "address")]
     pub hosts: Option<usize>,
+    /// Deal that cluster's nodes into this many zones, each node as a machine of its own
+    #[arg(long, conflicts_with = "address")]
+    pub zones: Option<usize>,
     /// Workers, on all machines together
     #[arg(long, default_value_t = 64)]
     pub workers: u32,
@@ -52,6 +55,9 @@ pub struct Common {
     /// [default: the system's temporary folder]
     #[arg(long, help_heading = "This machine")]
     pub dir: Option<PathBuf>,
+    /// Have the nodes listen on this port and those after it [default: any free ones]
+    #[arg(long, conflicts_with = "address", help_heading = "This machine")]
+    pub port: Option<u16>,
     /// Keep the nodes on these cores, such as 0-7
     #[arg(long, value_name = "CORES", conflicts_with = "address", help_heading = "This machine")]
     pub node_cores: Option<Cores>,
@@ -92,6 +98,8 @@ impl Common {
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(self.nodes > 0, "--nodes must be at least 1");
         ensure!(self.hosts.is_none_or(|it| it >= self.nodes), "--hosts must be at least --nodes");
+        let has_spare_zone = self.zones.is_none_or(|it| (3..=self.nodes).contains(&it));
+        ensure!(has_spare_zone, "--zones must be at least 3, and at most --nodes");
         ensure!(self.workers > 0, "--workers must be at least 1");
         ensure!(self.seconds > 0, "--seconds must be at least 1");
         ensure!(self.workers_per_process > 0, "--workers-per-process must be at least 1");

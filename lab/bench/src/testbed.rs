@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::{Micros, in_ms, now};
 use crate::layout::Layout;
@@ -24,6 +26,7 @@ use crate::report::{Event, Observer, Report};
 
 const SETTLING: Duration = Duration::from_secs(120);
 const SURVEYING: Duration = Duration::from_secs(10);
+const SURVEY_PAUSE: Duration = Duration::from_millis(200);
 const SEATING: Duration = Duration::from_secs(20);
 const PROBES: usize = 51;
 
@@ -76,6 +79,7 @@ pub struct Testbed {
 struct Local {
     cluster: Cluster,
     folder: TempDir,
+    zones: Option<usize>,
 }
 
 impl Testbed {
@@ -146,23 +150,38 @@ impl Testbed {
         self.local.as_ref().map(|local| size_of_folder(local.folder.path()))
     }
 
-    /// Kills the home of the first host, as `kill -9` does.
+    /// Kills the home of the first host, as `kill -9` does, and the rest of its zone.
     pub fn kill_busiest(&mut self) -> Result<NodeId> {
-        let node = self.busiest()?;
-        node.kill();
-        Ok(node.id())
+        let busiest = self.hosts[0].home.node;
+        let Local { cluster, zones, .. } = self.local()?;
+        let zone = |node: NodeId| node.0 as usize % zones.unwrap_or(usize::MAX);
+        cluster.kill_where(|node| zone(node) == zone(busiest));
+        Ok(busiest)
     }
 
     pub fn restart_busiest(&mut self) -> Result<NodeId> {
-        let node = self.busiest()?;
-        node.restart()?;
-        Ok(node.id())
+        self.local()?.cluster.start_stopped()?;
+        Ok(self.hosts[0].home.node)
+    }
+
+    /// Kills every node at once, and starts them again. The task that it returns finds when every host
+    /// is served again.
+    pub fn restart_all(&mut self) -> Result<AbortOnDropHandle<Range<Micros>>> {
+        let (began, cluster) = (now(), &mut self.local()?.cluster);
+        cluster.kill_all();
+        cluster.start_stopped()?;
+        let address = [cluster.node(0).address().to_owned()];
+        Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+            while !survey(&address).await.is_ok_and(|survey| survey.is_served()) {
+                sleep(SURVEY_PAUSE).await;
+            }
+            began..now()
+        })))
     }
 
     /// Kills the `nth` node, as `kill -9` does, and starts it again.
     pub fn kill_and_restart(&mut self, nth: usize) -> Result<()> {
-        let local = self.local.as_mut().context("a run can only kill a node that it started")?;
-        let node = local.cluster.node_mut(nth);
+        let node = self.local()?.cluster.node_mut(nth);
         node.kill();
         Ok(node.restart()?)
     }
@@ -173,9 +192,8 @@ impl Testbed {
         Ok(local.cluster.start_joiner(&[]).map(drop)?)
     }
 
-    fn busiest(&mut self) -> Result<&mut tessel_launch::Node> {
-        let local = self.local.as_mut().context("a run can only kill a node that it started")?;
-        Ok(local.cluster.node_mut(self.hosts[0].home.node.0 as usize - 1))
+    fn local(&mut self) -> Result<&mut Local> {
+        self.local.as_mut().context("a run can only kill a node that it started")
     }
 
     /// Starts a report with what was run, and where.
@@ -201,12 +219,15 @@ impl Testbed {
 
 impl Local {
     fn start(common: &Common, network: Option<Network>, layout: Option<Layout>) -> Result<Self> {
+        // The claim on each node's port takes a socket.
+        crate::pool::raise_file_limit()?;
         let folder =
             tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
         let mut plan = Plan::new(tessel_launch::server_program()?, folder.path(), common.nodes);
         plan.cpus = common.node_cores.clone().unwrap_or_default().0;
         plan.one_cpu_each = common.one_core_each;
         plan.hosts = common.hosts;
+        plan.first_port = common.port;
         plan.pages = common.page;
         let runtime = Handle::current();
         let listen = |_| runtime.block_on(TcpListener::bind("127.0.0.1:0"));
@@ -223,9 +244,13 @@ impl Local {
         for (node, core) in layout.iter().flat_map(|layout| &layout.loops).enumerate() {
             cluster.node_mut(node).add_flags(&["--core", &core.to_string()]);
         }
+        for (node, zones) in (0..common.nodes).filter_map(|node| Some((node, common.zones?))) {
+            let (machine, zone) = (format!("machine-{node}"), format!("zone-{}", node % zones));
+            cluster.node_mut(node).add_flags(&["--machine", &machine, "--zone", &zone]);
+        }
         cluster.start()?;
         cluster.wait_until_settled(SETTLING)?;
-        Ok(Self { cluster, folder })
+        Ok(Self { cluster, folder, zones: common.zones })
     }
 }
 
@@ -240,7 +265,7 @@ async fn wait_until_settled(addresses: &[String]) -> Result<()> {
     let began = Instant::now();
     while !survey(addresses).await?.is_settled() {
         ensure!(began.elapsed() < SETTLING, "the cluster is not well; `tessel status` says why");
-        sleep(Duration::from_millis(200)).await;
+        sleep(SURVEY_PAUSE).await;
     }
     Ok(())
 }

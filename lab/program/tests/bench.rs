@@ -209,6 +209,13 @@ fn dispatch_across_a_kill_and_a_restart() {
     assert!(passes_alone(flags, FAILOVER)["lead_changes"].as_u64() > Some(0));
 }
 
+#[test]
+fn dispatch_across_the_loss_of_a_zone_and_a_restart_of_every_node() {
+    let flags =
+        "dispatch --bins 5000 --rate 300 --seconds 6 --zones 3 --kill-at 0.5 --restart-all-at 2";
+    passes_alone(flags, "downtime_ms workers_start_ms");
+}
+
 const BURST: &str = "--bins 5000 --rate 100 --seconds 4 --burst 4,1,2 --bystanders 2";
 const UNDER_BURST: &str =
     "p99_before_burst_ms light_p99_ms packets_per_commit lead_changes drained_after_s";

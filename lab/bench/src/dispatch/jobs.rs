@@ -267,6 +267,16 @@ impl Jobs {
         rushed.map(|life| if life.claims > 0 { life.claim.ended } else { now } - life.due).collect()
     }
 
+    /// Splits each park that overlaps `downtime`, since no wakeup is promised while its host cannot serve.
+    pub fn leave_out_of_parks(&mut self, downtime: &Range<Micros>) {
+        let overlaps = |park: &mut Park| park.since < downtime.end && downtime.start < park.until;
+        for park in Vec::from_iter(self.parks.extract_if(.., overlaps)) {
+            let parts =
+                [Park { until: downtime.start, ..park }, Park { since: downtime.end, ..park }];
+            self.parks.extend(parts.into_iter().filter(|part| part.since < part.until));
+        }
+    }
+
     /// Finds the parks that were woken late. Only time in which a job was certainly queued counts.
     /// A claim that stood until its job came has no rerun, so that job counts until the claim returns.
     pub fn late_wakes(&self, clock_error: Micros) -> Vec<LateWake> {
@@ -501,6 +511,21 @@ mod tests {
         assert!(!passes(&[Operation::Submit(JOB, RUSH)], 4, 0));
         assert!(passes(&[SUBMIT, CLAIM], 4, 0), "the job is in another's queue");
         assert!(passes(&[SUBMIT, CLAIM], 3, SECOND + 1), "another took the job in time");
+    }
+
+    #[test]
+    fn downtime_excuses_only_its_own_part_of_a_park() {
+        let passes = |downtime: Range<Micros>| {
+            let mut jobs = after(&[SUBMIT]);
+            let until = 9 * SECOND;
+            jobs.enter_park(Park { worker: 0, queue: QUEUE, since: 0, until, without_core: None });
+            jobs.leave_out_of_parks(&downtime);
+            jobs.late_wakes(0).is_empty()
+        };
+        assert!(passes(SECOND..8 * SECOND));
+        assert!(
+            !passes(SECOND + 1..8 * SECOND) && !passes(SECOND..8 * SECOND - 1) && !passes(0..0)
+        );
     }
 
     #[test]

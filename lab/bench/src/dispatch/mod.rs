@@ -53,9 +53,11 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
         "--deaths needs --leases or --real, and cannot be used with --burst, --flood, --grow or --workers-per-process"
     );
     let options = &with_hosts_to_grow(options)?;
-    let Options { kill_at, restart_at, burst, ref common, .. } = *options;
+    let Options { kill_at, restart_at, restart_all_at, burst, ref common, .. } = *options;
+    let seconds = f64::from(common.seconds);
+    let is_within = restart_all_at.is_none_or(|at| (0.0..seconds).contains(&at));
+    ensure!(is_within, "--restart-all-at must be within --seconds");
     if let Some(kill_at) = kill_at {
-        let seconds = f64::from(common.seconds);
         ensure!(common.nodes >= 3, "--kill-at needs 3 nodes, for a host to have followers");
         ensure!((0.0..seconds).contains(&kill_at), "--kill-at must be within --seconds");
         let is_in_order = restart_at.is_none_or(|at| kill_at < at && at < seconds);
@@ -64,16 +66,14 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let leaves_time = burst.is_none_or(|burst| burst.until < common.seconds);
     ensure!(leaves_time, "--burst must end before --seconds do, to leave time for the recovery");
     let mut dispatch = Dispatch::start(options, observer).await?;
-    let load = Load { kill_at, restart_at, burst, resizes: &options.grow, ..Load::of(common) };
+    let resizes = &options.grow;
+    let load = Load { kill_at, restart_at, restart_all_at, burst, resizes, ..Load::of(common) };
     let stock_taker =
         options.stock_take.then(|| StockTaker::start(&dispatch.harness.testbed, &dispatch.bins));
     let tally = dispatch.harness.round(load).await?;
+    let has_faults = kill_at.or(restart_all_at).is_some() || !resizes.is_empty();
     let stock_takes = match stock_taker {
-        Some(taker) => Some(
-            taker
-                .finish(START * options.bins as i64, kill_at.is_some() || !options.grow.is_empty())
-                .await?,
-        ),
+        Some(taker) => Some(taker.finish(START * options.bins as i64, has_faults).await?),
         None => None,
     };
     let mut report = dispatch.finish("dispatch", &tally, common.rate).await?;
@@ -204,6 +204,11 @@ impl<'a> Dispatch<'a> {
 
         harness.stage("reading every bin back");
         let clock_error = harness.clock_error();
+        let downtime = harness.take_downtime().unwrap_or_default();
+        if !downtime.is_empty() {
+            report.set("downtime_ms", in_ms(downtime.end - downtime.start));
+        }
+        harness.ledger.jobs.leave_out_of_parks(&downtime);
         let late = harness.ledger.jobs.late_wakes(clock_error);
         late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
         let own_queues = Vec::from_iter(

@@ -52,18 +52,25 @@ pub struct Options {
     /// With --leases, how many workers in 1,000 are killed each second
     #[arg(long, default_value_t = 1, value_name = "N")]
     pub deaths: u32,
+    /// Have each worker hold only its own host's variables, and rely on the controller to keep the
+    /// rest. Workers of a large cluster then start much sooner
+    #[arg(long)]
+    pub borrow: bool,
     /// Add a client that sums all the bins from one snapshot, again and again
     #[arg(long)]
     pub stock_take: bool,
     /// Add a client that follows the feed of every change, and saves its position
     #[arg(long)]
     pub feed: bool,
-    /// Kill the busiest node this far into the measured time
+    /// Kill the busiest node this far into the measured time. With --zones, kill its whole zone
     #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
     pub kill_at: Option<f64>,
-    /// Start the killed node again this far into the measured time
+    /// Start the killed nodes again this far into the measured time
     #[arg(long, value_name = "SECONDS", requires = "kill_at")]
     pub restart_at: Option<f64>,
+    /// Kill every node at once this far into the measured time, and start them all again
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["address", "grow"])]
+    pub restart_all_at: Option<f64>,
     /// Multiply the rate by FACTOR between these two whole seconds of the measured time
     #[arg(long, value_name = "FACTOR,FROM,UNTIL", requires = "rate")]
     pub burst: Option<Burst>,

@@ -7,8 +7,8 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel::{
-    Abort, Attempt, Claim, HostId, JobCursor, JobState, Kind, Lease, TBag, TCounter, TQueue, TVar,
-    TWorkQueue, Tessel, Tx,
+    Abort, AnyHandle, Attempt, Claim, HostId, JobCursor, JobState, Kind, Lease, TBag, TCounter,
+    TQueue, TVar, TWorkQueue, Tessel, Tx,
 };
 use tessel_wire::jobs::PAGE_JOBS;
 
@@ -147,9 +147,11 @@ impl Queue {
         (self.id(), self.room().map(|room| room.id().to_string()))
     }
 
-    pub fn open(tessel: &Tessel, (id, room): &(String, Option<String>)) -> Result<Self> {
-        let adopt = |id: &String| anyhow::Ok(tessel::binding::adopt(tessel, id.parse()?));
-        let (handle, room) = (adopt(id)?, room.as_ref().map(adopt).transpose()?);
+    pub fn open(
+        (id, room): &(String, Option<String>),
+        handle_of: impl Fn(&String) -> Result<AnyHandle>,
+    ) -> Result<Self> {
+        let (handle, room) = (handle_of(id)?, room.as_ref().map(handle_of).transpose()?);
         Ok(match handle.kind() {
             Kind::Bag => Self::Bag(handle.cast()?),
             Kind::WorkQueue => Self::Leased(handle.cast()?, room.map(|it| it.cast()).transpose()?),

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use tessel::{Id, binding};
 
 use super::bodies::Warehouse;
 use super::classic::Classic;
@@ -26,6 +27,7 @@ pub struct Work {
     queues: Vec<Vec<(String, Option<String>)>>,
     setting: Option<String>,
     has_orders: bool,
+    borrows: bool,
 }
 
 impl Work {
@@ -47,16 +49,24 @@ impl Work {
             queues: queues.iter().map(|queues| queues.iter().map(Queue::ids).collect()).collect(),
             setting: setting.map(Setting::id),
             has_orders: options.real,
+            borrows: options.borrow,
         }
     }
 
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
         let tessel = &worker.tessel;
-        let open = |all: &Vec<_>| all.iter().map(|ids| Queue::open(tessel, ids)).collect();
         let own = queue_of(worker.configuration(), worker.number);
-        let host = self.queues[usize::from(own.host)][0].0.parse::<tessel::Id>()?.variable().host;
+        let host = self.queues[usize::from(own.host)][0].0.parse::<Id>()?.variable().host;
+        let cluster = tessel.cluster();
+        let handle = |id: &String| {
+            let id: Id = id.parse()?;
+            let is_held = id.host() == host || !self.borrows;
+            Ok(if is_held { binding::adopt(tessel, id) } else { binding::handle(cluster, id) })
+        };
+        let open = |all: &Vec<_>| all.iter().map(|ids| Queue::open(ids, handle)).collect();
+        let bins = self.bins.iter().map(handle).collect::<Result<Vec<_>>>()?;
         let warehouse = Warehouse {
-            bins: Bins::open(tessel, &self.bins)?.asking_first(self.ask_first),
+            bins: Bins::of(&bins)?.asking_first(self.ask_first),
             queues: self.queues.iter().map(open).collect::<Result<_>>()?,
             own,
             hand: tessel.on(host).var(None).await?,

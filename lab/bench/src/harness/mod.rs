@@ -9,8 +9,12 @@ mod outage;
 mod tally;
 mod usage;
 
+use std::ops::Range;
+
 use anyhow::{Result, bail, ensure};
+use futures_util::FutureExt;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::latency::Latency;
 use self::leads::Leads;
@@ -47,6 +51,7 @@ pub struct Load<'a> {
     /// In seconds from the end of the warm-up.
     pub kill_at: Option<f64>,
     pub restart_at: Option<f64>,
+    pub restart_all_at: Option<f64>,
     pub burst: Option<Burst>,
     pub resizes: &'a [Resize],
 }
@@ -68,6 +73,7 @@ enum TimedAction {
     Show(usize),
     Kill,
     Restart,
+    RestartAll,
     Resize(Resize),
     /// Looks for hosts that have moved.
     Follow,
@@ -88,6 +94,10 @@ pub struct Harness<'a, L> {
     tally: Tally,
     meter: Meter,
     outage: Outage,
+    /// Ends once every host is served again, after all the nodes were restarted.
+    mass_restart: Option<AbortOnDropHandle<Range<Micros>>>,
+    /// How long it took for every worker to start and be ready.
+    starting: Micros,
     leads: Leads,
     /// Why the workers' records are incomplete, if they did not all stop when told to.
     unstopped: Option<String>,
@@ -125,6 +135,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
             tally,
             meter,
             outage,
+            mass_restart: None,
+            starting: 0,
             leads: Leads::default(),
             unstopped: None,
             is_stopping: false,
@@ -137,6 +149,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         };
         let all_ready = this.listen(now() + STARTING, |this| this.ready == this.clients()).await?;
         ensure!(all_ready, "only {} of the workers connected", this.ready);
+        this.starting = now() - this.pool.began;
         Ok(this)
     }
 
@@ -214,6 +227,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         timed_actions.extend(load.kill_at.map(|seconds| (moment(seconds), TimedAction::Kill)));
         timed_actions
             .extend(load.restart_at.map(|seconds| (moment(seconds), TimedAction::Restart)));
+        timed_actions.extend(load.restart_all_at.map(|at| (moment(at), TimedAction::RestartAll)));
         let resize = |&it: &Resize| (moment(it.at.into()), TimedAction::Resize(it));
         timed_actions.extend(load.resizes.iter().map(resize));
         let quarters = load.resizes.first().into_iter().flat_map(|it| 4 * it.at..4 * load.seconds);
@@ -230,6 +244,10 @@ impl<'a, L: Ledger> Harness<'a, L> {
                 Event::Killed(self.testbed.kill_busiest()?)
             }
             TimedAction::Restart => Event::Restarted(self.testbed.restart_busiest()?),
+            TimedAction::RestartAll => {
+                self.mass_restart = Some(self.testbed.restart_all()?);
+                Event::Stage("every node has been killed and started again".into())
+            }
             TimedAction::Resize(resize) => {
                 self.growth.resize(resize, &mut self.testbed).await?;
                 Event::Stage(format!("changing to {} nodes", resize.nodes))
@@ -341,6 +359,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
         now() - self.tally.window.start
     }
 
+    /// The time from when all the nodes were killed until every host was served again, if it has been.
+    pub fn take_downtime(&mut self) -> Option<Range<Micros>> {
+        self.mass_restart.take()?.now_or_never()?.ok()
+    }
+
     /// The machine that `worker` runs on.
     pub fn place_of(&self, worker: u32) -> usize {
         self.pool.place_of(worker)
@@ -361,6 +384,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     pub fn report(&self, scenario: &str, tally: &Tally) -> Result<Report> {
         let mut report = self.testbed.describe(scenario, self.common)?;
         report.set("forked", !self.common.unrelated);
+        report.set("workers_start_ms", in_ms(self.starting));
         if self.common.machines > 1 {
             report.set("round_trip_ms", in_ms(median(self.round_trips.clone())));
         }

@@ -26,7 +26,7 @@ use self::local::LocalPool;
 pub use self::local::raise_file_limit;
 use self::relay::Places;
 pub use self::relay::{relay, relay_period};
-use crate::clock::Micros;
+use crate::clock::{Micros, now};
 use crate::options::Common;
 use crate::plan::{Configuration, EncodedWork, Order, Plan};
 use crate::record::{Record, WAITING_BATCHES};
@@ -37,6 +37,8 @@ pub struct Pool {
     pub configuration: Configuration,
     /// How long each bare commit took before the workers started. There are none on one machine.
     pub bare_commits: Vec<Micros>,
+    /// When the first worker was started.
+    pub began: Micros,
     local_pool: LocalPool,
     places: Places,
     records: mpsc::Receiver<Vec<Record>>,
@@ -78,11 +80,12 @@ impl Pool {
         let plan = Plan { work, seed: testbed.seed, configuration };
 
         observer(Event::Stage(format!("starting {} workers", common.workers)));
+        let began = now();
         places.assign(&plan, own.len()).await?;
         let local_pool =
             LocalPool::start(common, &plan, &own, 0, testbed.layout.as_ref(), &sender).await?;
         let (configuration, sender) = (plan.configuration, sender.downgrade());
-        Ok(Self { configuration, bare_commits, local_pool, places, records, sender })
+        Ok(Self { configuration, bare_commits, began, local_pool, places, records, sender })
     }
 
     /// Sends each host's workers to the node at its place in `seats`.

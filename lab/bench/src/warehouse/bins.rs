@@ -50,7 +50,10 @@ impl Bins {
 
     pub fn open(tessel: &Tessel, ids: &[String]) -> Result<Self> {
         let open = |id: &String| Ok(tessel::binding::adopt(tessel, id.parse()?));
-        let arrays: Vec<AnyHandle> = ids.iter().map(open).collect::<Result<_>>()?;
+        Self::of(&ids.iter().map(open).collect::<Result<Vec<_>>>()?)
+    }
+
+    pub fn of(arrays: &[AnyHandle]) -> Result<Self> {
         Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
             Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
         } else if arrays.iter().all(|map| matches!(map.kind(), Kind::Map | Kind::RecordMap)) {

@@ -51,12 +51,12 @@ impl Stock {
     pub async fn check(self, testbed: &Testbed, bins: &Bins) -> Result<Check> {
         let this = Arc::new(self);
         let audit = |(index, host): (HostIndex, &Host)| {
-            let (this, ids) = (this.clone(), bins.ids());
+            let (this, bins) = (this.clone(), bins.clone());
             let addresses = [&host.home, &testbed.hosts[testbed.hosts.len() - 1].home];
             let addresses = addresses.map(|endpoint| endpoint.address.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let tessel = Tessel::connect(addresses).await?;
-                this.audit(&tessel, &Bins::open(&tessel, &ids)?, index).await
+                this.audit(&tessel, &bins, index).await
             }))
         };
         let audits = stream::iter((0..).zip(&testbed.hosts)).map(audit).buffered(HOSTS_AT_ONCE);
