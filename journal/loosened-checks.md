@@ -60,4 +60,4 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `3d6b3e98` | The switch that broke whole copying of records is gone, and one that expires undecided copies takes its place. | **As strict,** but no test now shows that whole copying is needed. |
 | `8b13e8d9`, `f558dfd4`, `28bcd920` | The outside check accepts a loss only when it is due, and `FeedLost` only with its cause. | **Stricter,** with one gap: an order to override excuses later losses even if it was refused. |
 | `3446deec`, read again | Interrupted calls gained closes and saves. | **As strict, with two gaps.** No test of a save asserts that a doubt was reached. The Rust test of a narrow counter has a struct in place of its map. The number of calls has since been raised, so that each way is tried as often as before. |
-| the table of failures | The two pairs of a crashing node, with a spare, and a power cut became an expected failure. | **Narrower.** It is [an open bug](bugs/power-cut-forgets-crashes.md). This row is by the author of the change. |
+| the table of failures | The two pairs of a crashing node, with a spare, and a power cut became an expected failure. | **Narrower.** [The bug](bugs/power-cut-forgets-crashes.md) has since been fixed, and both pairs are back. This row is by the author of the change. |

@@ -401,7 +401,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A node with a full disk or a slow link could not be drained](drain-waits-for-a-laggard.md).
 - [A node that was killed for memory got its replicas back again and again](crashing-node-gets-its-replicas-back.md).
 - [A pair took 45 seconds to replace its dead member](pair-does-not-report-its-dead.md).
-- [A node that keeps crashing gets replicas again after a power cut](power-cut-forgets-crashes.md). **Open.**
+- [A node that keeps crashing gets replicas again after a power cut](power-cut-forgets-crashes.md).
 - [New hosts and replicas were placed on nodes that could not take them](new-host-on-a-stopped-node.md).
 - [Two seconds without file descriptors ended a program's node](lack-of-descriptors-ends-a-node.md).
 - [Four pieces of code disagreed with what they use](four-wrong-assumptions.md).

@@ -7,7 +7,13 @@
 **Cause.** Restarts and reports are kept only in memory. After a power cut nobody knows of the crashes, so the node gets its replicas back. It then restarts, and
 rightly waits for the frozen one.
 
-**Fix.** None yet. A first answer made the test wait for the second repair. A second reader judged that looser, and the system at fault, so it was undone.
-One fix would be for a controller that has run for less than `SHORT_RUN` to treat every absent node as on probation. That changes the course of many seeds, and has not been tried.
+**Fix.** A controller gives replicas to a node that has been replaced only if it knows that node's recent history. It must have taken the node out of
+service itself, or have seen it stop cleanly, or have seen one run of it last for 10 s (`node/src/suspects.rs`). That holds even if a second failure
+leaves no other spare.
 
-**Test.** `test_a_node_that_keeps_crashing_stays_out_after_a_power_cut` is an expected failure. It is not strict, since the node must answer within its one second of life.
+**Wrong guesses.** A first answer made the test wait for the second repair. A second reader judged that looser, and it was undone. Making every replaced node
+wait for 10 s was tried too. A node that crashes only when it has replicas then never has a short run, so it is never found out.
+
+**Cost.** After the directory's leader has changed, a replaced node that returns may wait 10 s longer for its replicas, even if it is the only spare.
+
+**Test.** `it_stays_out_though_all_the_others_lose_power` in `lab/sim/tests/repairs.rs`. The table of failures has both pairs again.

@@ -336,7 +336,6 @@ def lose_most_disks(trial):
 
 PASSING = [crash, lose_power, stop_for_a_while, freeze, nearly_fill, fill, hang]
 PASSING += [lose_power_with_a_silent_peer, lose_a_disk, lose_most_disks]
-POWER_CUTS = [lose_power, lose_power_with_a_silent_peer]
 ANYWHERE = [nothing, stopped, dead, frozen, crashing, nearly_full, full, hung]
 LASTING = {
     TWO: [nothing, second_machine_dead],
@@ -362,8 +361,6 @@ def later_suffer_each(trial, lasting):
     if (trial.shape, lasting) != (THREE, crashing):
         trial.does_without_the_failed()
     for failure in PASSING:
-        if (trial.shape, lasting) == (SPARE, crashing) and failure in POWER_CUTS:
-            continue  # These two pairs are a known issue, and have the expected failure below.
         # An override cannot skip a node that is running.
         if (trial.shape, lasting, failure) != (FIVE, hung, lose_most_disks):
             trial.settles()
@@ -400,21 +397,3 @@ def test_each_failure_and_each_pair_costs_what_the_table_says(tmp_path_factory):
         if outcome.exception()
     ]
     assert not failed, "\n".join(failed)
-
-
-@needs_small_disks
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="a known issue, and a race")
-def test_a_node_that_keeps_crashing_stays_out_after_a_power_cut(tmp_path):
-    def watch_after_a_power_cut(trial, _lasting):
-        trial.does_without_the_failed()
-        for power_cut in POWER_CUTS:
-            trial.settles()
-            trial.suffers(power_cut)
-            deadline = time.monotonic() + NOTICE
-            while time.monotonic() < deadline:
-                hosts = trial.cluster.says("hosts", seconds=1) or []
-                if any(4 in (host["voters"] or []) for host in hosts):
-                    pytest.fail("it votes again, so one more failure would stop a host")
-                time.sleep(0.2)
-
-    run_trial(tmp_path, SPARE, crashing, watch_after_a_power_cut)

@@ -97,6 +97,32 @@ fn a_node_that_keeps_crashing_is_replaced_once_and_gets_its_host_back_when_it_st
     });
 }
 
+/// The others forget its crashes. Node 1 must stay out even when a second failure leaves no other spare.
+#[test]
+fn it_stays_out_though_all_the_others_lose_power() {
+    for (life_ms, second_failure) in [(1000, None), (8000, None), (8000, Some(Fault::Pause(TWO)))] {
+        tell(|world| {
+            let crash = |world: &mut World| {
+                world.inflict(Fault::Kill(ONE));
+                world.inflict_after(ms(100), Fault::Restart(ONE, Comeback::Intact));
+                world.run_for(ms(life_ms));
+            };
+            (0..15).for_each(|_| crash(world));
+            for node in [TWO, THREE, NodeId(4)] {
+                world.inflict(Fault::Kill(node));
+                world.inflict(Fault::Restart(node, Comeback::Intact));
+            }
+            second_failure.iter().for_each(|fault| world.inflict_after(ms(2000), fault.clone()));
+            for _ in 0..15 {
+                crash(world);
+                assert!(world.map().absent.contains(&ONE), "it is back in service");
+            }
+            world.inflict(Fault::Resume(TWO));
+            world.run_until("its host to go home", |world| world.leader(A.host()) == Some(ONE))
+        });
+    }
+}
+
 /// Restarts node 1 in each of these seconds in which it has a replica, and returns those.
 fn crash_with_replicas(world: &mut World, seconds: u32) -> Vec<u32> {
     let mut crashes = Vec::new();

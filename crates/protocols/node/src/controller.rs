@@ -74,17 +74,16 @@ pub struct PlacementController {
 
 impl PlacementController {
     /// Takes in an answer to a roll call.
-    pub fn hear(
-        &mut self,
-        from: NodeId,
-        saved_epoch: u64,
-        arrivals: Vec<(HostId, Configuration)>,
-        map: &ClusterMap,
-    ) {
+    pub fn hear(&mut self, from: NodeId, saved_epoch: u64, arrivals: Vec<(HostId, Configuration)>) {
         self.saved_epochs.insert(from, saved_epoch);
         self.missed.remove(&from);
-        self.returned.extend(map.absent.get(&from));
         self.arrivals.extend(arrivals);
+    }
+
+    /// Notes that an absent node has answered, and may be taken back into service.
+    pub fn note_return(&mut self, node: NodeId, now: Time) {
+        self.returned.insert(node);
+        self.notify(now);
     }
 
     /// Takes in what a node says of its load, or of new hosts.
@@ -283,7 +282,7 @@ fn a_controller_that_is_cut_off_from_most_of_a_huge_cluster_finds_no_one_absent(
     for roll in 0..2 * MISSED_CALLS {
         let called =
             controller.call_roll(&map, &reports, Time(0) + timing::ROLL_CALL_INTERVAL * roll);
-        called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, 0, Vec::new(), &map));
+        called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, 0, Vec::new()));
         assert_eq!(controller.absent(&map, &reports, Time(0)).len(), 0, "after {roll} calls");
     }
 }

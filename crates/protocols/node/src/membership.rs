@@ -62,12 +62,16 @@ impl Node {
         }
         let (arrivals, away, map) = (self.arrivals(), self.away(now), self.gateway.map());
         let controller = self.controller.get_or_insert_default();
-        controller.hear(self.id, self.saved_epoch, arrivals, map);
+        controller.hear(self.id, self.saved_epoch, arrivals);
+        if map.absent.contains(&self.id) {
+            controller.note_return(self.id, now);
+        }
         // The directory's commits wait for no second machine, so it may have lost maps that nodes have.
         let is_lost = self.directory_epoch < map.epoch;
         let next = controller
             .review(map, &self.reports, &away, now)
             .or_else(|| is_lost.then(|| ClusterMap::clone(map)));
+        self.suspects.trusted.extend(next.iter().flat_map(|it| it.absent.difference(&map.absent)));
         for node in controller
             .call_roll(map, &self.reports, now)
             .into_iter()
@@ -136,10 +140,12 @@ impl Node {
     ) {
         self.compare_epochs(from, saved_epoch);
         self.clear_of_suspicion(from, now);
+        let (is_trusted, map) = (self.suspects.weigh_answer(from, now), self.gateway.map());
         if let Some(controller) = &mut self.controller {
-            controller.hear(from, saved_epoch, arrivals, self.gateway.map());
-            if self.gateway.map().absent.contains(&from) {
-                controller.notify(now);
+            controller.hear(from, saved_epoch, arrivals);
+            if map.absent.contains(&from) && (is_trusted || map.replicas_on(from).next().is_some())
+            {
+                controller.note_return(from, now);
             }
         }
     }

@@ -14,6 +14,10 @@
 //! The directory's replicas each call a node that is reported as silent, and refute the report if it
 //! answers. A host has only two voters during a repair, which is worse than one broken link.
 //!
+//! A node forgets the others' crashes when it restarts. So it **trusts** another only if it took that one out of service
+//! itself, or has seen it stop cleanly or stay up for [`timing::SHORT_RUN`]. Further crashes end that. A node that has
+//! been replaced gets no replica until the controller's node trusts it.
+//!
 //! Reports go to all the directory's replicas, so a new controller has them at once. They only bring
 //! moves forward, and no safety rule rests on them.
 
@@ -54,6 +58,9 @@ pub struct Suspects {
     /// When each node said that it was stopping, unless it has started since.
     stops: BTreeMap<NodeId, Time>,
     restarts: BTreeMap<NodeId, Restarts>,
+    pub trusted: BTreeSet<NodeId>,
+    /// When the latest run of each node was first heard of.
+    first_heard: BTreeMap<NodeId, Time>,
     /// The neighbours that could be replaced, and have not answered this node's word that it is stopping.
     unanswered: BTreeSet<NodeId>,
     /// The nodes whose disks are stuck, as the replicas here were last told.
@@ -67,10 +74,22 @@ pub struct Suspects {
 impl Suspects {
     pub fn note_restart(&mut self, node: NodeId, now: Time) {
         let earlier = self.restarts.remove(&node).filter(|it| it.may_go_on(now));
+        self.first_heard.insert(node, now);
         if self.stops.remove(&node).is_none() {
             let count = earlier.map_or(1, |it| it.count + 1);
             self.restarts.insert(node, Restarts { count, last: now, has_died: false });
+            if count >= RESTARTS {
+                self.trusted.remove(&node);
+            }
         }
+    }
+
+    /// Notes that `node` has answered a call, and returns whether it is trusted.
+    pub fn weigh_answer(&mut self, node: NodeId, now: Time) -> bool {
+        if *self.first_heard.entry(node).or_insert(now) + timing::SHORT_RUN <= now {
+            self.trusted.insert(node);
+        }
+        self.trusted.contains(&node)
     }
 
     pub fn note_death(&mut self, node: NodeId) {
@@ -79,6 +98,7 @@ impl Suspects {
 
     pub fn note_stop(&mut self, node: NodeId, now: Time) {
         self.stops.insert(node, now);
+        self.trusted.insert(node);
         self.note_answer(node);
     }
 
