@@ -46,6 +46,7 @@ pub mod jobs;
 pub mod limits;
 pub mod log;
 mod map;
+mod map_change;
 #[cfg(next_format)]
 pub mod next;
 pub mod peer;
@@ -70,6 +71,7 @@ pub use freeze::Freeze;
 pub use hosting::{Hosting, Numbers};
 pub use ids::*;
 pub use map::*;
+pub use map_change::MapChange;
 pub use predecessor::{Predecessor, PredecessorId, Predecessors, RunState, Seat, Trail};
 pub use replication::Replication;
 pub use role::Role;

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessel_sim::Step::{AwaitChange, Read, Set};
-use tessel_sim::{Fault, Order, World, ms};
+use tessel_sim::{Comeback, Fault, Order, World, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{HostId, NodeId, Standing, VarId};
 
@@ -39,6 +39,10 @@ impl Traffic {
 
 fn is_roll_call(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::RollCall)
+}
+
+fn is_whole_map(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Map(_))
 }
 
 #[test]
@@ -85,12 +89,31 @@ fn only_a_few_nodes_are_asked_to_relay_to_a_dead_one() {
 #[test]
 fn a_new_map_reaches_everyone_and_no_node_sends_it_to_all() {
     let mut world = World::ready(NODES, 0, 1).unwrap();
-    let maps = Traffic::count(&mut world, |message| matches!(message, PeerMessage::Map(_)));
+    let whole = Traffic::count(&mut world, is_whole_map);
+    let maps = Traffic::count(&mut world, |message| matches!(message, PeerMessage::MapChange(_)));
     world.inflict(Fault::Order(Order::Stand(NodeId(100), Standing::Drained)));
     world.run_for(ms(50));
     assert_eq!(world.map().epoch, 2);
     assert!(world.nodes().into_iter().all(|id| world.node(id).unwrap().map().epoch == 2));
     assert!(maps.most() <= 20, "one node handled {} maps", maps.most());
+    assert_eq!(whole.most(), 0);
+}
+
+#[test]
+fn a_large_cluster_repairs_the_loss_of_many_nodes_and_seldom_sends_its_map_whole() {
+    let mut world = World::ready(90, 0, 1).unwrap();
+    let whole = Traffic::count(&mut world, is_whole_map);
+    let lost = Vec::from_iter((6..90).step_by(6).map(NodeId));
+    lost.iter().for_each(|&node| world.inflict(Fault::PowerOff(node)));
+    world.run_for(ms(15_000));
+    assert!(world.map().absent.iter().eq(&lost) && world.map().moves.is_empty());
+    lost.iter().for_each(|&node| world.inflict(Fault::Restart(node, Comeback::Intact)));
+    world.run_for(ms(30_000));
+    let map = world.map();
+    assert!(map.absent.is_empty() && map.moves.is_empty());
+    assert!(world.nodes().into_iter().all(|id| world.node(id).unwrap().map().epoch == map.epoch));
+    let sent = whole.0.borrow().values().sum::<usize>() / 2;
+    assert!(sent <= 3 * lost.len(), "{sent} whole maps");
 }
 
 #[test]

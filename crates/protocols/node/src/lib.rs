@@ -10,6 +10,7 @@ mod controller;
 mod delays;
 mod detours;
 mod fencing;
+mod gossip;
 mod inquiries;
 mod intake;
 mod lineage;
@@ -53,6 +54,7 @@ use self::controller::PlacementController;
 use self::delays::DelayMeter;
 use self::detours::Detours;
 pub use self::fencing::Fence;
+use self::gossip::CatchUp;
 use self::inquiries::Inquiries;
 use self::intake::Intake;
 pub use self::lineage::{Origin, confirmed_claim};
@@ -98,6 +100,7 @@ pub struct Node {
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
     controller: Option<PlacementController>,
+    catch_up: CatchUp,
     reports: Reports,
     suspects: Suspects,
     disk_watch: DiskWatch,
@@ -168,6 +171,7 @@ impl Node {
             snapshots: Snapshots::new(seed),
             discarding: BTreeSet::new(),
             controller: None,
+            catch_up: CatchUp::default(),
             reports: Reports::default(),
             suspects: Suspects::default(),
             disk_watch: DiskWatch::default(),
@@ -282,6 +286,7 @@ impl Node {
         self.measure_load(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
+        self.ask_for_map(now);
         self.poll_retirement(now);
         self.replicas.each_awake(|hosted| hosted.recount(now));
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
@@ -331,6 +336,7 @@ impl Node {
             self.controller_timer(),
             self.report_timer(),
             self.intake.next_timer(),
+            self.catch_up.next_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
         ];
@@ -465,6 +471,8 @@ impl Node {
             }
             PeerMessage::Placement(message) => self.handle_placement(from, message, now),
             PeerMessage::Map(map) => self.adopt(map, now),
+            PeerMessage::MapChange(change) => self.handle_map_change(from, &change, now),
+            PeerMessage::NewerMap(epoch) => self.catch_up.note_offer(from, epoch, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Timing(timing) => {
                 if let Some(delay) = self.detector.handle(from, timing, now) {

@@ -3,14 +3,6 @@
 //! A node holds a replica from when the map orders a move to it, until the map records a
 //! configuration without it. By then no leader can be counting on the replica, except under a later
 //! order, which the replica's own log would show.
-//!
-//! A new map spreads by gossip: each node that adopts it passes it to a few others, so no node sends
-//! it to all. A node that the gossip misses catches up at its next roll call, or at its next new link.
-//!
-//! A member's new address spreads in the same way, but under the old epoch: every node keeps the
-//! greatest claim that it has seen, and the placement controller then has the directory record it.
-//! Until then the epoch does not show who is behind, so such a map is sent whenever epochs are
-//! compared.
 
 use std::sync::Arc;
 
@@ -28,11 +20,9 @@ use tessel_wire::{
 };
 
 use super::{HostedReplica, Node, Retirement, controller};
+use crate::gossip::FAN_OUT;
 use crate::rules;
 use crate::timing;
-
-/// How many nodes each one passes a new map to.
-const FAN_OUT: usize = 4;
 
 impl Node {
     /// Why the node must stop at once, if it has heard of a map that requires a later build. It
@@ -109,7 +99,10 @@ impl Node {
     pub(super) fn turn_away(&mut self, from: NodeId, message: &PeerMessage) {
         match *message {
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
-            PeerMessage::Map(_) | PeerMessage::Timing(_) => {}
+            PeerMessage::Map(_)
+            | PeerMessage::MapChange(_)
+            | PeerMessage::NewerMap(_)
+            | PeerMessage::Timing(_) => {}
             _ => self.redirect(from),
         }
     }
@@ -177,35 +170,10 @@ impl Node {
         }
     }
 
-    /// Compares maps with a peer, so that the node with the newer map ends up sending it.
-    pub(super) fn compare_epochs(&mut self, peer: NodeId, theirs: u64) {
-        if theirs < self.map().epoch {
-            return self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
-        }
-        self.share_unrecorded(peer);
-        if theirs > self.map().epoch {
-            self.redirect(peer);
-        }
-    }
-
-    fn share_unrecorded(&mut self, peer: NodeId) {
-        if !self.map().unrecorded.is_empty() && peer != self.id {
-            self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
-        }
-    }
-
     pub(super) fn accept_claim(&mut self, peer: NodeId, claim: AddressClaim, now: Time) {
         let mut map = ClusterMap::clone(self.map());
         map.accept(peer, claim);
         self.adopt(Arc::new(map), now);
-    }
-
-    /// Compares maps with `peer`, which expects something of this node that the map here does not.
-    /// One of the two maps is out of date.
-    pub(super) fn redirect(&mut self, peer: NodeId) {
-        if peer != self.id {
-            self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
-        }
     }
 
     /// Answers for a replica that this node does not have, as a blank replica would. A restarted
@@ -280,24 +248,13 @@ impl Node {
                 self.outbox.send(peer, PeerMessage::Map(map.clone()));
             }
         }
-        self.spread_map();
+        self.spread_change(&before);
         if map.has_dismissed(self.id) {
             // No one would listen to a dismissed node, so it has nothing to hand over.
             self.retirement = Retirement::Over;
         }
         let unmapped = std::mem::take(&mut self.unmapped);
         self.start_stored(unmapped, now);
-    }
-
-    /// Sends the map to a few members: the member at position `p` sends it to those from position
-    /// `4p + 1` on, wrapping around. That is a de Bruijn graph, so a map from any node reaches
-    /// 1,000 nodes in five steps, and each hears it from four others.
-    pub(super) fn spread_map(&mut self) {
-        let map = self.gateway.map();
-        let first = (FAN_OUT * map.members.range(..self.id).count() + 1) % map.members.len().max(1);
-        for peer in map.others_from(first, self.id).take(FAN_OUT) {
-            self.outbox.send(peer, PeerMessage::Map(map.clone()));
-        }
     }
 
     pub(super) fn hear_seed(&mut self, address: &str, map: Arc<ClusterMap>, now: Time) {

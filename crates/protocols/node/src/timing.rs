@@ -29,6 +29,8 @@ pub const JOINT_STOP: Duration = times(LOST_AFTER, 2);
 pub const CHUNK_INTERVAL: Duration = part(HEARTBEAT, 1, 25);
 /// How often the directory's leader reviews the map while a change is under way.
 pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
+/// How long after hearing of a newer map a node asks for it.
+pub const MAP_REQUEST_DELAY: Duration = MAX_TIMEOUT;
 /// How often a node that is leaving, and holds nothing, asks whether it has been dropped.
 pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
 /// The longest that a stopping node spends on handing over its leads.

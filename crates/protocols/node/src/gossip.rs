@@ -1,0 +1,138 @@
+//! Passing maps between nodes.
+//!
+//! A new map spreads by gossip: each node that adopts it passes it to a few others, so no node sends
+//! it to all. A node that the gossip misses catches up at its next roll call, or at its next new link.
+//!
+//! A member's new address spreads in the same way, but under the old epoch: every node keeps the
+//! greatest claim that it has seen, and the placement controller then has the directory record it.
+//! Until then the epoch does not show who is behind, so such a map is sent whenever epochs are
+//! compared.
+//!
+//! A large map is otherwise sent whole only on request. Gossip carries its changes, and a node that seems
+//! to be behind is told only that there is a newer map. A node that needs the whole map asks one peer at
+//! a time, since hundreds may offer it to a node that has been away.
+
+use std::sync::Arc;
+
+use tessel_base::Time;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{ClusterMap, Format, MapChange, NodeId};
+
+use super::Node;
+use crate::timing;
+
+/// How many nodes each one passes a new map to.
+pub const FAN_OUT: usize = 4;
+/// A map of up to this many members fits in a packet or two. It is always sent whole, which saves a node
+/// that is behind a round trip.
+const FEW_MEMBERS: usize = 16;
+/// No map is this old. A node gives it as its epoch to ask for the whole map.
+const NO_EPOCH: u64 = 0;
+
+/// A node's search for a map that it has been told of.
+#[derive(Default)]
+pub struct CatchUp {
+    /// The highest epoch that has been offered since the last request, and who offered it.
+    offer: Option<(u64, NodeId)>,
+    /// When to ask for it. Gossip, or the answer to the last request, will usually have brought it by then.
+    request_at: Time,
+}
+
+impl CatchUp {
+    pub fn note_offer(&mut self, from: NodeId, epoch: u64, now: Time) {
+        if self.offer.is_none() {
+            self.request_at = now + timing::MAP_REQUEST_DELAY;
+        }
+        self.offer = self.offer.filter(|&(best, _)| best > epoch).or(Some((epoch, from)));
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.offer.map_or(Time::NEVER, |_| self.request_at)
+    }
+}
+
+impl Node {
+    /// Compares maps with a peer, so that the node with the newer map ends up sending it.
+    pub(super) fn compare_epochs(&mut self, peer: NodeId, theirs: u64) {
+        let map = self.gateway.map();
+        if theirs < map.epoch {
+            let message = match theirs == NO_EPOCH || is_sent_whole(map) {
+                true => PeerMessage::Map(map.clone()),
+                false => PeerMessage::NewerMap(map.epoch),
+            };
+            return self.outbox.send(peer, message);
+        }
+        self.share_unrecorded(peer);
+        if theirs > self.map().epoch {
+            self.redirect(peer);
+        }
+    }
+
+    pub(super) fn share_unrecorded(&mut self, peer: NodeId) {
+        if !self.map().unrecorded.is_empty() && peer != self.id {
+            self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
+        }
+    }
+
+    /// Compares maps with `peer`, which expects something of this node that the map here does not.
+    /// One of the two maps is out of date.
+    pub(super) fn redirect(&mut self, peer: NodeId) {
+        if peer != self.id {
+            self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
+        }
+    }
+
+    pub(super) fn handle_map_change(&mut self, from: NodeId, change: &MapChange, now: Time) {
+        if change.epoch() > self.map().epoch {
+            match change.apply(self.map()) {
+                Some(map) => self.adopt(Arc::new(map), now),
+                None => self.catch_up.note_offer(from, change.epoch(), now),
+            }
+        }
+    }
+
+    /// Asks for the newest map that has been offered, unless it has arrived meanwhile.
+    pub(super) fn ask_for_map(&mut self, now: Time) {
+        let CatchUp { offer, request_at } = &mut self.catch_up;
+        if let Some((epoch, peer)) = offer.take_if(|_| *request_at <= now)
+            && epoch > self.gateway.map().epoch
+        {
+            self.outbox.send(peer, PeerMessage::Epoch(NO_EPOCH));
+        }
+    }
+
+    /// Passes on the map that has replaced the one `before` it.
+    pub(super) fn spread_change(&mut self, before: &ClusterMap) {
+        let map = self.gateway.map();
+        match is_sent_whole(before) || is_sent_whole(map) {
+            true => self.spread_map(),
+            false => self.spread(&PeerMessage::MapChange(MapChange::between(before, map).into())),
+        }
+    }
+
+    pub(super) fn spread_map(&mut self) {
+        self.spread(&PeerMessage::Map(self.map().clone()));
+    }
+
+    /// Sends `message` to a few members: the member at position `p` sends it to those from position
+    /// `4p + 1` on, wrapping around. That is a de Bruijn graph, so a map from any node reaches
+    /// 1,000 nodes in five steps, and each hears it from four others. Absent members have no positions,
+    /// or the loss of a zone would leave some nodes with no one to hear from.
+    fn spread(&mut self, message: &PeerMessage) {
+        let map = self.gateway.map();
+        let is_present =
+            |node: &NodeId| map.members.len() <= FEW_MEMBERS || !map.absent.contains(node);
+        let mut ring = Vec::from_iter(map.members.keys().copied().filter(is_present));
+        let first = (FAN_OUT * ring.partition_point(|&it| it < self.id) + 1) % ring.len().max(1);
+        ring.rotate_left(first);
+        for peer in ring.into_iter().filter(|&it| it != self.id).take(FAN_OUT) {
+            self.outbox.send(peer, message.clone());
+        }
+    }
+}
+
+fn is_sent_whole(map: &ClusterMap) -> bool {
+    map.members.len() <= FEW_MEMBERS
+        || map.formats.in_use < Format::V0_3
+        || !map.unrecorded.is_empty()
+}
