@@ -1,4 +1,4 @@
-//! The difference between two cluster maps. Since format 0.3.
+//! The difference between two cluster maps. Since format 0.4.
 //!
 //! A change carries a digest of the map that it leads to. So whichever map it is applied to, the result is
 //! either that very map or nothing.

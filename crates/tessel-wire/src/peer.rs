@@ -45,10 +45,10 @@ pub enum PeerMessage {
     Placement(crate::placement::Message),
     /// Where this run of the sender's node is. Since format 0.3.
     Seat(Run, Box<Seat>),
-    /// How the sender's map differs from the one that it had before. Since format 0.3.
+    /// How the sender's map differs from the one that it had before. Since format 0.4.
     MapChange(Arc<crate::MapChange>),
     /// The sender's map has this epoch, and is too large to send unasked. `Epoch(0)` asks for it. Since
-    /// format 0.3.
+    /// format 0.4.
     NewerMap(u64),
 }
 

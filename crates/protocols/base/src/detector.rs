@@ -12,6 +12,10 @@
 //! one that leaves the ping unanswered for another is suspected. A peer has one ping outstanding,
 //! however many requests wait for it.
 //!
+//! Among many peers, a suspicion costs messages to further peers, so false ones can feed on each other. A
+//! node with many peers therefore rations its repeated pings. Most of its links are seldom used, so it also
+//! judges those by the round trips of the others.
+//!
 //! No safety rule rests on a suspicion.
 
 use std::collections::BTreeSet;
@@ -21,16 +25,19 @@ use rustc_hash::FxHashMap;
 use tessel_wire::NodeId;
 use tessel_wire::peer::{Echo, Timing};
 
-use crate::Time;
-use crate::timing;
+use crate::timing::{self, TokenBucket};
+use crate::{FEW_MEMBERS, Time};
 
 /// A link with fewer samples than this may never have been measured without a queue. Its shortest
 /// round trip is then assumed to include the typical delay of the time, and its samples do not
 /// count towards the typical delay.
 const SAMPLES_TO_KNOW_DISTANCE: u32 = 16;
 
+/// How many pings may be repeated at once before they are rationed.
+const PING_BURST: u32 = 64;
+
 /// See the [module](self).
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Detector {
     me: NodeId,
     peers: FxHashMap<NodeId, Peer>,
@@ -38,6 +45,9 @@ pub struct Detector {
     peak: Decaying,
     /// The queueing delay that two round trips in three exceed.
     typical: Decaying,
+    /// The whole round trip that two in three exceed, over all links, however new.
+    typical_round_trip: Decaying,
+    repeated_pings: TokenBucket,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
     /// The peers that some part of the node has found to be suspect since it was last asked.
@@ -78,10 +88,33 @@ struct Ping {
     repeat_at: Time,
 }
 
+impl Default for Detector {
+    fn default() -> Self {
+        Self::new(NodeId::default())
+    }
+}
+
 impl Detector {
     /// The detector of node `me`, which never suspects itself.
     pub fn new(me: NodeId) -> Self {
-        Self { me, ..Self::default() }
+        let (peers, peak, typical, typical_round_trip, due, suspected, contended_until) =
+            Default::default();
+        let repeated_pings = TokenBucket::new(timing::PING_REPEAT_INTERVAL, PING_BURST);
+        Self {
+            me,
+            peers,
+            peak,
+            typical,
+            typical_round_trip,
+            repeated_pings,
+            due,
+            suspected,
+            contended_until,
+        }
+    }
+
+    fn has_many_peers(&self) -> bool {
+        self.peers.len() >= FEW_MEMBERS
     }
 
     /// The node that this detector is part of.
@@ -95,7 +128,7 @@ impl Detector {
         if node == self.me {
             return false;
         }
-        let timeout = self.timeout_for(node, now);
+        let (timeout, is_rationed) = (self.timeout_for(node, now), self.has_many_peers());
         let peer = self.peers.entry(node).or_default();
         let ping_at = match (peer.ping, peer.unconfirmed_since) {
             (Some(ping), _) => ping.repeat_at,
@@ -106,9 +139,13 @@ impl Detector {
         if ping_at <= now {
             let first_sent = peer.ping.map_or(now, |ping| ping.first_sent);
             let pause = (now - first_sent).clamp(timeout, timeout.max(timing::MAX_TIMEOUT));
-            peer.ping = Some(Ping { first_sent, repeat_at: now + pause });
-            peer.owes_ping = true;
-            self.due.push(node);
+            let is_first = peer.ping.replace(Ping { first_sent, repeat_at: now + pause }).is_none();
+            self.repeated_pings
+                .set_interval(timing::stretch(timing::PING_REPEAT_INTERVAL, timeout));
+            if is_first || !is_rationed || self.repeated_pings.take(now) {
+                peer.owes_ping = true;
+                self.due.push(node);
+            }
         }
         let is_suspect = peer.ping.is_some_and(|ping| now - ping.first_sent >= timeout);
         self.suspected.extend(is_suspect.then_some(node));
@@ -139,13 +176,26 @@ impl Detector {
     /// congestion, and there is no limit.
     pub fn timeout(&self, now: Time) -> Duration {
         let by_peak = (2 * self.peak.read(now)).clamp(timing::MIN_TIMEOUT, timing::MAX_TIMEOUT);
-        by_peak.max(3 * self.typical.read(now))
+        by_peak.max(3 * self.typical.read(now)).max(self.congestion(now))
+    }
+
+    /// Twice the typical round trip if that is too long to be put down to distance, and otherwise zero. A node that
+    /// starts on a congested network has no other sign of it, since it has never measured a link without a queue.
+    pub fn congestion(&self, now: Time) -> Duration {
+        let round_trip = self.typical_round_trip.read(now);
+        let is_congested =
+            round_trip > timing::MAX_TIMEOUT && crate::rules::RepeatsFollowRoundTrips.kept();
+        if is_congested { 2 * round_trip } else { Duration::ZERO }
     }
 
     /// As [`Self::timeout`], but with no upper limit for a peer whose own round trips stay long.
     pub fn timeout_for(&self, node: NodeId, now: Time) -> Duration {
-        let own = self.peers.get(&node).map(|peer| 2 * peer.recent[0].min(peer.recent[1]));
-        self.timeout(now).max(own.unwrap_or_default())
+        let peer = self.peers.get(&node);
+        let own = peer.map(|peer| 2 * peer.recent[0].min(peer.recent[1]));
+        let is_new = peer.is_none_or(|peer| peer.samples < SAMPLES_TO_KNOW_DISTANCE);
+        let others =
+            (is_new && self.has_many_peers()).then(|| 4 * self.typical_round_trip.read(now));
+        self.timeout(now).max(own.max(others).unwrap_or_default())
     }
 
     /// Takes in a peer's [`Timing`]. If that completes a round trip, returns how much of the round
@@ -168,6 +218,7 @@ impl Detector {
         (peer.echoed, peer.heard, peer.ping) = (Time(sent_us), now, None);
         peer.unconfirmed_since = peer.stamped.filter(|&stamped| stamped > peer.echoed);
         peer.recent = [round_trip, peer.recent[0]];
+        self.typical_round_trip.follow(round_trip, now);
         if round_trip > timeout {
             // A second sample tells a slow link from a peer that was paused.
             peer.owes_ping = true;
@@ -192,13 +243,7 @@ impl Detector {
         if delay >= self.peak.read(now) {
             self.peak = Decaying { value: delay.min(timeout), at: now };
         }
-        // One step down undoes two steps up, so this settles where a third of the samples are lower.
-        let typical = self.typical.read(now);
-        let value = match delay > typical {
-            true => delay.min((typical * 5 / 4).max(timing::MIN_TIMEOUT / 4)),
-            false => delay.max(typical * 16 / 25),
-        };
-        self.typical = Decaying { value, at: now };
+        self.typical.follow(delay, now);
     }
 
     /// Notes that a call has waited long for a lock on this node. The peers hear of it with the
@@ -232,8 +277,10 @@ impl Detector {
         let peer = self.peers.entry(to).or_default();
         let is_urgent = peer.owes_ping || peer.owes_pong;
         // Do not echo a time that has waited here for long: a difference in the two clocks' rates
-        // would distort the sample.
-        let fresh = peer.to_echo.take().filter(|&(_, arrived)| now - arrived < timing::MAX_TIMEOUT);
+        // would distort the sample. But a ping must be echoed, or a node whose turns are long would seem dead.
+        let is_fresh =
+            |&(_, arrived): &(u64, Time)| peer.owes_pong || now - arrived < timing::MAX_TIMEOUT;
+        let fresh = peer.to_echo.take().filter(is_fresh);
         let echo = fresh.map(|(sent_us, arrived)| Echo { sent_us, held_us: now.0 - arrived.0 });
         if !is_urgent && peer.stamped.is_some_and(|at| now - at < timing::SAMPLE_INTERVAL) {
             return echo.map(|_| Timing { sent_us: None, echo, is_ping: false, is_contended });
@@ -252,6 +299,17 @@ struct Decaying {
 }
 
 impl Decaying {
+    /// Takes a step towards `sample`. One step down undoes two steps up, so the value settles where a
+    /// third of the samples are lower.
+    fn follow(&mut self, sample: Duration, now: Time) {
+        let before = self.read(now);
+        let value = match sample > before {
+            true => sample.min((before * 5 / 4).max(timing::MIN_TIMEOUT / 4)),
+            false => sample.max(before * 16 / 25),
+        };
+        *self = Self { value, at: now };
+    }
+
     fn read(self, now: Time) -> Duration {
         let halvings = (now - self.at).as_micros() / timing::DELAY_HALF_LIFE.as_micros();
         self.value / (1 << halvings.min(16))
@@ -327,6 +385,34 @@ mod tests {
         assert!(detector.timeout_for(PEER, now) <= MAX_TIMEOUT);
         let now = exchange(&mut detector, PEER, 3000 * MS, now);
         assert_eq!(detector.timeout_for(PEER, now), 6000 * MS);
+    }
+
+    #[test]
+    fn a_ping_is_echoed_however_long_the_turn_takes() {
+        let mut detector = Detector::default();
+        let ping = Timing { sent_us: Some(7), echo: None, is_ping: true, is_contended: false };
+        detector.handle(PEER, ping, Time(0));
+        let pong = detector.stamp(PEER, Time(2_000_000)).unwrap();
+        assert_eq!(pong.echo, Some(Echo { sent_us: 7, held_us: 2_000_000 }));
+    }
+
+    #[test]
+    fn among_many_slow_new_links_the_next_is_given_time() {
+        let (mut detector, peers) = (Detector::default(), (10..100).map(NodeId));
+        peers.clone().for_each(|peer| _ = detector.stamp(peer, Time(0)));
+        let (echo, now) = (Some(Echo { sent_us: 0, held_us: 0 }), Time(0) + 500 * MS);
+        let pong = Timing { sent_us: None, echo, is_ping: false, is_contended: false };
+        peers.for_each(|peer| _ = detector.handle(peer, pong, now));
+        assert!(patience(&mut detector, PEER, now) > 1000 * MS);
+    }
+
+    #[test]
+    fn hundreds_of_silent_peers_are_pinged_little_more_than_once_each() {
+        let mut detector = Detector::default();
+        for now in (0..500).map(|step| Time(0) + 10 * MS * step) {
+            (1..=300).for_each(|peer| _ = detector.suspects(NodeId(peer), Time(0), now));
+        }
+        assert!((300..700).contains(&detector.take_due().len()));
     }
 
     #[test]

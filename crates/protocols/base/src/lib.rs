@@ -18,3 +18,6 @@ pub use self::time::{Clock, MachineTime, Time, WallClock};
 /// One connection from a worker. The driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
+
+/// A node of a larger cluster than this rations the work that it would otherwise do for every peer.
+pub const FEW_MEMBERS: usize = 16;

@@ -23,6 +23,8 @@ macro_rules! rules {
 rules! {
     /// A commit or prepare is sent at most once.
     PrepareOnce,
+    /// While most round trips are long, even on new links, timeouts and the pauses between repeats are longer.
+    RepeatsFollowRoundTrips,
     /// An armed timer is a root, since it will fire even if nothing refers to it.
     ArmedTimersAreRoots,
     /// Each connection is enrolled in a host's log before it gets or stores a reference there.

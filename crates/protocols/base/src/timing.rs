@@ -31,6 +31,8 @@ pub const MIN_TIMEOUT: Duration = HEARTBEAT;
 pub const MAX_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 5);
 /// How often a link that is in use has its round trip measured.
 pub const SAMPLE_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
+/// However many peers are silent, a node repeats only one ping in this long, after a first burst.
+pub const PING_REPEAT_INTERVAL: Duration = part(MAX_TIMEOUT, 1, 10);
 /// How quickly the detector forgets a long round trip.
 pub const DELAY_HALF_LIFE: Duration = WAKE_DEADLINE;
 /// How often a part that is waiting for something overdue checks on it.
@@ -217,6 +219,11 @@ pub fn back_off(since: Time, least: Duration, now: Time) -> Time {
     now + (now - since).min(MAX_BACKOFF).max(least)
 }
 
+/// Lengthens `interval` in proportion, if the failure detector's `timeout` shows that most links are congested.
+pub fn stretch(interval: Duration, timeout: Duration) -> Duration {
+    interval * (timeout.as_micros() / MAX_TIMEOUT.as_micros()).max(1) as u32
+}
+
 /// Limits how often something is done, while letting a burst through.
 #[derive(Clone, Copy, Debug)]
 pub struct TokenBucket {
@@ -230,6 +237,11 @@ impl TokenBucket {
     /// A full bucket of `burst` tokens, which gains one each `interval`.
     pub fn new(interval: Duration, burst: u32) -> Self {
         Self { interval, burst, full_at: Time(0) }
+    }
+
+    /// Changes how long each token that is taken from now on takes to come back.
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.interval = interval;
     }
 
     /// Takes a token, if there is one.

@@ -8,6 +8,8 @@ pub use tessel_base::timing::*;
 
 /// A gateway that is searching for many leaders probes one host's replicas this often.
 pub const PROBE_INTERVAL: Duration = part(MAX_BACKOFF, 1, 10);
+/// Between its searches for a newer map it waits this long for each member, since each may need new links.
+pub const MAP_SEARCH_INTERVAL_PER_MEMBER: Duration = part(MAX_BACKOFF, 1, 100);
 
 // Controlling overload.
 

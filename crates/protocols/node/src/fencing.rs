@@ -182,6 +182,11 @@ impl Fence {
         self.saving.is_some()
     }
 
+    /// How many runs are known, and so about how many each question carries.
+    pub(super) fn run_count(&self) -> usize {
+        self.known.len()
+    }
+
     fn runs_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Runs {
         nodes.into_iter().filter_map(|node| Some((node, *self.known.get(&node)?))).collect()
     }
@@ -364,9 +369,11 @@ impl Node {
                 true => map.members.contains_key(node) || !map.has_dismissed(*node),
                 false => map.holders(*host).any(|holder| holder == *node),
             };
-            let others = self.fence.known.keys().copied().filter(may_hold_replica);
-            let others = others.filter(|_| rules::AnswersCarryAllRuns.kept());
-            *runs = self.fence.runs_of(others.chain([self.id, *to]));
+            runs.clone_from(&self.fence.known);
+            runs.retain(|node, _| {
+                [self.id, *to].contains(node)
+                    || may_hold_replica(node) && rules::AnswersCarryAllRuns.kept()
+            });
         }
     }
 }

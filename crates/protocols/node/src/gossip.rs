@@ -14,7 +14,7 @@
 
 use std::sync::Arc;
 
-use tessel_base::Time;
+use tessel_base::{FEW_MEMBERS, Time};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, Format, MapChange, NodeId};
 
@@ -23,9 +23,6 @@ use crate::timing;
 
 /// How many nodes each one passes a new map to.
 pub const FAN_OUT: usize = 4;
-/// A map of up to this many members fits in a packet or two. It is always sent whole, which saves a node
-/// that is behind a round trip.
-const FEW_MEMBERS: usize = 16;
 /// No map is this old. A node gives it as its epoch to ask for the whole map.
 const NO_EPOCH: u64 = 0;
 
@@ -131,8 +128,9 @@ impl Node {
     }
 }
 
+/// A small map fits in a packet or two, and sending it whole saves a node that is behind a round trip.
 fn is_sent_whole(map: &ClusterMap) -> bool {
     map.members.len() <= FEW_MEMBERS
-        || map.formats.in_use < Format::V0_3
+        || map.formats.in_use < Format::V0_4
         || !map.unrecorded.is_empty()
 }

@@ -19,6 +19,7 @@ mod membership;
 mod new_hosts;
 mod outbox;
 mod overrides;
+mod repeats;
 mod reports;
 mod retirement;
 pub mod rules;
@@ -61,6 +62,7 @@ pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
+use self::repeats::Repeats;
 use self::reports::Reports;
 use self::retirement::Retirement;
 use self::shortages::Shortages;
@@ -84,6 +86,7 @@ pub struct Node {
     /// The hosts of which the folder had a replica at the start, or should have had by its map.
     first_hosts: BTreeSet<HostId>,
     fence: Fence,
+    repeats: Repeats,
     detector: Detector,
     detours: Detours,
     delay_meter: DelayMeter,
@@ -158,6 +161,7 @@ impl Node {
             seeds,
             first_hosts,
             fence,
+            repeats: Repeats::default(),
             detector: Detector::new(id),
             detours: Detours::default(),
             delay_meter: DelayMeter::default(),
@@ -228,6 +232,7 @@ impl Node {
             }
             Input::PeerLinked(peer) => {
                 self.compare_runs(peer, now);
+                self.repeats.forget(peer);
                 self.reclaimer.handle_link(peer, now);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
@@ -314,6 +319,8 @@ impl Node {
         self.note_if_rebuilt(now);
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
+        let pause = repeats::pause(self.fence.run_count(), self.detector.congestion(now));
+        self.repeats.drop_early(effects, first, pause, now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
         self.attach_runs(&mut effects[first..]);

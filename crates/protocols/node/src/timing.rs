@@ -6,6 +6,8 @@ pub use tessel_base::timing::*;
 
 /// How often two nodes that talk through a relay try their own link again.
 pub const DETOUR_REVIEW_INTERVAL: Duration = UNREACHABLE_AFTER;
+/// A node makes one round of calls in search of a relay in this long for each member of its cluster.
+pub const CALL_INTERVAL_PER_MEMBER: Duration = part(MAX_BACKOFF, 1, 1000);
 /// How often the directory's leader checks which nodes are up.
 pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
 /// How often a node repeats its report of a dead one, and how often the roll is called meanwhile.
@@ -44,6 +46,8 @@ pub const SHORTAGE_INTERVAL: Duration = part(LOST_AFTER, 1, 4);
 pub const SHORTAGE_MEMORY: Duration = times(LOST_AFTER, 3);
 /// How long a node waits to exit after its last message, since closing a socket may discard that.
 pub const LAST_WORD_DELAY: Duration = SWEEP_INTERVAL;
+/// A replica's question is not repeated within this long for each run that it carries.
+pub const QUESTION_INTERVAL_PER_RUN: Duration = part(LOST_AFTER, 1, 1000);
 
 // Snapshots.
 

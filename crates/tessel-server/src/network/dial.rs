@@ -20,6 +20,7 @@ use mio::Interest;
 use mio::event::Event;
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tessel_base::FEW_MEMBERS;
 use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
@@ -225,7 +226,12 @@ impl Dial {
         let progress = self.step(dialler, now).unwrap_or_else(|why| {
             tracing::debug!(peer = %self.peer, %why, "could not link");
             self.rest(dialler, now);
-            if matches!(why, Broken::Failed(_)) || self.held.is_empty() {
+            let is_refused = !matches!(why, Broken::Failed(_));
+            if is_refused && dialler.addresses.map.members.len() > FEW_MEMBERS {
+                // Hundreds of peers may be down, so only another message earns another try.
+                self.wanted_until = now;
+            }
+            if !is_refused || self.held.is_empty() {
                 return Progress::Pending;
             }
             self.held = Vec::new();

@@ -107,7 +107,7 @@ impl LocalPool {
     /// Starts to read the usage of those of these nodes that are new.
     pub fn monitor(&mut self, endpoints: &[Endpoint], sender: &RecordSender) {
         for endpoint in endpoints.iter().filter(|it| self.monitored.insert(it.node)) {
-            self.tasks.spawn(monitor(endpoint.clone(), sender.clone()));
+            self.tasks.spawn(monitor(endpoint.clone(), endpoints.len(), sender.clone()));
         }
     }
 

@@ -14,11 +14,13 @@ use crate::record::{Lead, Packets, Record, RecordSender, Usage};
 use crate::testbed::Endpoint;
 
 const PERIOD: Duration = Duration::from_millis(250);
+/// Hundreds of nodes on one machine are polled less often, so that the polls do not disturb the run.
+const PERIOD_PER_NODE: Duration = Duration::from_millis(2);
 /// A machine that loses power closes no connection, so only a timeout can detect it.
 const SILENCE: Duration = Duration::from_secs(3);
 
-/// Sends the usage of the node at `endpoint` until the receiver is dropped.
-pub async fn monitor(endpoint: Endpoint, sender: RecordSender) {
+/// Sends the usage of the node at `endpoint` until the receiver is dropped. This machine polls so many `nodes`.
+pub async fn monitor(endpoint: Endpoint, nodes: usize, sender: RecordSender) {
     let mut connection = None;
     let mut has_answered = false;
     let mut terms_seen = BTreeSet::new();
@@ -45,7 +47,7 @@ pub async fn monitor(endpoint: Endpoint, sender: RecordSender) {
         if sender.send(records).await.is_err() {
             return;
         }
-        sleep(PERIOD).await;
+        sleep(PERIOD.max(PERIOD_PER_NODE * nodes as u32)).await;
     }
 }
 

@@ -413,7 +413,10 @@ impl Transport {
         self.bulk.on_broken_link(node);
         for (&host, route) in &mut self.routes {
             route.leader.take_if(|leader| *leader == node);
-            if !is_dead && self.map.holders(host).any(|replica| replica == node) {
+            if !is_dead
+                && route.is_searching()
+                && self.map.holders(host).any(|replica| replica == node)
+            {
                 route.probe_again(now);
             }
             self.check_at = self.check_at.min(route.next_check());
@@ -529,6 +532,7 @@ impl Transport {
         }
         self.check_at = next.max(now + timing::SWEEP_INTERVAL);
         to_probe.sort();
+        self.probes.set_interval(timing::stretch(timing::PROBE_INTERVAL, detector.timeout(now)));
         for (_, host) in to_probe {
             if self.probes.take(now) {
                 self.route(host).note_probed(2 * detector.timeout(now), now);
@@ -553,7 +557,8 @@ impl Transport {
         // The host may have joined, or moved, since this node last had a map. Any member has the
         // newest, so they are asked in turn, and a lost host does not send every gateway to the same one.
         if (is_lost || !map.hosts.contains_key(&host)) && now >= self.ask_for_map_at {
-            self.ask_for_map_at = now + timing::MAX_BACKOFF;
+            let pause = timing::MAP_SEARCH_INTERVAL_PER_MEMBER * map.members.len() as u32;
+            self.ask_for_map_at = now + pause.max(timing::MAX_BACKOFF);
             let first = self.members_asked % map.members.len().max(1);
             self.members_asked += ASKED_FOR_MAP;
             let ask = |to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };
