@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessel_node::{Origin, add_predecessors, confirmed_claim};
 use tessel_wire::status::Role;
 use tessel_wire::worker::Request;
-use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId, WallTime};
+use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId, WallTime};
 
 use super::World;
 
@@ -42,6 +42,13 @@ impl World {
         let predecessors = &mut self.machine(id).disk.durable_state.predecessors;
         add_predecessors(predecessors, [earlier], origin, &map, id);
         true
+    }
+
+    /// Stops the node, and starts it on a complete copy of its folder.
+    pub fn restart_on_copy(&mut self, id: NodeId) {
+        self.crash(id, true);
+        self.machine(id).origin = Origin::Copied;
+        self.boot(id);
     }
 
     /// The operator stops the node's original, if it has one, and says so to the node.
@@ -106,16 +113,28 @@ impl World {
     }
 
     /// Whether the manual lets `host` wait for a loss to be accepted: two of its folders are in doubt now,
-    /// or it is a pair now, one folder is in doubt, and the partner has restarted.
+    /// or it is a pair now, one folder is in doubt, and the partner has restarted. Before format 0.4 a partner cannot
+    /// show that it has not. A move can bring two such folders into one host, and a host on one machine may have
+    /// them as its only witnesses.
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
         let is_in_doubt = |node: &NodeId| self.machines[node.0 as usize - 1].suspect;
         let of_pair = || self.replicas_of(host).filter(|replica| replica.voters.len() == 2);
-        let is_restarted_pair = of_pair().next().is_some()
-            && !of_pair().any(|replica| matches!(replica.role, Role::Leader | Role::Follower));
+        let is_current = |role: Role| match role {
+            Role::Follower => self.map.formats.in_use >= Format::V0_4,
+            role => role == Role::Leader,
+        };
+        let is_restarted_pair =
+            of_pair().next().is_some() && !of_pair().any(|replica| is_current(replica.role));
+        let lacks_witnesses = |voters: Vec<NodeId>| {
+            let others = self.nodes().into_iter().filter(|it| self.are_apart([it, &voters[0]]));
+            let others = Vec::from_iter(others);
+            !self.are_apart(&voters) && !others.is_empty() && others.iter().all(is_in_doubt)
+        };
         match self.map.holders(host).filter(is_in_doubt).count() {
+            _ if self.replicas_of(host).any(|replica| lacks_witnesses(replica.voters)) => true,
             0 => false,
             1 => is_restarted_pair,
-            _ => is_restarted_pair || self.has_lost_two,
+            _ => is_restarted_pair || self.has_lost_two || self.map.moves.contains_key(&host),
         }
     }
 
