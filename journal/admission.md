@@ -62,5 +62,4 @@ A disk that is rolled back in place looks like one that was not. Each case below
 
 Replacements had no safeguard while a node could run release 0.2. This release does not run in such a cluster.
 
-Two leads have been read and not run. A witness whose own folder was emptied still counts as heard, which matters only once every disk of a host is lost or old.
-And a node that has moved counts as on its old machine until the directory has recorded the new one.
+One lead has been read and not run: a node that has moved counts as on its old machine until the directory has recorded the new one.

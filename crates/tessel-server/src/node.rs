@@ -162,7 +162,8 @@ fn run(
     let shared = listener.iter().flat_map(|listener| &listener.shared);
     witnesses.siblings.extend(shared.flat_map(|port| port.siblings.clone()));
     let mut acceptor = Acceptor::new(listener, reactor.registry()?)?;
-    if folder.membership().is_none() {
+    let was_empty = folder.membership().is_none();
+    if was_empty {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
         let machine = machine.unwrap_or_else(crate::machine_identity);
         let candidate = Member {
@@ -173,10 +174,12 @@ fn run(
             token: folder.token()?,
         };
         UnjoinedNode::new(&mut folder, &mut acceptor, candidate).run(&mut reactor)?;
-        // A folder that was empty cannot be an old disk, so there is no need to wait for the seeds.
-        witnesses.unheard.clear();
     }
     Tenure::prepare(&mut folder, &address, &seeds, !witnesses.siblings.is_empty())?;
+    // A new member cannot be an old disk. One that is back with an empty folder may have its map from one.
+    if was_empty && !folder.predecessors()?.is_some_and(|it| it.is_rebuilding()) {
+        witnesses.unheard.clear();
+    }
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;

@@ -17,12 +17,17 @@
 //!    been all that had a commit, or knew of a newer member, or knew that a survivor's folder was retired.
 //!    Their replicas then **need an operator** to accept the loss. The others are too few to serve.
 //!
+//! Such a folder is no witness either, since it may have its map from the very disk that is in doubt. So a host that is
+//! all on one machine needs an operator if all its witnesses elsewhere are being rebuilt. And a replica that is to be rebuilt
+//! from one restarted machine first hears the addresses in its `--peers` that the map does not know.
+//!
 //! A disk that was rolled back in place cannot be told from one that was not, so it counts. That is why
 //! all must answer, and why a host can spare only one such disk at a time. Where a node does not answer,
 //! because it is skipped or logged out, only replicas that have kept running can make up for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tessel_base::rules::BorrowedMapsProveNothing;
 use tessel_wire::replica::{Footing, KnownReplicas};
 use tessel_wire::{NodeId, Replication};
 
@@ -82,6 +87,10 @@ impl Shown {
             (Footing::Unchecked, _) => Self::Unchecked,
         }
     }
+
+    fn is_rebuilding(self) -> bool {
+        matches!(self, Self::Emptied | Self::Copy)
+    }
 }
 
 /// All that the rule goes by.
@@ -99,6 +108,8 @@ pub struct Knowledge<'a> {
     pub others: BTreeMap<NodeId, Shown>,
     /// The epoch of the newest map that each node has said is on its disk.
     pub epochs: &'a BTreeMap<NodeId, u64>,
+    /// What each node that has answered last showed, even if it is only a witness.
+    pub shown: &'a BTreeMap<NodeId, Shown>,
     /// The nodes that an operator has given up, accepting the loss of what only they had.
     pub waived: &'a BTreeSet<NodeId>,
     /// Whether some leader has kept its quorum for many election timeouts, without this replica.
@@ -124,7 +135,8 @@ impl<'a> Knowledge<'a> {
         let silent = self.others.iter().filter(|(_, shown)| **shown == Shown::Nothing);
         let mut awaited = self.unheard_witnesses();
         awaited.extend(silent.map(|(node, _)| node));
-        let (has_rival, risks_loss) = (self.has_rival(), self.risks_loss());
+        let (has_rival, risks_loss) =
+            (self.has_rival(), self.risks_loss() || !self.worthless_witnesses().is_empty());
         if !awaited.is_empty() || !self.unheard_seeds().is_empty() {
             Verdict::Wait(awaited)
         } else if has_rival || risks_loss {
@@ -151,7 +163,30 @@ impl<'a> Knowledge<'a> {
     pub fn unheard_seeds(&self) -> &'a [String] {
         let witnesses = &self.assignment.witnesses;
         let are_needed = self.needs_witnesses() && witnesses.needs_seeds(self.voters);
-        if are_needed { &witnesses.strangers } else { &[] }
+        if are_needed || self.is_rebuilt_from_one_disk() { &witnesses.strangers } else { &[] }
+    }
+
+    fn is_rebuilt_from_one_disk(&self) -> bool {
+        let others = || Vec::from_iter(self.others.keys().copied());
+        self.own.is_rebuilding()
+            && self.others.values().all(|&shown| shown != Shown::Current)
+            && self.others.keys().any(|&node| !self.assignment.machines.are_together(self.me, node))
+            && !self.assignment.machines.are_apart(&others())
+            && BorrowedMapsProveNothing.kept()
+    }
+
+    /// The witnesses on other machines, if only they could know that this disk is old, and all are being rebuilt.
+    /// One sound witness is enough, since a host leaves its machine only once they all know.
+    pub fn worthless_witnesses(&self) -> BTreeSet<NodeId> {
+        let witnesses = &self.assignment.witnesses;
+        let are_needed = self.needs_witnesses() && witnesses.is_one_disk(self.voters);
+        if !are_needed || !self.waived.is_empty() || !BorrowedMapsProveNothing.kept() {
+            return BTreeSet::new();
+        }
+        let mut nodes = witnesses.asked(self.voters);
+        nodes.retain(|&node| !witnesses.is_here(node));
+        let is_rebuilding = |node| self.shown.get(node).is_some_and(|it| it.is_rebuilding());
+        if nodes.iter().all(is_rebuilding) { nodes } else { BTreeSet::new() }
     }
 
     /// Whether this replica must leave the other nodes of its machine unanswered, since they would serve

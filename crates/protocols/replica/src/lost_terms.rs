@@ -14,7 +14,8 @@
 //! 3. A replica from before a leap is discarded once a leader from after it has another entry in the place of
 //!    one that the replica took for committed. Raft would never replace that entry.
 //!
-//! Such a recovery begins only once an operator has accepted the loss (`admission`).
+//! Such a recovery begins only once an operator has accepted the loss (`admission`). Copies of a host that is all on one
+//! machine start unasked, so they never leap. If they were old, rule 3 would have the true replicas discard their logs.
 
 use tessel_wire::log::Point;
 use tessel_wire::replica::{Body, Footing};
@@ -47,9 +48,13 @@ impl Replica {
 
     fn has_lost_log_with_another(&self) -> bool {
         // A folder that is being rebuilt cannot tell what its node once had.
-        let is_rebuilding = self.rejoin.footing() == Footing::Rebuilding;
+        let knowledge = self.knowledge();
+        let is_trusted = |node, shown| shown == Shown::Copy && !knowledge.is_lost(node, shown);
+        let is_rebuilding =
+            self.rejoin.footing() == Footing::Rebuilding && !is_trusted(self.me, knowledge.own);
         let is_lost_too = |&node: &NodeId| {
             !matches!(self.rejoin.shown(node), Shown::Nothing | Shown::Unchecked | Shown::Current)
+                && !is_trusted(node, self.rejoin.shown(node))
                 && (is_rebuilding || [node, self.me].iter().any(|&it| self.must_have_had_log(it)))
                 && !self.is_either_a_newcomer(node)
         };

@@ -363,7 +363,10 @@ impl Replica {
         if self.rejoin.phase != Phase::CaughtUp {
             nodes.extend(self.rejoin.answers.keys());
         }
-        nodes.extend(self.unheard_witnesses());
+        if self.rejoin.is_asking() {
+            let knowledge = self.knowledge();
+            nodes.extend(&knowledge.unheard_witnesses() | &knowledge.worthless_witnesses());
+        }
         if let Some(Hindrance::Witnesses(behind) | Hindrance::NeighboursLackSeeds(behind)) =
             self.hindrance()
         {
@@ -455,6 +458,7 @@ impl Replica {
             assignment: &self.assignment,
             others: rejoin.answers.keys().map(|&node| (node, rejoin.shown(node))).collect(),
             epochs: &self.witness_epochs,
+            shown: &rejoin.shown,
             waived: &rejoin.waived,
             has_steady_leader: rejoin.heartbeats.1 >= timing::STEADY_LEADER_TICKS,
         }

@@ -199,10 +199,6 @@ impl Replica {
         *newest = epoch.max(*newest);
     }
 
-    pub(super) fn unheard_witnesses(&self) -> BTreeSet<NodeId> {
-        if self.rejoin.is_asking() { self.knowledge().unheard_witnesses() } else { BTreeSet::new() }
-    }
-
     pub(super) fn unheard_seeds(&self) -> &[String] {
         if self.rejoin.is_asking() { self.knowledge().unheard_seeds() } else { &[] }
     }

@@ -139,3 +139,14 @@ fn a_machine_with_two_replicas_confirms_no_read_by_itself() {
     let verdict = rules::ReadsWaitForSecondMachine.broken_in(|| tell(&on("aab"), 0, story));
     assert!(verdict.is_err_and(|it| it.evidence.contains("one machine confirmed a read")));
 }
+
+/// No operator has accepted a loss. If the copies were old, a leap would have newer replicas discarded.
+#[test]
+fn copies_of_a_host_that_is_all_on_one_machine_do_not_leap() {
+    holds(&on("aaa"), |world| {
+        [A, B, C].into_iter().for_each(|node| world.restart_on_copy(node));
+        write(world, A)?;
+        assert!(replica(world, A).term.0 < 1000, "they leapt");
+        Ok(())
+    });
+}

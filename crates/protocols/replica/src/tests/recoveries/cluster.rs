@@ -190,22 +190,29 @@ impl Cluster {
         Some(())
     }
 
-    /// Adds machines until three have a running voter. Of a host on one machine, only the leader's
-    /// node is made to list them in its `--peers`.
-    pub fn grow(&mut self) -> Option<()> {
-        let (mut voters, is_one_disk) =
-            (self.running_voters(), self.machines(self.voters()).len() == 1);
+    /// Adds a machine, with no replica. Of a host on one machine, only the leader's node is made to list it
+    /// in its `--peers`. The first machine `lists_it` only by choice, once it lists another.
+    pub fn join(&mut self, lists_it: bool) -> Option<NodeId> {
+        let machine = ('a'..).find(|&it| self.nodes.values().all(|node| node.machine != it))?;
+        let (leader, joiner) = (*self.running_voters().first()?, self.add_node(machine));
+        let is_one_disk = self.machines(self.voters()).len() == 1;
+        for (&id, node) in self.nodes.range_mut(..joiner) {
+            if node.machine != 'a' || (lists_it && (!is_one_disk || id == leader)) {
+                node.peers.push(joiner);
+            }
+        }
+        Some(joiner)
+    }
+
+    /// Moves replicas until three machines have a running voter, and adds machines if need be.
+    pub fn grow(&mut self, lists_them: bool) -> Option<()> {
+        let mut voters = self.running_voters();
         voters.dedup_by_key(|id| self.nodes[id].machine);
         (voters.len() < 3).then_some(())?;
+        let is_spare = |it: &Node| it.past.iter().all(|folder| folder.end == 0);
+        voters.extend(self.nodes.iter().filter(|(_, it)| is_spare(it)).map(|(&id, _)| id));
         while voters.len() < 3 {
-            let machine = ('a'..).find(|&it| self.nodes.values().all(|node| node.machine != it))?;
-            let joiner = self.add_node(machine);
-            let told = self
-                .nodes
-                .iter_mut()
-                .filter(|(id, _)| **id != joiner && (!is_one_disk || **id == voters[0]));
-            told.for_each(|(_, node)| node.peers.push(joiner));
-            voters.push(joiner);
+            voters.push(self.join(lists_them)?);
         }
         self.settle_on(voters);
         Some(())
@@ -284,7 +291,7 @@ impl Cluster {
         // A seed that has a newer map would send the node to the host's current replicas.
         let agrees =
             |id: &NodeId| answers(id) && self.nodes[id].folder.map.epoch <= node.folder.map.epoch;
-        for peer in node.peers.iter().filter(|peer| agrees(peer) || node.folder.end == 0) {
+        for peer in node.peers.iter().filter(|peer| agrees(peer)) {
             seeds.unheard.remove(&address(*peer));
         }
         let heard = self.nodes.iter().filter(|(id, _)| answers(id));
@@ -304,6 +311,7 @@ impl Cluster {
             assignment: &Assignment::of(&node.folder.map, HOST, me, &seeds),
             others: known.nodes.iter().copied().filter(|&id| id != me).map(shown).collect(),
             epochs: &epochs,
+            shown: &self.nodes.keys().copied().map(shown).collect(),
             waived: &self.waived,
             has_steady_leader: false,
         };

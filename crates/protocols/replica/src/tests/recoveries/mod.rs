@@ -8,6 +8,7 @@ mod cluster;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Rule;
+use tessel_base::rules::BorrowedMapsProveNothing;
 use tessel_wire::NodeId;
 use tessel_wire::replica::Footing;
 
@@ -24,6 +25,10 @@ enum Step {
     LogIn,
     RemoveGone,
     Grow,
+    /// A machine joins, and has no replica yet.
+    Join,
+    /// As `Grow`, but the first machine's `--peers` stay as they are.
+    GrowUnlisted,
 }
 
 /// What becomes of the nodes of a machine. A number picks one of their earlier folders.
@@ -54,7 +59,9 @@ fn take(step: Step, mut cluster: Cluster) -> Option<Cluster> {
         Step::LogOut => cluster.log_out(false)?,
         Step::LogIn => cluster.log_in()?,
         Step::RemoveGone => cluster.log_out(true)?,
-        Step::Grow => cluster.grow()?,
+        Step::Grow => cluster.grow(true)?,
+        Step::Join => _ = cluster.join(true)?,
+        Step::GrowUnlisted => cluster.grow(false)?,
     }
     cluster.write();
     cluster.has_majority().then_some(cluster)
@@ -206,9 +213,43 @@ fn no_recovery_of_five_replicas_does() {
     expect_no_loss("aabbc", 2);
 }
 
+fn after(layout: &str, steps: &[Step]) -> Cluster {
+    let cluster = steps.iter().try_fold(Cluster::found(layout), |it, &step| take(step, it));
+    cluster.expect("each step is possible")
+}
+
 fn history_of_five(steps: &[Step]) -> Vec<(Vec<Step>, Cluster)> {
-    let cluster = steps.iter().try_fold(Cluster::found("abcde"), |it, &step| take(step, it));
-    vec![(steps.into(), cluster.expect("each step is possible"))]
+    vec![(steps.into(), after("abcde", steps))]
+}
+
+/// The fates that lose a write, if the first machine's `--peers` name only the second.
+fn losses_with_one_witness(layout: &str) -> Vec<Vec<Fate>> {
+    let steps = [Step::Join, Step::GrowUnlisted];
+    losses(vec![(steps.into(), after(layout, &steps))]).into_iter().map(|it| it.1).collect()
+}
+
+#[test]
+fn a_witness_whose_folder_is_empty_or_a_copy_vouches_for_no_old_disk() {
+    for layout in ["a", "aaa"] {
+        assert_eq!(losses_with_one_witness(layout).iter().find(|it| it[1] != Fate::Blank), None);
+        let losses = BorrowedMapsProveNothing.broken_in(|| losses_with_one_witness(layout));
+        assert!(losses.contains(&vec![Fate::Copied(1), Fate::Empty, Fate::Away]), "{losses:?}");
+    }
+}
+
+/// Under a map of format 0.3, an emptied node cannot say that it is.
+#[test]
+#[should_panic(expected = "a blank witness vouched")]
+fn known_issue_nor_does_one_that_cannot_say_so() {
+    assert!(losses_with_one_witness("aaa").is_empty(), "a blank witness vouched");
+}
+
+#[test]
+fn an_empty_folder_hears_its_own_peers_before_an_old_machine_rebuilds_it() {
+    let fates = Fates::from([('a', Fate::RolledBack(0)), ('b', Fate::Empty), ('c', Fate::Away)]);
+    let leaders = || meet(&fates, after("aab", &[Step::GrowUnlisted])).leaders();
+    assert!(leaders().is_empty());
+    assert!(BorrowedMapsProveNothing.broken_in(leaders).contains(&false));
 }
 
 #[test]
