@@ -366,8 +366,7 @@ fn known_issue_no_restart_waits_for_a_disk_that_has_just_hung() {
 }
 
 #[test]
-#[should_panic(expected = "the request waited for the disk")]
-fn known_issue_nor_does_a_request_for_spare_hosts() {
+fn no_request_for_spare_hosts_waits_for_a_disk_that_has_just_hung() {
     let world = &mut World::ready(4, 4, 1).unwrap();
     world.inflict(Fault::StallDisk(THREE, ms(100_000)));
     let began = world.now();

@@ -17,6 +17,8 @@ use crate::timing;
 /// eight seconds, since a disk that has only a hiccup is likelier to be back than a node that stops meanwhile.
 /// Looks are counted so that the node's own pause is not put down to its disk.
 const STUCK_LOOKS: u32 = 27;
+/// After this many, which take three seconds, no new host is put on the node.
+const STALLED_LOOKS: u32 = 10;
 
 /// See the [module](self).
 #[derive(Default)]
@@ -39,6 +41,10 @@ impl DiskWatch {
 
     pub fn is_stuck(&self) -> bool {
         self.is_stuck
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.log_looks.max(self.runs_looks) >= STALLED_LOOKS
     }
 }
 

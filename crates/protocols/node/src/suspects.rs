@@ -185,6 +185,7 @@ impl Node {
             }
             slow.retain(|_, at| now < *at + timing::SHORT_RUN);
             suspects.extend(slow.keys().map(|&node| (node, Suspicion::Slow)));
+            suspects.extend(self.disk_watch.is_stalled().then_some((self.id, Suspicion::Away)));
         }
         if !suspects.is_empty() {
             self.tell_directory(&Message::Suspects(Vec::from_iter(suspects)), now);
