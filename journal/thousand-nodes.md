@@ -3,7 +3,7 @@
 **Both targets were missed.** No run on 1,000 nodes reached the end of its checks, on one machine or on many. So no wrong answer was seen, but the bins were never checked.
 Every figure is from one run, with a build at optimisation level 2 and no link-time optimisation.
 
-**The changes below are not in the release,** since they were finished after its protocols were frozen. They are commits `d9b7e650` to `a8d5c4f2`, which the next one withdraws. Only the limit on a spread collection's parts was kept. Every run had the map's changes. The second fault run and the runs on 167 machines also had the rationing.
+**The changes below were not in release 0.3,** since they were finished after its protocols were frozen. Release 0.4 has them, and [a fix for the cause that they missed](bugs/repeats-congest-a-restart.md). Every run had the map's changes. The second fault run and the runs on 167 machines also had the rationing.
 
 ## The questions for real machines
 

@@ -37,6 +37,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A replica that had its leader's whole log never counted as caught up](follower-never-counts-as-caught-up.md).
 - [Restarts waited for a member that should have been logged out](restart-waits-for-a-dead-member.md).
 - [A new host waited for a seed that had been removed](new-host-waits-for-a-removed-seed.md).
+- [An emptied witness vouched for an old disk, which then wiped the majority](emptied-witness-vouches.md). **Open** under a map of release 0.3.
 - [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
 - [One of two machines confirmed a read by itself](one-machine-confirms-a-read.md).
 - [A clone with the same network addresses passed for a reboot](clone-with-the-same-network-card.md).
@@ -402,6 +403,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A node that was killed for memory got its replicas back again and again](crashing-node-gets-its-replicas-back.md).
 - [A pair took 45 seconds to replace its dead member](pair-does-not-report-its-dead.md).
 - [A node that keeps crashing gets replicas again after a power cut](power-cut-forgets-crashes.md).
+- [A large cluster did not come back from a full restart](repeats-congest-a-restart.md).
 - [New hosts and replicas were placed on nodes that could not take them](new-host-on-a-stopped-node.md).
 - [Two seconds without file descriptors ended a program's node](lack-of-descriptors-ends-a-node.md).
 - [Four pieces of code disagreed with what they use](four-wrong-assumptions.md).

@@ -17,6 +17,8 @@ It also showed a stopping node that did not wait for the logging out, since the 
 A hang first counted after two seconds, and each neighbour tested its disk when a node was told to stop. An outside test then stopped a cluster with a hiccup of four seconds: the
 node that was leaving became one of a pair. That test of the disk is gone.
 
+New hosts also waited until a hang was noticed. A node whose disk has stood still for three seconds now says that it can take none, which has no other effect.
+
 **What it cost.** An idle node flushes a few bytes every five seconds. A restart within 15 seconds of a hang still waits for that disk. Nothing is reported until an upgrade to 0.4 is finalised.
 
 **The tests.** `no_restart_waits_for_a_node_whose_disk_is_stuck`, the two stories after it, and `python/tests/test_failure_costs.py`.

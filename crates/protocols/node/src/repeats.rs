@@ -1,9 +1,9 @@
-//! Spacing the questions and polls that replicas repeat.
+//! Spacing the messages that replicas repeat.
 //!
-//! A replica repeats a question at every tick until it has caught up, and a poll until it has a leader. After a
-//! mass restart all replicas do that at once, which takes several times the messages of a healthy cluster. If that
-//! congests the network, the answers are late, and the repeats never end. Each question and each answer also carries
-//! the runs of the whole cluster (`fencing.rs`).
+//! A replica repeats a question, a poll or a read index request at every tick until it has the answers that it needs.
+//! After a mass restart all replicas do that at once, which takes several times the messages of a healthy cluster. If
+//! that congests the network, the answers are late, and the repeats never end. Each question and each answer also
+//! carries the runs of the whole cluster (`fencing.rs`).
 //!
 //! So a repeat that comes too soon is dropped. That is safe, because any message between replicas may be lost.
 
@@ -28,6 +28,7 @@ pub fn pause(runs: usize, congestion: Duration) -> Duration {
 enum Subject {
     Question(u64),
     Poll(Term),
+    ReadIndex(Term, u64),
 }
 
 impl Subject {
@@ -37,12 +38,15 @@ impl Subject {
             Message::Linked { term, body: Body::RequestVote { kind, .. }, .. } => {
                 (kind == ElectionKind::PreVote).then_some(Self::Poll(term))
             }
+            Message::Linked { term, body: Body::Check { round }, .. } => {
+                Some(Self::ReadIndex(term, round))
+            }
             _ => None,
         }
     }
 }
 
-/// When each recent question or poll was sent, by its receiver and host.
+/// When each such message was last sent, by its receiver and host.
 #[derive(Default)]
 pub struct Repeats(BTreeMap<(NodeId, HostId, Subject), Time>);
 

@@ -1,0 +1,24 @@
+# A large cluster did not come back from a full restart
+
+**Found by** [a benchmark of 1,000 nodes on one machine](../thousand-nodes.md). The simulator then showed it with 12.
+
+**How it showed.** The simulated network carries 200 packets a second for each node, and the load needs about 120. After every node had restarted, 6 nodes took
+about 15 s to commit again. Clusters of 12, 24 and 60 committed nothing in 20 s. Each of 60 nodes sent these messages in a second:
+
+| | calls | Raft | questions | polls | probes | searches for a relay | pings |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| before the restart | 59 | 75 | 0 | 0 | 0 | 0 | 0 |
+| in the second second after it | 0 | 0 | 139 | 62 | 86 | 709 | 238 |
+| in the twentieth | 0 | 8 | 149 | 68 | 69 | 141 | 10 |
+| in the fifth, with the fix | 2 | 2 | 2 | 4 | 43 | 39 | 0 |
+
+**The cause.** Questions, polls, probes and calls for a relay were repeated on fixed timers, and together took more than the network carries. The failure detector's
+timeout should have grown, but it counts only delay beyond a link's shortest round trip, and only after 16 samples. After a restart every link is new, and has never been measured without a queue.
+
+**The fix.** A typical round trip of over 200 ms now counts as congestion, on new links too (`base/src/detector.rs`). The timeout follows it, and so does the pause between all those
+repeats (`node/src/repeats.rs`). The changes that had been withdrawn are back as well: gossip carries only a map's changes, and a node of a cluster of over 16 rations what it does about silent peers.
+With those alone, 36 nodes took 34 s to keep up again.
+
+**The cost.** Where most round trips take over 200 ms, elections and repeats wait for two of them. In a cluster of over 16 nodes, a lost question or poll is repeated after a millisecond for each node.
+
+**The tests.** `lab/sim/tests/mass_recovery.rs`, which prints the messages by kind with `--nocapture`.
