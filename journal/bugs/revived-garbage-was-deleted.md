@@ -12,14 +12,18 @@ what that refers to.
 **The fix.** A collection now dooms its garbage before it deletes any (`host/src/participant/doom.rs`). Each host reports what has been adopted since the validation, and the collection keeps that and all that it leads to.
 A call that meets a doomed variable waits, and then finds it missing. A host deletes only what is doomed there, so no fault can delete a variable that a call has read.
 
-**What is left.** If a fault stops a sweep halfway, what remains of the garbage can be revived, and may hold handles on what has gone. A handle that is stored without being read may also be dead already.
-`known_issue_garbage_that_is_revived_after_a_failover_is_whole` shows the first. Two designs were considered, and no code was tried.
+**The second fix.** At first a doom was only in its leader's memory. If a fault stopped a sweep halfway, what remained of the garbage could be revived, with handles on what had gone.
+A collection also went on to delete if a host's report of revivals was lost, and it took that report from a deposed leader.
 
-- Deleting referrers first takes a round for each link of a list, and cannot order a cycle.
-- A doom could be logged, so that no adoption revives it. A collection that dies while it dooms would then leave a doomed variable
-  that a revived one refers to. To tell that from half-swept garbage, hosts must count the references in doomed variables apart.
+Both halves of a cycle across hosts must stay or go together, so this is an atomic commit, and deleting referrers first cannot replace it. It is now a two-phase commit with presumed abort
+(`reclaim/src/sentences.rs`). Dooms are logged, and all the garbage of a host that is lost meanwhile counts as revived. The collector's host then logs a sentence. A host that is left with dooms asks
+that host whether to delete them. We did not let a later collection lift a doom instead, since it cannot tell whether the earlier one's deletions are still on their way.
 
-**The cost.** A collection that finds garbage takes one more round. The fix needs format 0.4.
+**What is left.** A handle that is stored without being read may be dead already, since an id keeps nothing. An override may lose a reprieve, so it ends the host's dooms: half of some garbage is better
+than the deletion of what is in use. A snapshot or a backup that is taken during a sweep also has half of that garbage.
 
-**The tests** are the last two in `lab/sim/tests/reclaiming/adoptions.rs`. They fail without `RevivedGarbageStays` and `DoomedVariablesWait`.
-The story `validation_proves_lead` now has its variable on another host than the deposed leader's, since the doom alone protected it there.
+**The cost.** A collection that finds garbage waits for two more flushes, and then asks each of those hosts once more. The id of each deleted variable is logged three times instead of once.
+A call on a doomed variable waits while the collector's host is away. The fix needs format 0.4.
+
+**The tests** are in `lab/sim/tests/reclaiming/revivals.rs`. They fail without `RevivedGarbageStays`, `DoomedVariablesWait`, `LostDoomsAreRevivals` and `SentencesAreCarriedOut`. The last makes random garbage,
+and revives it amid crashes and lost, late and repeated messages. The story `validation_proves_lead` has its variable on another host than the deposed leader's, since the doom alone protected it there.

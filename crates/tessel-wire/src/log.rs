@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::host::Proposal;
-use crate::reclaim::{Holder, Sponsors};
+use crate::reclaim::{CollectionId, Holder, Sponsors};
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +90,11 @@ pub enum Mutation {
     JobStep(Key, Cell),
     /// As `Item`, for a dead letter that is the payload of the record with this index in its work queue's bag.
     DeadLetter(Key, u64),
+    /// Closes these variables to transactions because this collection may delete them, or ends that. Since format 0.4.
+    Doom(CollectionId, Vec<VarId>, bool),
+    /// Sets or drops the record that a host is to delete all that this collection has doomed there. The timestamp is
+    /// that of [`Sweep::Free`](crate::reclaim::Sweep::Free). Since format 0.4.
+    Sentence(CollectionId, HostId, Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

@@ -134,10 +134,25 @@ pub enum Request {
     KeepGoodbyes(Vec<SessionId>),
     /// Has a host void its logged horizons, after an override. Gets `Done` once that is durable.
     VoidHorizons,
-    /// Has a host keep transactions from this garbage until it is deleted. Gets `Revived`. Since format 0.4.
-    Doom(CollectionId, Vec<VarId>),
-    /// Ends that for whatever the collection has not deleted. Gets `Done`. Since format 0.4.
-    Reprieve(CollectionId),
+    /// Has a host keep transactions from this garbage, which is that of the snapshot with this id. Gets `Revived` once
+    /// that is durable. This request and the next four are new in format 0.4.
+    Doom(CollectionId, RequestId, Vec<VarId>),
+    /// Ends these dooms. Gets `Done` once that is durable.
+    Reprieve(CollectionId, Vec<VarId>),
+    /// Has the collector's own host log that these hosts are to delete what is doomed. Gets `Done` once that is durable.
+    Sentence(CollectionId, Vec<HostId>, Timestamp),
+    /// Asks the collector's host what this host is to do with its dooms.
+    Fate(CollectionId, HostId),
+    /// Asks a host whether any of the collection's dooms are left there.
+    HasDooms(CollectionId),
+}
+
+/// What becomes of the variables that a collection has left doomed at one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// With the timestamp for [`Sweep::Free`].
+    Deleted(Timestamp),
+    Reprieved,
 }
 
 /// What a gateway knew of its workers when it stopped. None of it can ever become false.
@@ -215,6 +230,9 @@ pub enum Reply {
     NodesOn(Vec<NodeId>),
     /// Those of the variables that were adopted after the validation, and so are not doomed. Since format 0.4.
     Revived(Vec<VarId>),
+    /// `None` while the collection runs. This and the next come from the true leader only, since format 0.4.
+    Fate(Option<Fate>),
+    HasDooms(bool),
 }
 
 /// A sponsor's account of a page of its sessions. It answers for those that are connected to its

@@ -418,7 +418,7 @@ impl Leader {
         let Some(pending) = self.scheduler.within_turn(pending, view) else { return };
         let Pending { asker, arrived, .. } = pending;
         let result = match &pending.work {
-            work if self.participant.meets_doom(work)
+            work if Participant::meets_doom(work, step.state())
                 || !participant::wake_dormant_for(work, step) =>
             {
                 self.scheduler.lift_barrier(asker);

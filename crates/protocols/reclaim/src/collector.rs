@@ -14,7 +14,7 @@ use std::time::Duration;
 use tessel_base::Time;
 use tessel_state::{HOLDERS_AT_ONCE, State};
 use tessel_wire::log::{Mutation, Suspicion};
-use tessel_wire::reclaim::{Holder, Progress, Status};
+use tessel_wire::reclaim::{CollectionId, Holder, Progress, Status};
 use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
 use super::collection::Collection;
@@ -137,6 +137,10 @@ impl Collector {
         let unheard =
             self.unheard.values().take(tessel_wire::limits::UNHEARD_LISTED).cloned().collect();
         Some(Progress { unheard, ..self.progress.clone()? })
+    }
+
+    pub fn running(&self) -> Option<CollectionId> {
+        if let Stage::Collecting(collection) = &self.stage { Some(collection.id) } else { None }
     }
 
     pub fn next_timer(&self) -> Time {

@@ -57,6 +57,8 @@ pub struct Vertex {
     pub is_in_scope: bool,
     /// Whether some host other than its own has a list for it.
     pub was_passed_on: bool,
+    /// Whether its host has been asked to doom it, and not to reprieve it.
+    pub is_doomed: bool,
     pub mark: Mark,
 }
 
@@ -133,6 +135,7 @@ impl Graph {
                 is_skipped: false,
                 is_in_scope: false,
                 was_passed_on: false,
+                is_doomed: false,
                 mark: Mark::Garbage,
             });
             next as Index

@@ -24,7 +24,7 @@ use tessel_wire::{
 };
 
 use super::blocked::TimerSnapshot;
-use super::{Outbox, Site, goodbyes, outcomes};
+use super::{Outbox, Site, goodbyes, outcomes, sentences};
 use crate::rules;
 
 /// A reply takes no more descriptions once it has this many references.
@@ -42,6 +42,8 @@ pub struct Caller {
 
 #[derive(Default)]
 pub struct Server {
+    /// The collection that this host's own collector is running.
+    pub running: Option<CollectionId>,
     /// At most one for each host's collector.
     snapshots: BTreeMap<HostId, Snapshot>,
     /// The same, for the collections that have been validated and so may doom variables.
@@ -117,7 +119,7 @@ impl Server {
                     let last = self
                         .validated
                         .insert(collection.0, Validation { snapshot, collection, expires });
-                    last.inspect(|last| leader.participant().reprieve(last.snapshot));
+                    last.inspect(|last| leader.participant().forbid_dooms(last.snapshot));
                 }
                 match reply {
                     reply if !rules::ValidationProvesLead.kept() => {
@@ -126,17 +128,32 @@ impl Server {
                     reply => reply,
                 }
             }
-            Request::Doom(collection, vars) => {
-                let revived = self.validation(collection).map(|validation| {
+            Request::Doom(collection, snapshot, vars) => {
+                self.validation(collection).and_then(|validation| {
                     validation.expires = expires;
-                    leader.participant().doom(validation.snapshot, vars)
-                });
-                return out.reply(caller, revived.map(Reply::Revived));
+                    leader.participant().doom(collection, snapshot, vars, step).map(Reply::Revived)
+                })
             }
-            Request::Reprieve(collection) => {
-                self.validation(collection)
-                    .inspect(|it| leader.participant().reprieve(it.snapshot));
+            Request::Reprieve(collection, vars) => {
+                leader.participant().reprieve(collection, vars, step);
                 Some(Reply::Done)
+            }
+            Request::Sentence(collection, ..) if self.running != Some(collection) => None,
+            Request::Sentence(collection, hosts, clock) => {
+                for host in hosts {
+                    step.speculative.mutation(Mutation::Sentence(collection, host, Some(clock)));
+                }
+                Some(Reply::Done)
+            }
+            Request::Fate(collection, of) => {
+                leader.participant().log_time(step);
+                let fate = sentences::fate(collection, of, step.speculative.state().dooms());
+                Some(Reply::Fate((self.running != Some(collection)).then_some(fate)))
+            }
+            Request::HasDooms(collection) => {
+                leader.participant().log_time(step);
+                let doomed = step.speculative.state().dooms().doomed();
+                Some(Reply::HasDooms(doomed.contains_key(&collection)))
             }
             Request::Sweep(sweep) => {
                 carry_out(sweep, leader, step);
@@ -179,8 +196,7 @@ impl Server {
                 Some(Reply::Done)
             }
             Request::VoidHorizons => {
-                leader.participant().void_horizons(step);
-                leader.lapse_consumers(step);
+                follow_override(leader, step);
                 leader.participant().log_time(step);
                 Some(Reply::Done)
             }
@@ -221,7 +237,7 @@ impl Server {
             snapshot.end(leader, out);
         }
         for (_, validation) in self.validated.extract_if(.., |_, it| it.expires <= now) {
-            leader.participant().reprieve(validation.snapshot);
+            leader.participant().forbid_dooms(validation.snapshot);
         }
     }
 
@@ -394,18 +410,27 @@ fn account_for(
     Some(Sponsored { sessions, node, roots, others, next })
 }
 
+/// Ends whatever is unsafe if an override has lost the end of the host's log.
+pub fn follow_override(leader: &mut Leader, step: &mut Step) {
+    leader.participant().void_horizons(step);
+    leader.participant().reprieve_all(step);
+    leader.lapse_consumers(step);
+}
+
 fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
     // A commit that will certainly abort can still use garbage, which must exist until the commit
     // has aborted.
     let in_doubt = leader.participant().in_doubt();
     match sweep {
         Sweep::Free(vars, clock) => {
-            let must_stay = |var| !leader.participant().end_doom(var) || in_doubt.contains(&var);
+            let must_stay = |var, state: &State| {
+                !leader.participant().may_free(var, state) || in_doubt.contains(&var)
+            };
             let vars = spare(vars, must_stay, step);
             leader.free(vars, clock.min(Timestamp::LIMIT), step)
         }
         Sweep::Spill(vars) => {
-            let vars = spare(vars, |var| in_doubt.contains(&var), step);
+            let vars = spare(vars, |var, _| in_doubt.contains(&var), step);
             step.speculative.mutation(Mutation::Sleep(vars))
         }
         Sweep::Forget(mut vars) => {
@@ -421,10 +446,11 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
 /// Leaves those of `vars` that `must_stay` to a later collection, and returns the others.
 fn spare(
     mut vars: Vec<VarId>,
-    mut must_stay: impl FnMut(VarId) -> bool,
+    mut must_stay: impl FnMut(VarId, &State) -> bool,
     step: &mut Step,
 ) -> Vec<VarId> {
-    let spared = Vec::from_iter(vars.extract_if(.., |var| must_stay(*var)));
+    let spared =
+        Vec::from_iter(vars.extract_if(.., |var| must_stay(*var, step.speculative.state())));
     if !spared.is_empty() {
         step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(spared)));
     }

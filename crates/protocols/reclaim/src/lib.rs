@@ -12,6 +12,7 @@
 //! Roots      ask gateways and sponsors what the connections enrolled there hold    roots, holds
 //! Validate   ask each host which variables were used since its snapshot            host
 //! Doom       have each host close the garbage to programs, unless one has adopted it
+//! Sentence   log that what is doomed is to be deleted, whatever fails              sentences
 //! Sweep      delete what nothing outside leads to, and spill what is only possibly live
 //! ```
 //!
@@ -88,8 +89,9 @@
 //! waits for room counts as referred to by its target instead, and a bag with dying jobs by its dead letters (`blocked.rs`).
 //!
 //! So no one can reach `G` again, except by a handle that nothing was keeping, such as one from the feed.
-//! `Doom` settles that race (`host/participant/doom.rs`). The deletions need no coordination, and may be repeated, lost
-//! or overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
+//! `Doom` settles that race (`host/participant/doom.rs`), and `Sentence` has every host abide by the result. The
+//! deletions may then be repeated, delayed or
+//! overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
 //! durable as the references themselves. Everything else is in memory, and losing it only keeps more.
 //! A clean restart carries some of that over (`deposits.rs`).
 //! Time decides when a variable leaves memory, but never whether it may be deleted.
@@ -126,6 +128,7 @@ mod outcomes;
 mod overrides;
 mod roots;
 pub mod rules;
+mod sentences;
 mod timing;
 mod why;
 
@@ -152,6 +155,7 @@ use self::host::{Caller, Server};
 use self::machines::Machines;
 pub use self::outcomes::Retention;
 use self::overrides::Overrides;
+use self::sentences::Sentences;
 
 /// The parts of a node that garbage collection works on.
 pub struct Site<'a> {
@@ -205,6 +209,7 @@ struct Led {
     term: Term,
     server: Server,
     collector: Collector,
+    sentences: Sentences,
     /// The nodes whose links have just broken, so that their workers may now be silent.
     cut_off: BTreeSet<NodeId>,
     /// Those whose workers' horizons are being logged, and the session where that goes on.
@@ -308,11 +313,13 @@ impl Reclaimer {
                 }
                 self.deliver(from, message, site);
             }
-            for (&host, Led { server, collector, .. }) in &mut self.led {
+            for (&host, Led { server, collector, sentences, .. }) in &mut self.led {
                 server.poll(host, site, &mut self.out);
                 if let Some(was_interrupted) = collector.poll(site, &mut self.out) {
                     self.ended = (self.ended.0 + 1, self.ended.1 + u64::from(was_interrupted));
+                    sentences.review(host, site);
                 }
+                sentences.poll(host, site, &mut self.out);
             }
             self.enrolling.poll(site, &mut self.out);
             self.goodbyes.poll(site, &mut self.out);
@@ -334,7 +341,12 @@ impl Reclaimer {
     }
 
     pub fn next_timer(&self) -> Time {
-        let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
+        let led = self.led.values().map(|it| {
+            it.collector
+                .next_timer()
+                .min(it.server.next_timer())
+                .min(it.sentences.exchange.next_timer())
+        });
         let others = [
             self.enrolling.next_timer(),
             self.goodbyes.next_timer(),
@@ -371,7 +383,8 @@ impl Reclaimer {
     }
 
     fn exchanges(&mut self) -> impl Iterator<Item = &mut Exchange> {
-        self.led.values_mut().map(|led| &mut led.collector.exchange).chain([
+        let led = self.led.values_mut();
+        led.flat_map(|it| [&mut it.collector.exchange, &mut it.sentences.exchange]).chain([
             &mut self.enrolling.exchange,
             &mut self.goodbyes.exchange,
             &mut self.goodbyes.keeping,
@@ -400,6 +413,7 @@ impl Reclaimer {
                     term,
                     server: Server::default(),
                     collector: collector(),
+                    sentences: Sentences::default(),
                     cut_off: BTreeSet::new(),
                     logging: None,
                     is_overridden: self.overridden.remove(&host),
@@ -414,8 +428,7 @@ impl Reclaimer {
     fn void_horizons(&mut self, site: &mut Site) {
         for (&host, led) in self.led.iter_mut().filter(|(_, led)| led.is_overridden) {
             let Some((leader, step)) = &mut site.leader(host) else { continue };
-            leader.participant().void_horizons(step);
-            leader.lapse_consumers(step);
+            host::follow_override(leader, step);
             led.is_overridden = false;
         }
     }
@@ -444,7 +457,9 @@ impl Reclaimer {
         let (caller, me) = (Caller { via, origin, id }, self.out.me);
         match body {
             Body::Request(Party::Host(host), request) if self.led.contains_key(&host) => {
-                let server = &mut self.led.get_mut(&host).expect("it is led here").server;
+                let Led { server, collector, .. } =
+                    self.led.get_mut(&host).expect("it is led here");
+                server.running = collector.running();
                 server.handle(host, caller, *request, site, &mut self.out);
             }
             Body::Request(Party::Gateway(node), request) if node == me => {
@@ -530,7 +545,7 @@ fn size(request: &Request) -> usize {
         Request::Roots(holders, _) => holders.len(),
         Request::Report(_, missing) | Request::Validate(_, missing) => missing.session_count(),
         Request::Goodbyes(sessions) | Request::KeepGoodbyes(sessions) => sessions.len(),
-        Request::Doom(_, vars) => vars.len(),
+        Request::Doom(.., vars) | Request::Reprieve(_, vars) => vars.len(),
         Request::Enrol(all) => all.iter().map(|it| 1 + it.adopted.len()).sum(),
         _ => 0,
     }

@@ -33,6 +33,10 @@ tessel_base::rules! {
     OverridesVoidHorizons,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
+    /// A host that is lost before the sentence may have had any of its garbage revived.
+    LostDoomsAreRevivals,
+    /// A host that has missed a collection's sweep deletes what the sentence covers, and never reprieves it.
+    SentencesAreCarriedOut,
     /// A collection also asks the hosts to which a deferred take has passed on a reference.
     PassedOnIsFollowed,
     /// A full bag or queue counts as referring to the due timers that wait for room in it.

@@ -40,6 +40,7 @@ impl State {
             purged_keys,
             inherited,
             unborn,
+            dooms,
             configuration,
             time,
             backlog,
@@ -70,6 +71,7 @@ impl State {
         let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(inherited.into_iter().map(|it| hash(frame::encode(&it))));
+        let outcomes = outcomes.chain(dooms.into_mutations().map(|it| hash(frame::encode(&it))));
         let purged_keys = purged_keys.versions.into_iter();
         let outcomes = outcomes.chain(purged_keys.map(|it| hash(frame::encode(&it))));
         let time = (time != Default::default()).then(|| hash(frame::encode(&time)));

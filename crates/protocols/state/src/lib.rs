@@ -7,6 +7,7 @@
 mod alarms;
 mod backlog;
 mod digest;
+mod dooms;
 mod dormant;
 mod fetch;
 mod heap;
@@ -27,6 +28,7 @@ mod unborn;
 use std::collections::BTreeSet;
 
 pub use backlog::Backlog;
+pub use dooms::Dooms;
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
 pub use heap::{Chores, Heap};
@@ -83,6 +85,7 @@ pub struct State {
     purged_keys: PurgedKeys,
     inherited: OrdMap<Key, InheritedChange>,
     unborn: Unborn,
+    dooms: Dooms,
     configuration: Box<Configuration>,
     backlog: Backlog,
     born: Option<Timestamp>,
@@ -277,6 +280,11 @@ impl State {
         &self.unborn
     }
 
+    /// The deletions that collections have begun.
+    pub fn dooms(&self) -> &Dooms {
+        &self.dooms
+    }
+
     /// See [`Mutation::Inherited`].
     pub fn inherited(&self) -> &OrdMap<Key, InheritedChange> {
         &self.inherited
@@ -381,6 +389,7 @@ impl State {
             self.purged_keys.versions.into_iter().map(|it| Mutation::PurgedKey(it.0, Some(it.1))),
         )
         .chain(self.unborn.into_entries().map(|(var, it)| Mutation::Unborn(var, Some(it))))
+        .chain(self.dooms.into_mutations())
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(self.born.map(|born| Mutation::Born(Some(born))))
         .chain(self.backlog.into_mutations())
@@ -503,6 +512,12 @@ impl State {
                 Some(Mutation::Export(var, self.exports.remove(&var)))
             }
             Mutation::Unborn(var, new) => Some(Mutation::Unborn(var, self.unborn.set(var, new))),
+            Mutation::Doom(id, vars, is) => {
+                Some(Mutation::Doom(id, self.dooms.set_doomed(id, vars, is), !is))
+            }
+            Mutation::Sentence(id, host, new) => {
+                Some(Mutation::Sentence(id, host, self.dooms.set_sentence((id, host), new)))
+            }
             Mutation::Pin(key, call, Some(new)) => {
                 Some(Mutation::Pin(key, call, self.pins.insert((key, call), new)))
             }

@@ -10,7 +10,7 @@
 //!   Workers send such a reference as a write, except among variables made together on one host.
 //! - Taking a mutation back never removes a suspect, so replicas may differ in having extra ones.
 
-use std::iter::{from_fn, once};
+use std::iter::once;
 
 use imbl::OrdMap;
 use tessel_wire::deferred::Returns;
@@ -19,9 +19,6 @@ use tessel_wire::reclaim::Counts;
 use tessel_wire::{Block, HostId, VarId};
 
 use super::VarSet;
-
-/// How many variables one mutation of a snapshot names.
-const MUTATION_LEN: usize = 4096;
 
 /// Where a reference is stored.
 #[derive(Clone, Copy, Debug)]
@@ -220,18 +217,12 @@ impl References {
         let referrers = referrers
             .map(|((block, host), bitmap)| Mutation::Referrer(host, block.vars(bitmap).collect()));
         let Suspects { all, cyclic, .. } = self.suspects;
-        let suspects = chunks(all).map(Suspicion::Add);
-        let suspects =
-            once(Suspicion::Reset).chain(suspects).chain(chunks(cyclic).map(Suspicion::AddCyclic));
+        let suspects = all.into_chunks().map(Suspicion::Add);
+        let suspects = once(Suspicion::Reset)
+            .chain(suspects)
+            .chain(cyclic.into_chunks().map(Suspicion::AddCyclic));
         referrers.chain(suspects.map(Mutation::Suspects))
     }
-}
-
-fn chunks(set: VarSet) -> impl Iterator<Item = Vec<VarId>> + Send {
-    let mut vars = set.into_vars();
-    from_fn(move || {
-        Some(Vec::from_iter(vars.by_ref().take(MUTATION_LEN))).filter(|it| !it.is_empty())
-    })
 }
 
 impl Multiset {

@@ -9,6 +9,9 @@ use imbl::OrdMap;
 use imbl::ordmap::Entry;
 use tessel_wire::{Block, HostId, VarId};
 
+/// How many variables one mutation of a snapshot names.
+const MUTATION_LEN: usize = 4096;
+
 /// A bitmap for each [`Block`] that has a member.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct VarSet {
@@ -85,6 +88,14 @@ impl VarSet {
 
     pub fn into_vars(self) -> impl Iterator<Item = VarId> + Send {
         self.blocks.into_iter().flat_map(|(block, bitmap)| block.vars(bitmap))
+    }
+
+    /// The members, in lists that each fit in a mutation.
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<VarId>> + Send {
+        let mut vars = self.into_vars();
+        std::iter::from_fn(move || {
+            Some(Vec::from_iter(vars.by_ref().take(MUTATION_LEN))).filter(|it| !it.is_empty())
+        })
     }
 }
 

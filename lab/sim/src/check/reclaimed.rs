@@ -106,6 +106,10 @@ pub fn nothing_else(world: &World, reachable: &BTreeSet<VarId>) -> Verdict {
                 return Promise::Reclaimed
                     .broken(format!("no one is silent, but host {host} has dormant variables"));
             }
+            if *state.dooms() != Default::default() {
+                return Promise::Reclaimed
+                    .broken(format!("host {host} has no garbage, but has {:?}", state.dooms()));
+            }
             let is_alive = |pid| world.workers().contains(&(pid as usize));
             if let Some(holder) = state.holders().values().find(|it| !is_alive(it.process.pid)) {
                 return Promise::Reclaimed

@@ -1,6 +1,6 @@
 //! Handles that come from no transaction: by a pickle, a fork or an import.
 
-use tessel_worker::{Tx, WorkQueue};
+use tessel_worker::WorkQueue;
 
 use crate::*;
 
@@ -277,61 +277,4 @@ fn an_export_outlasts_snapshots_and_restarts() {
     assert_eq!(world.residence(var), Residence::Live);
     world.run_for(60 * MINUTE);
     assert_eq!(world.residence(var), Residence::Gone);
-}
-
-/// A cycle across hosts 1 and 2 is garbage. When the collector's first request of the kind `at` is on its way,
-/// worker 2 takes a handle on the cycle that nothing has kept, as from the feed, and reads that variable.
-/// Returns whether the read succeeded, and where the two variables end up.
-fn revive(at: fn(&reclaim::Request) -> bool) -> (bool, [Residence; 2]) {
-    revive_after(at, |_| {})
-}
-
-/// The same, with a `fault` just before the handle is taken.
-fn revive_after(
-    at: fn(&reclaim::Request) -> bool,
-    fault: fn(&mut World),
-) -> (bool, [Residence; 2]) {
-    let world = &mut World::ready(3, 3, 0).unwrap();
-    let cycle = litter(world, 0, [1, 2]).unwrap();
-    hold_next(world, move |packet| packet.collecting().is_some_and(at));
-    let (var, has_read) = (cycle[world.held()[0].to.0 as usize - 1], Rc::new(Cell::new(false)));
-    let told = has_read.clone();
-    fault(world);
-    world.spawn(2, async move |context| {
-        let _handle = context.worker.hold(var);
-        let read = async |tx: &Tx, _: &_| tx.read(var.head()).await;
-        told.set(context.call_with_timer_events(read, MINUTE).await.is_some());
-        context.sleep(60 * MINUTE).await;
-    });
-    world.run_for(ms(100));
-    world.release();
-    world.run_for(2 * MINUTE);
-    (has_read.get(), cycle.map(|var| world.residence(var)))
-}
-
-#[test]
-fn garbage_that_a_call_has_read_stays_with_all_that_it_refers_to() {
-    let story = || revive(|it| matches!(it, reclaim::Request::Doom(..)));
-    assert_eq!(story(), (true, [Residence::Live; 2]));
-    assert_eq!(rules::RevivedGarbageStays.broken_in(story), (true, [Residence::Gone; 2]));
-}
-
-#[test]
-fn no_call_reads_garbage_whose_deletion_is_on_its_way() {
-    let story = || revive(|it| matches!(it, reclaim::Request::Sweep(reclaim::Sweep::Free(..))));
-    assert_eq!(story(), (false, [Residence::Gone; 2]));
-    assert_eq!(rules::DoomedVariablesWait.broken_in(story), (true, [Residence::Gone; 2]));
-}
-
-#[test]
-#[should_panic(expected = "a call has read garbage whose other half is gone")]
-fn known_issue_garbage_that_is_revived_after_a_failover_is_whole() {
-    let is_deletion =
-        |it: &reclaim::Request| matches!(it, reclaim::Request::Sweep(reclaim::Sweep::Free(..)));
-    let (has_read, residences) = revive_after(is_deletion, |world| {
-        let leader = world.held().remove(0).to;
-        world.inflict(Fault::Kill(leader));
-    });
-    let is_whole = !(has_read && residences.contains(&Residence::Gone));
-    assert!(is_whole, "a call has read garbage whose other half is gone");
 }

@@ -13,6 +13,7 @@ mod deposits;
 mod late_commits;
 mod leaks;
 mod lists;
+mod revivals;
 mod silent_workers;
 mod sponsors;
 mod timer_targets;

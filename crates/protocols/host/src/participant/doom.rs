@@ -1,26 +1,27 @@
-//! Keeping a program from bringing garbage back to life just before it is deleted.
+//! Keeping a program from bringing garbage back to life while it is being deleted.
 //!
 //! A handle from the feed, or from an id, may be of a variable that nothing keeps. Such a handle is adopted before
 //! any call uses it. So a collection first **dooms** its garbage, and the host says which of that is **revived**:
-//! adopted since the validation. The collection keeps that, and all that it refers to.
+//! adopted since the validation. The collection **reprieves** all that those variables lead to.
 //!
 //! - No transaction uses a doomed variable.
-//! - Only a doomed variable is deleted. A doom ends with its leader, or when its collection does.
+//! - Only a doomed variable is deleted.
+//! - A doom is logged. It lasts until the variable is deleted or reprieved (`reclaim/src/sentences.rs`).
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_state::State;
+use tessel_wire::log::Mutation;
+use tessel_wire::reclaim::{CollectionId, Residence};
 use tessel_wire::{Format, RequestId, VarId};
 
 use super::Participant;
 use super::reclaim::{Barrier, vars_of};
 use crate::request::Work;
-use crate::rules;
+use crate::{Step, rules};
 
 /// What a leader knows of the collections that it has validated, each by the id of its snapshot.
 #[derive(Clone, Debug, Default)]
 pub struct Dooms {
     pub(super) adoptions: Barrier,
-    /// None of these sets is empty.
-    doomed: FxHashMap<RequestId, FxHashSet<VarId>>,
 }
 
 impl Participant {
@@ -29,39 +30,63 @@ impl Participant {
         self.dooms.adoptions.open(snapshot);
     }
 
-    /// Dooms these variables, except for those that have been revived. It returns those.
-    pub fn doom(&mut self, snapshot: RequestId, mut vars: Vec<VarId>) -> Vec<VarId> {
-        let Dooms { adoptions, doomed } = &mut self.dooms;
-        let is_revived =
-            |var: &mut VarId| adoptions.has(snapshot, *var) && rules::RevivedGarbageStays.kept();
-        let revived = vars.extract_if(.., is_revived).collect();
-        if !vars.is_empty() {
-            doomed.entry(snapshot).or_default().extend(vars);
-        }
-        revived
-    }
-
-    /// Ends a collection's dooms, and its right to more.
-    pub fn reprieve(&mut self, snapshot: RequestId) {
+    /// Ends a collection's right to doom variables.
+    pub fn forbid_dooms(&mut self, snapshot: RequestId) {
         self.dooms.adoptions.close(snapshot);
-        self.dooms.doomed.remove(&snapshot);
     }
 
-    /// Ends the doom of a variable that a collection wants deleted. Returns whether it may be.
-    pub fn end_doom(&mut self, var: VarId) -> bool {
-        let mut was_doomed = false;
-        self.dooms.doomed.retain(|_, vars| {
-            was_doomed |= vars.remove(&var);
-            !vars.is_empty()
-        });
-        was_doomed || self.timer_clocks.format() < Format::V0_4
+    /// Dooms these variables, except for those that have been revived. It returns those, or `None` if
+    /// it has not recorded the adoptions since the validation of this snapshot.
+    pub fn doom(
+        &mut self,
+        collection: CollectionId,
+        snapshot: RequestId,
+        mut vars: Vec<VarId>,
+        step: &mut Step,
+    ) -> Option<Vec<VarId>> {
+        if !self.dooms.adoptions.is_open(snapshot) {
+            return None;
+        }
+        vars.retain(|&var| step.state().heap().residence(var) != Residence::Gone);
+        let is_revived = |var: &mut VarId| {
+            self.dooms.adoptions.has(snapshot, *var) && rules::RevivedGarbageStays.kept()
+        };
+        let revived = vars.extract_if(.., is_revived).collect();
+        step.speculative.mutation(Mutation::Doom(collection, vars, true));
+        Some(revived)
+    }
+
+    /// Ends these dooms. The variables then count as revived, so no late request dooms them again.
+    pub fn reprieve(&mut self, collection: CollectionId, vars: Vec<VarId>, step: &mut Step) {
+        self.dooms.adoptions.record(vars.iter().copied());
+        step.speculative.mutation(Mutation::Doom(collection, vars, false));
+    }
+
+    /// Ends every doom, because an override may have lost the reprieve of a variable that is in use.
+    pub fn reprieve_all(&mut self, step: &mut Step) {
+        for (collection, vars) in step.state().dooms().doomed().clone() {
+            vars.into_chunks().for_each(|vars| self.reprieve(collection, vars, step));
+        }
+    }
+
+    /// Whether a collection may delete `var`.
+    pub fn may_free(&self, var: VarId, state: &State) -> bool {
+        state.dooms().has(var) || self.timer_clocks.format() < Format::V0_4
     }
 
     /// Whether `work` would use a doomed variable.
-    pub(crate) fn meets_doom(&self, work: &Work) -> bool {
-        let doomed = &self.dooms.doomed;
-        !doomed.is_empty()
-            && vars_of(work).any(|var| doomed.values().any(|vars| vars.contains(&var)))
+    pub(crate) fn meets_doom(work: &Work, state: &State) -> bool {
+        !state.dooms().doomed().is_empty()
+            && vars_of(work).any(|var| state.dooms().has(var))
             && rules::DoomedVariablesWait.kept()
     }
+}
+
+/// The mutations that end every doom of these variables.
+pub(super) fn end_dooms(vars: &[VarId], state: &State) -> Vec<Mutation> {
+    let ends = state.dooms().doomed().iter().filter_map(|(&collection, doomed)| {
+        let vars = Vec::from_iter(vars.iter().copied().filter(|&var| doomed.contains(var)));
+        (!vars.is_empty()).then_some(Mutation::Doom(collection, vars, false))
+    });
+    ends.collect()
 }

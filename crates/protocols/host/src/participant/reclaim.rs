@@ -46,6 +46,10 @@ impl Barrier {
         self.open.insert(snapshot, self.taken);
     }
 
+    pub(super) fn is_open(&self, snapshot: RequestId) -> bool {
+        self.open.contains_key(&snapshot)
+    }
+
     /// Whether `var` has been used since this open snapshot was taken.
     pub(super) fn has(&self, snapshot: RequestId, var: VarId) -> bool {
         self.used.get(&var).is_some_and(|&at| at >= self.taken_at(snapshot))
@@ -104,7 +108,9 @@ impl Participant {
     /// Deletes variables that were unreachable when every clock was at most `since`.
     pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
         self.clock.raise(since, step);
+        let ended = super::doom::end_dooms(&vars, step.state());
         self.change_alone(Mutation::Free(vars), step);
+        ended.into_iter().for_each(|it| step.speculative.mutation(it));
     }
 
     /// Records a proposal that has just been accepted.

@@ -25,11 +25,7 @@ impl Collection {
                 self.is_closed &= !(vertex.is_in_scope && is_unread);
                 return self.graph.discount_edges(index);
             }
-            Stage::Accuse if vertex.is_candidate() && vertex.mark == Mark::Garbage => {
-                let peer = self.peers.entry(vertex.var.host).or_default();
-                peer.doom.push_back(vertex.var);
-                peer.has_dooms = true;
-            }
+            Stage::Accuse if vertex.is_candidate() => self.accuse(index),
             Stage::Accuse => {}
             Stage::Judge if vertex.is_in_scope => self.judge(index),
             Stage::MarkRoots if self.is_unborn(vertex) => self.is_closed = false,
@@ -38,6 +34,36 @@ impl Collection {
             _ => self.graph.raise(index, self.root_mark(index)),
         }
         1
+    }
+
+    /// Has a variable doomed if it is garbage, or reprieved if it no longer is.
+    fn accuse(&mut self, index: Index) {
+        let vertex = &mut self.graph[index];
+        let is_garbage = vertex.mark == Mark::Garbage;
+        let peer = self.peers.entry(vertex.var.host).or_default();
+        match (std::mem::replace(&mut vertex.is_doomed, is_garbage), is_garbage) {
+            (_, true) if peer.is_lost && rules::LostDoomsAreRevivals.kept() => self.revive(index),
+            (false, true) => {
+                peer.doom.push_back(vertex.var);
+                peer.has_dooms = true;
+            }
+            (true, false) => peer.reprieve.push_back(vertex.var),
+            _ => {}
+        }
+    }
+
+    pub(super) fn revive(&mut self, index: Index) {
+        self.graph.raise(index, Mark::Unsure);
+        self.must_accuse_again = true;
+    }
+
+    /// Has the collector's host log the sentence, if anything has been doomed.
+    pub(super) fn ask_to_sentence(&mut self, exchange: &mut Exchange) {
+        let hosts = self.peers.iter().filter(|(_, peer)| peer.has_dooms).map(|(&host, _)| host);
+        let hosts = Vec::from_iter(hosts);
+        if !hosts.is_empty() {
+            exchange.ask(Party::Host(self.id.0), Request::Sentence(self.id, hosts, self.clock));
+        }
     }
 
     /// Whether the variable is missing from its host's snapshot only because the commit that

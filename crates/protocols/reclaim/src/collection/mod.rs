@@ -4,6 +4,7 @@
 //!   validate until every gateway has responded.
 //! - A host that fails to respond, or responds from another snapshot, is *lost*. The collection goes
 //!   on, and keeps every variable that the host owns or is listed for.
+//! - Nothing is deleted until the [sentence](crate::sentences) is durable.
 
 mod explore;
 mod judge;
@@ -43,9 +44,11 @@ enum Stage {
     Report,
     Validate,
     Horizons,
-    /// Lists the garbage for `Doom`, which finds what programs have revived of it.
+    /// Lists the garbage for `Doom`, which finds what programs have revived of it. The two are
+    /// repeated until all that is doomed is garbage.
     Accuse,
     Doom,
+    Sentence,
     Judge,
     Sweep,
     /// Clears the suspects that `Sweep` made needlessly. Deleting a variable makes suspects of all
@@ -66,7 +69,7 @@ enum Page {
 pub type Seeds = Box<dyn Iterator<Item = Option<(VarId, bool)>> + Send>;
 
 pub struct Collection {
-    id: CollectionId,
+    pub id: CollectionId,
     map: Arc<ClusterMap>,
     all_hosts: Vec<HostId>,
     stage: Stage,
@@ -103,8 +106,8 @@ pub struct Collection {
     pages: VecDeque<(HostId, Page)>,
     pub roots: RootSet,
     used: Union,
-    /// Whether some garbage has been revived, so that what it refers to may be doomed and yet stay.
-    has_revived: bool,
+    /// Whether some garbage has been revived, or a host lost, since the last `Accuse` began.
+    must_accuse_again: bool,
     clock: Timestamp,
     /// The suspects that have been shown not to be garbage, or to be deleted already.
     pub cleared: Vec<VarId>,
@@ -149,7 +152,7 @@ impl Collection {
             pages: VecDeque::new(),
             roots: RootSet::default(),
             used: Union::default(),
-            has_revived: false,
+            must_accuse_again: false,
             clock: Timestamp::NEVER,
             cleared: Vec::new(),
             frontier: Vec::new(),
@@ -265,7 +268,12 @@ impl Collection {
             Stage::Horizons => Stage::MarkRoots,
             Stage::MarkRoots if self.map.formats.in_use >= Format::V0_4 => Stage::Accuse,
             Stage::Accuse => Stage::Doom,
-            Stage::MarkRoots | Stage::Doom => Stage::Judge,
+            Stage::Doom if std::mem::take(&mut self.must_accuse_again) => Stage::Accuse,
+            Stage::Doom => {
+                self.ask_to_sentence(exchange);
+                Stage::Sentence
+            }
+            Stage::MarkRoots | Stage::Sentence => Stage::Judge,
             Stage::Judge => Stage::Sweep,
             Stage::Sweep if self.is_interrupted => Stage::Done,
             Stage::Sweep => Stage::Forget,
@@ -281,7 +289,8 @@ impl Collection {
             | Request::Report(..)
             | Request::Validate(..)
             | Request::Doom(..)
-            | Request::Reprieve(_)
+            | Request::Reprieve(..)
+            | Request::Sentence(..)
             | Request::Sweep(_)),
             reply,
         ) = response
@@ -304,6 +313,7 @@ impl Collection {
             (_, Some(Reply::Validated(it)))
                 if is_same(it.snapshot) && it.epoch <= self.map.epoch =>
             {
+                peer.snapshot = Some(it.snapshot);
                 it.used.into_iter().for_each(|bitmap| _ = self.used.add(bitmap));
                 self.clock = self.clock.max(it.clock);
                 if it.horizon != Timestamp::NEVER && rules::FirmRegistrationsKeep.kept() {
@@ -313,13 +323,20 @@ impl Collection {
             (_, Some(Reply::Revived(vars))) => {
                 for var in vars {
                     let index = self.graph.find_or_add(var);
-                    self.graph.raise(index, Mark::Unsure);
-                    self.has_revived = true;
+                    self.revive(index);
                 }
             }
-            (Request::Report(..) | Request::Reprieve(_) | Request::Sweep(_), Some(Reply::Done)) => {
-            }
+            (
+                Request::Report(..)
+                | Request::Reprieve(..)
+                | Request::Sentence(..)
+                | Request::Sweep(_),
+                Some(Reply::Done),
+            ) => {}
+            // The hosts will ask whether it was logged.
+            (Request::Sentence(..), _) => (self.stage, self.is_interrupted) = (Stage::Done, true),
             _ => {
+                self.must_accuse_again |= self.stage == Stage::Doom;
                 self.is_interrupted |= peer.snapshot.is_some();
                 peer.lose();
             }
@@ -340,12 +357,8 @@ impl Collection {
                 Stage::Report if peer.missing.len() > 1 => {
                     peer.missing.pop_front().map(|it| Request::Report(self.id, it))
                 }
-                Stage::Doom => next_slice(&mut peer.doom, size * PASS_SPEED)
-                    .map(|it| Request::Doom(self.id, it)),
-                Stage::Sweep => peer.sweep(self.clock, size).map(Request::Sweep).or_else(|| {
-                    (self.has_revived && std::mem::take(&mut peer.has_dooms))
-                        .then_some(Request::Reprieve(self.id))
-                }),
+                Stage::Doom => peer.doom_or_reprieve(self.id, size * PASS_SPEED),
+                Stage::Sweep => peer.sweep(self.clock, size).map(Request::Sweep),
                 Stage::Forget => next_slice(&mut peer.forget, size * PASS_SPEED)
                     .map(|it| Request::Sweep(Sweep::Forget(it))),
                 _ => None,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tessel_state::HOLDERS_AT_ONCE;
-use tessel_wire::reclaim::{Enrolled, Missing, Questions, Sweep};
+use tessel_wire::reclaim::{CollectionId, Enrolled, Missing, Questions, Request, Sweep};
 use tessel_wire::{RequestId, SessionId, Timestamp, VarId};
 
 use super::{MAX_SLICE, MIN_SLICE};
@@ -39,6 +39,7 @@ pub struct Peer {
     /// least each mark here, if it was born no later than that mark's timestamp.
     pub horizons: BTreeMap<Mark, Timestamp>,
     pub doom: VecDeque<VarId>,
+    pub reprieve: VecDeque<VarId>,
     pub has_dooms: bool,
     pub free: VecDeque<VarId>,
     pub spill: VecDeque<VarId>,
@@ -96,6 +97,12 @@ impl Peer {
         };
         let each = ((8 << doublings.min(16)).min(MAX_SLICE) / describe.len()) as i32;
         if self.last_described.replace(var) > Some(var) { -each } else { each }
+    }
+
+    pub(super) fn doom_or_reprieve(&mut self, id: CollectionId, size: usize) -> Option<Request> {
+        let snapshot = self.snapshot?;
+        (next_slice(&mut self.doom, size).map(|vars| Request::Doom(id, snapshot, vars)))
+            .or_else(|| next_slice(&mut self.reprieve, size).map(|it| Request::Reprieve(id, it)))
     }
 
     pub(super) fn sweep(&mut self, clock: Timestamp, size: usize) -> Option<Sweep> {
