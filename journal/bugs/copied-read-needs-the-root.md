@@ -13,4 +13,8 @@ errand runs in a task of its own, except in the simulator. A read that cannot re
 **Cost.** A new worker's first read still waits until the root is found to be unreachable. A copy that release 0.3 made can be
 found only through its root, since nothing else marks it. Make such a variable anew to get the fix.
 
-**Tests.** `crates/tessel/tests/library/copied.rs`.
+**What failed.** In a trial, a worker that had read such a root gave each host a second copy, under the new id. The old copy had to stay, since workers
+keep their lists. A new worker could then read without the root. But one transaction writes every copy, and holds at most 8 MiB. So a mere read lowered the largest
+value for good, and a write of 1 MiB on seven hosts failed. That harms plain use for the sake of an outage, so it was not kept.
+
+**Tests.** `crates/tessel/tests/library/copied.rs`. `lab/sim/tests/stories/old_copies.rs` has the expected failure, and the write that the trial broke.

@@ -26,7 +26,9 @@ fn create(world: &mut World, hosts: &'static [u32]) -> Copied {
 fn one_that_has_been_read_still_takes_the_largest_value_for_its_hosts() {
     let world = &mut World::ready(7, 2, 0).unwrap();
     let var = create(world, &[3, 1, 2, 4, 5, 6, 7]);
-    transact_as(world, 0, async move |tx| var.read(tx).await);
+    for worker in 0..2 {
+        transact_as(world, worker, async move |tx| var.read(tx).await);
+    }
     world.settle().unwrap();
     transact_as(world, 0, async move |tx| var.write(tx, vec![0; 1 << 20][..].into()).await);
 }
