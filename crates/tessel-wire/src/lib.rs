@@ -53,6 +53,7 @@ pub mod peer;
 pub mod placement;
 pub mod pointers;
 mod predecessor;
+pub mod preload;
 pub mod reclaim;
 pub mod replica;
 mod replication;

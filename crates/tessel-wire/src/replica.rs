@@ -206,6 +206,8 @@ pub enum Body {
     },
     /// Goes just ahead of a vote for the receiver. Since format 0.3.
     Estimate(Estimate),
+    /// Since format 0.4.
+    Preload(crate::preload::Message),
 }
 
 /// How long a machine has recently made a node's work wait, on average.

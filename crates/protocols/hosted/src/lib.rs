@@ -6,6 +6,7 @@
 
 pub mod cut;
 mod heat;
+mod preloading;
 mod replicas;
 mod shrink;
 mod timing;
@@ -23,12 +24,13 @@ use tessel_state::Fetched;
 use tessel_wire::activity::{Awaited, Hot};
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::capacity::Shortage;
-use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use tessel_wire::host::{Decision, FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, VarId, Write};
 
 use self::heat::Heat;
+use self::preloading::Preloading;
 pub use self::replicas::Replicas;
 use self::replicas::Sleep;
 use self::shrink::Shrink;
@@ -57,6 +59,7 @@ pub struct HostedReplica {
     leader: Option<Leader>,
     images: Images,
     held: HeldCommits,
+    preloading: Preloading,
     heat: Heat,
     machine_time: MachineTime,
     /// The last read index round. The numbering continues from one leader to the next.
@@ -83,6 +86,7 @@ impl HostedReplica {
             leader: None,
             images: Images::default(),
             held: HeldCommits::default(),
+            preloading: Preloading::default(),
             heat: Heat::default(),
             machine_time: MachineTime::default(),
             round: 0,
@@ -140,6 +144,46 @@ impl HostedReplica {
     }
 
     pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
+        if let Some(proposal) = message.request.proposal()
+            && self.replica.should_preload(&proposal.part)
+            && matches!(self.replica.lead(), Lead::Serving(_))
+            && self.shortage.is_none()
+            && self.preloading.has_room()
+        {
+            return self.preloading.add(from, message);
+        }
+        // What is said of a commit does not overtake it, or a question would fence it out.
+        if let Request::Decide(id, _) | Request::QueryAndFence(id) = message.request
+            && let Some((gateway, commit)) = self.preloading.remove(id)
+        {
+            match message.request {
+                Request::Decide(_, Decision::Refused | Decision::Absent) => {
+                    out.push(hand_back(gateway, &commit, self.replica.term(), Reply::Dropped))
+                }
+                _ => self.serve(gateway, commit, now, out),
+            }
+        }
+        self.serve(from, message, now, out);
+    }
+
+    /// Serves the commits whose values have been preloaded, or hands all back if the lead is lost.
+    fn poll_preloading(&mut self, now: Time, out: &mut Vec<Output>) {
+        match self.replica.lead() {
+            Lead::Serving(_) => {
+                while let Some(id) = self.preloading.next_ready(&self.replica) {
+                    let (from, commit) = self.preloading.remove(id).expect("it was just found");
+                    self.serve(from, commit, now, out);
+                }
+                self.preloading.start_loads(&mut self.replica);
+            }
+            Lead::Draining(_) => {}
+            Lead::Elsewhere(_) => {
+                self.preloading.take().for_each(|(from, it)| self.serve(from, it, now, out))
+            }
+        }
+    }
+
+    fn serve(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
         self.follow_lead(now, out);
         match (&mut self.leader, self.replica.lead()) {
             (Some(leader), Lead::Serving(_)) => {
@@ -204,7 +248,8 @@ impl HostedReplica {
     /// Hands back every request that a leader here holds, since the replica is being discarded.
     pub fn discard(mut self, now: Time, out: &mut Vec<Output>) {
         let term = self.replica.term();
-        out.extend(self.held.take().iter().map(|(from, message)| bounce(*from, message, term)));
+        let waiting = self.held.take().into_iter().chain(self.preloading.take());
+        out.extend(waiting.map(|(from, message)| bounce(from, &message, term)));
         if let Some(leader) = self.leader {
             leader.depose(&Step { speculative: self.replica.speculative_mut(), now }, out);
         }
@@ -227,9 +272,11 @@ impl HostedReplica {
     ) {
         self.follow_lead(now, out);
         if now >= self.held.due(self.leader.as_ref()) {
-            self.held.take().into_iter().for_each(|(from, it)| self.handle(from, it, now, out));
+            self.held.take().into_iter().for_each(|(from, it)| self.serve(from, it, now, out));
         }
+        self.poll_preloading(now, out);
         let Some(leader) = &mut self.leader else { return };
+        leader.participant().expect_commit(self.preloading.oldest());
         let (lead, checked) = (self.replica.lead(), self.replica.checked());
         let mut step = Step { speculative: self.replica.speculative_mut(), now };
         if let Lead::Serving(_) = lead {
@@ -280,6 +327,8 @@ impl HostedReplica {
         let timer = timer.min(self.images.next_timer()).min(self.held.due(self.leader.as_ref()));
         match (&self.leader, self.replica.lead()) {
             (Some(_), Lead::Serving(_)) if !self.waiting_probes.is_empty() => Time(0),
+            (_, Lead::Serving(_)) if self.preloading.next_ready(&self.replica).is_some() => Time(0),
+            (_, Lead::Elsewhere(_)) if self.preloading.oldest().is_some() => Time(0),
             (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),
             _ => timer,
         }
@@ -396,6 +445,10 @@ fn cells(request: &Request) -> impl Iterator<Item = Key> {
 
 /// Hands a request back untouched, since its host is not led here.
 pub fn bounce(to: NodeId, message: &ToHost, term: Term) -> Output {
-    let (host, id, reply) = (message.host, message.id, Reply::NotLeader);
+    hand_back(to, message, term, Reply::NotLeader)
+}
+
+fn hand_back(to: NodeId, message: &ToHost, term: Term, reply: Reply) -> Output {
+    let (host, id) = (message.host, message.id);
     Output::Send(to, FromHost { host, id, term, clock: Timestamp::NEVER, reply })
 }

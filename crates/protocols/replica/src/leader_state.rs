@@ -24,6 +24,7 @@ use super::consensus::Sending;
 use super::fanout::{Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
 use super::keeping_up::Pace;
 use super::leader_transfer::LeaderTransfer;
+use super::preload::Loads;
 use super::slowness::Comparison;
 use super::snapshot_transfer::Outgoing;
 use crate::rules;
@@ -77,6 +78,7 @@ pub struct LeaderState {
     /// How many snapshots have been sent.
     pub streams: u64,
     pub leader_transfer: LeaderTransfer,
+    pub loads: Loads,
 }
 
 struct Proposed {
@@ -143,6 +145,7 @@ impl LeaderState {
             hedge_at: Time::NEVER,
             streams: 0,
             leader_transfer: LeaderTransfer::default(),
+            loads: Loads::default(),
         };
         leader_state.apply_configuration(configuration, me);
         leader_state
@@ -316,6 +319,7 @@ impl Replica {
             self.tick_snapshot_transfer(node);
         }
         self.note_who_keeps_up();
+        self.tick_loads();
         self.judge_followers();
         self.tell_laggards();
         self.compare_machines();
@@ -399,6 +403,7 @@ impl Replica {
         (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
         (follower.snapshot_bytes, follower.flow) = (0, Flow::default());
         (follower.comparison, follower.checked_round) = (Comparison::default(), 0);
+        self.leader_state.iter_mut().for_each(|it| it.loads.forget(node));
         self.consensus.forget(node);
     }
 

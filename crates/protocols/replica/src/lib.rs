@@ -17,6 +17,7 @@
 //! - `second_machine` has a commit wait for two machines, if one holds a majority of the replicas;
 //! - `lost_terms` keeps what only a lost machine had from counting, if a copy of its folder returns;
 //! - `fanout` decides which follower is sent what, and when;
+//! - `preload` sends a large commit's values ahead, so that its entries hold up no others;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `timekeeping` counts the time for which the host has no leader;
 //! - `apply` applies committed entries, and `unpack` reads the mutations in those of another leader;
@@ -47,6 +48,7 @@ mod lost_terms;
 mod pairing;
 mod patience;
 mod peers;
+mod preload;
 mod rejoin;
 mod room;
 pub mod rules;
@@ -86,6 +88,7 @@ use self::log::Log;
 use self::logging_out::Stops;
 use self::patience::Patience;
 use self::peers::Peers;
+use self::preload::Slices;
 use self::rejoin::Rejoin;
 use self::room::Memory;
 use self::second_machine::{Rescue, Spread};
@@ -158,6 +161,7 @@ pub struct Replica {
     saved_epoch: u64,
     writer: Writer,
     unpacker: Unpacker,
+    slices: Slices,
     checker: Checker,
     stall: Stall,
     lag: Lag,
@@ -225,6 +229,7 @@ impl Replica {
             writer: Writer::new(stored.ballot, &log),
             consensus: Consensus::new(me, stored.ballot, log, sizes.message_bytes),
             unpacker: Unpacker::default(),
+            slices: Slices::default(),
             checker: Checker::default(),
             stall: Stall::default(),
             lag: Lag::default(),
@@ -287,7 +292,11 @@ impl Replica {
                     self.note_leading(from, term);
                 }
                 let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
-                if heard && codec::is_well_formed(term, &body) && self.unpacker.can_read(&body) {
+                if heard
+                    && let Some(body) = self.handle_preload(from, (link, term), body)
+                    && codec::is_well_formed(term, &body)
+                    && self.unpacker.can_read(&body)
+                {
                     self.handle_linked(from, term, body);
                 }
                 self.call_back(from, now);
@@ -474,6 +483,7 @@ impl Replica {
         self.ask_around();
         self.drop_abandoned_snapshot();
         self.tick_shelf();
+        self.tick_slices();
         self.tick_consistency();
         if self.leader_state.is_some() {
             self.tick_as_leader();

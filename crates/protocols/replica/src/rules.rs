@@ -5,6 +5,8 @@ tessel_base::rules! {
 
     /// A large entry is not sent to a follower again because an empty append has overtaken it.
     ProbeIsSentOnce,
+    /// A large commit's values reach a majority before it is logged, so that later entries do not wait for them.
+    LargeValuesArePreloaded,
     /// The election timeout doubles while elections keep throwing large entries away.
     ElectionsWaitForLargeEntries,
     /// A snapshot or a digest leaves out what only other replicas' disks have made durable.

@@ -73,6 +73,12 @@ pub const DRAIN_TICKS: u32 = 3;
 pub const RESEND_TICKS: u32 = 4;
 /// The longest of those gaps.
 pub const LONGEST_RESEND_TICKS: u32 = 32;
+/// Commits stop waiting for their preloads once no slice has been acknowledged for a second.
+pub const LOAD_STALL_TICKS: usize = 20;
+/// A leader keeps a load for 2 seconds after its commit has been decided, for the followers that are behind.
+pub const LOAD_KEPT_TICKS: usize = 40;
+/// A follower drops all its slices 30 seconds after the last one came.
+pub const SLICES_KEPT_TICKS: usize = 600;
 
 // Counting the time without a leader.
 

@@ -117,6 +117,7 @@ impl Replica {
     pub(super) fn dispatch(&mut self) {
         for (to, term, body) in self.consensus.take_messages() {
             let waits = speaks_for_disk(&body) && rules::AckWaitsForDisk.kept();
+            let body = if term == self.term() { self.shorten(to, body) } else { body };
             let Some(message) = self.peers.seal(to, term, body) else { continue };
             if waits && !self.writer.unflushed.is_empty() {
                 // The empty appends that queued behind a large one all get the same answer.

@@ -174,7 +174,8 @@ impl World {
             request.clock = Timestamp::NEVER;
         }
         if let PeerMessage::Replica(host, replica::Message::Linked { term, body, .. }) = &message
-            && let replica::Body::Append { .. } = body
+            && let replica::Body::Append { .. }
+            | replica::Body::Preload(tessel_wire::preload::Message::Append { .. }) = body
         {
             self.history.borrow_mut().led(*host, *term, self.now());
         }

@@ -4,7 +4,7 @@ use tessel_base::{Pace, Time};
 use tessel_sim::Hardware;
 use tessel_sim::rules;
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{Term, limits};
+use tessel_wire::{Format, Term, limits, preload};
 
 use super::*;
 
@@ -22,6 +22,11 @@ fn tell_at(mbit_per_second: u64, story: impl Fn(&mut World) -> Verdict) {
 pub fn largest(first: Key, nth: u64) -> Vec<Step> {
     let size = |place| limits::VALUE_BYTES - if place == 8 { 1000 } else { 0 };
     (1..=8).map(|place| Fill(first.var.at(8 * nth + place), size(place))).collect()
+}
+
+/// A cluster that has yet to be finalised, so that its large entries travel whole.
+fn without_preloading(nodes: usize, workers: usize) -> Hardware {
+    Hardware { format: Format::V0_3, ..Hardware::plain(nodes, workers) }
 }
 
 fn terms(world: &World) -> Vec<Term> {
@@ -154,26 +159,12 @@ fn known_issue_a_wakeup_after_a_failover_does_not_wait_for_a_large_commit() {
     assert!(took < ms(1000), "the wakeup waited for the large commit, for {took:?}");
 }
 
-#[test]
-#[should_panic(expected = "the small commit took")]
-fn known_issue_a_call_does_not_wait_for_a_large_commit_to_cross_a_slow_link() {
-    let mut world = World::new(Hardware { mbit_per_second: Some(10), ..Hardware::plain(3, 3) }, 1);
-    world.run_for(ms(1000));
-    world.call(0, largest(A, 0));
-    world.run_for(ms(100));
-    let (start, small) = (world.now(), world.call(1, [Set(A.var.at(100))]));
-    world.run_for(ms(20_000));
-    assert_done(&world, small);
-    let took = the_call(&world, small).ended() - start;
-    assert!(took < ms(2000), "the small commit took {took:?}");
-}
-
 /// The link takes over a second to carry the decision, which logs the commit's writes again.
 #[test]
 fn decisions_go_ahead() {
     let delay_of_wakeup = || {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
-        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
         world.run_for(ms(1000));
         let parked = world.call(2, [AwaitChange(flag)]);
         world.run_for(ms(100));
@@ -191,7 +182,7 @@ fn decisions_go_ahead() {
 fn new_watches_hear_of_decisions() {
     let delay_of_wakeup = |is_consumer| {
         let (mbit_per_second, flag) = (Some(50), A.var.at(100));
-        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
         world.run_for(ms(1000));
         let bag = Items::Bag(world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0]);
         let (wait, write) =
@@ -257,7 +248,7 @@ fn a_late_watcher_that_has_read_the_change_sleeps_until_the_next() {
 fn large_parts_start_an_entry() {
     let delay_of_wakeup = || {
         let (mbit_per_second, flag) = (Some(50), A.var.at(100));
-        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
         world.run_for(ms(1000));
         world.complete(0, [Set(A)]).unwrap();
         let parked = world.call(2, [AwaitChange(flag)]);
@@ -290,7 +281,7 @@ fn large_parts_start_an_entry() {
 fn a_new_watch_waits_only_for_its_keys_first_change() {
     let delay_of_wakeup = || {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
-        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
         world.run_for(ms(1000));
         // A session's first commit would wait for its enrolment to be logged.
         world.complete(0, [Set(A)]).unwrap();
@@ -353,7 +344,15 @@ fn term_if_large(packet: &Packet) -> Option<Term> {
     let PeerMessage::Replica(_, Message::Linked { term, body, .. }) = &packet.message else {
         return None;
     };
-    let Body::Append { entries, .. } = body else { return None };
+    let Body::Append { entries, .. } = body else {
+        let Body::Preload(preload::Message::Append { entries, .. }) = body else { return None };
+        let len = |run: &preload::Run| match run {
+            preload::Run::Literal(bytes) => bytes.len(),
+            preload::Run::InSlice(_, range) => range.len(),
+        };
+        let mut sizes = entries.iter().map(|(_, runs)| runs.iter().map(len).sum::<usize>());
+        return sizes.any(|size| size > limits::VALUE_BYTES).then_some(*term);
+    };
     entries.iter().any(|entry| entry.data.len() > limits::VALUE_BYTES).then_some(*term)
 }
 
@@ -626,7 +625,7 @@ fn known_issue_a_large_commit_crosses_a_link_that_keeps_breaking() {
 fn a_wakeup_does_not_wait_for_its_calls_enrolment() {
     let delay_of_wakeup = || {
         let mbit_per_second = Some(50);
-        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(6, 6) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(6, 6) }, 1);
         world.run_for(ms(1000));
         let (entry, flag) = (VarId::names(HostId(1)).at(7), VarId::root(HostId(4)).at(0));
         world.complete(3, [Set(flag)]).unwrap();

@@ -18,6 +18,7 @@ mod locks;
 mod machines;
 mod old_copies;
 mod outages;
+mod preloading;
 mod slow_machines;
 mod spreading;
 mod timestamps;

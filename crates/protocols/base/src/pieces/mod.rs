@@ -4,8 +4,8 @@
 //! - A message of any size can be sent, because only a piece has to fit in a frame.
 //! - A small message, such as a heartbeat or a vote, is written at once. The `Window` keeps the
 //!   pieces that are ahead of it, in every buffer along the way, to about 50 ms of the link's time.
-//! - Large messages wait in *streams*: one for each host's log, one for requests, one for replies and
-//!   one for the rest. Each stream keeps its order, and the streams take turns, a piece each.
+//! - Large messages wait in *streams*: one for each host's log, one for its preloads, one for requests, one
+//!   for replies and one for the rest. Each stream keeps its order, and the streams take turns, a piece each.
 //! - A request or a reply that takes a detour is treated as if it had no envelope.
 //! - A small append joins its stream if that is not empty, so appends keep their order.
 //! - A waiting message is not yet encoded, so it shares its values with the host's state.

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::{Carried, Envelope, PeerMessage};
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{NodeId, RequestId, Term, frame};
+use tessel_wire::{NodeId, RequestId, Term, frame, preload};
 
 use super::Overrun;
 
@@ -18,11 +18,18 @@ impl StreamId {
     const REQUESTS: Self = Self(1 << 32);
     const REPLIES: Self = Self(2 << 32);
     const OTHERS: Self = Self(3 << 32);
+    /// The slices that a host preloads have this number plus the host's.
+    const SLICES: u64 = 4 << 32;
 
     pub fn of(message: &PeerMessage) -> Self {
         match (Content::of(message), message) {
             (Content::Request(_), _) => Self::REQUESTS,
             (Content::Reply(_), _) => Self::REPLIES,
+            (_, PeerMessage::Replica(host, Message::Linked { body, .. }))
+                if matches!(body, Body::Preload(preload::Message::Slice { .. })) =>
+            {
+                Self(Self::SLICES + u64::from(host.0))
+            }
             (Content::Other, PeerMessage::Replica(host, _)) => Self(host.0.into()),
             (Content::Other, _) => Self::OTHERS,
         }
@@ -70,10 +77,13 @@ fn ends(message: &PeerMessage) -> Ends {
 
 /// Whether `message`, however small, must not overtake the messages in its stream.
 ///
-/// A follower rejects an append that overtakes another, and the leader would send both again. Every
-/// other message may pass, so a small request never waits for a large commit.
+/// A follower rejects an append that overtakes another, and the leader would send both again. Nor
+/// may it drop slices that such an append names. Every other message may pass,
+/// so a small request never waits for a large commit.
 pub fn keeps_order(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::Replica(_, Message::Linked { body: Body::Append { .. }, .. }))
+    use preload::Message::{Append, DropBelow};
+    let PeerMessage::Replica(_, Message::Linked { body, .. }) = message else { return false };
+    matches!(body, Body::Append { .. } | Body::Preload(Append { .. } | DropBelow(_)))
 }
 
 /// A commit cannot be handed back safely, and its gateway limits how many it sends. So a stream takes

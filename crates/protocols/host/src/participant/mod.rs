@@ -129,6 +129,8 @@ pub struct Participant {
     sweep_at: Time,
     /// No fence is swept before this time, so that the watermark does not rise.
     keep_fences_until: Time,
+    /// Nor is a fence that is no older than this.
+    oldest_expected: Option<Timestamp>,
     /// When the host's total time under a leader was last logged.
     led_logged_at: Time,
 }
@@ -166,6 +168,7 @@ impl Participant {
             purger: Purger::new(&State::default()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
+            oldest_expected: None,
             keep_fences_until: step.now,
             led_logged_at: step.now,
         };

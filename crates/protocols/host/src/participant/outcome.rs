@@ -200,6 +200,11 @@ impl Participant {
         }
     }
 
+    /// Notes when the oldest commit that is being preloaded was `born`, so that the watermark does not pass it.
+    pub fn expect_commit(&mut self, born: Option<Timestamp>) {
+        self.oldest_expected = born;
+    }
+
     pub(super) fn sweep_later(&mut self, now: Time) {
         self.sweep_at = self.sweep_at.min(now + timing::FENCE_LIFETIME);
     }
@@ -215,10 +220,11 @@ impl Participant {
         self.sweep_at = Time::NEVER;
         let lifetime = timing::FENCE_LIFETIME.as_micros() as u64;
         let old = Timestamp(self.clock.cluster_time(step.now).0.saturating_sub(lifetime));
+        let sweepable = self.oldest_expected.map_or(old, |born| born.min(old));
         let mut swept = Vec::new();
         for (id, outcome) in step.state().outcomes() {
             match outcome {
-                Outcome::Fenced if id.born < old && self.keep_fences_until <= step.now => {
+                Outcome::Fenced if id.born < sweepable && self.keep_fences_until <= step.now => {
                     swept.push(id)
                 }
                 Outcome::Arrived(arrival) if id.born < old => {

@@ -74,6 +74,7 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         | Body::Slowness { .. }
         | Body::Time { .. }
         | Body::Estimate(_)
+        | Body::Preload(_)
         | Body::Check { .. }
         | Body::Checked { .. }
         | Body::Chunk(_)
