@@ -141,6 +141,27 @@ fn looks_count_as_uses() {
     });
 }
 
+/// Another take gets the rush job: one that stands at the rush queue's host, or an older one of the same kind.
+#[test]
+fn a_take_over_two_hosts_is_woken_by_an_item_that_comes_and_goes_at_the_first() {
+    for (rivals_sources, pause) in [(1, 30), (1, 400), (2, 30), (2, 400)] {
+        needs(rules::GuardsWake, &[Promise::Woken], |world| {
+            let sources @ [rush, _] = queues(world, [2, 1])?;
+            let rival = begin(world, 1, [claim(&sources[..rivals_sources])]);
+            let early = begin(world, 2, [claim(&sources)]);
+            world.run_for(ms(pause));
+            transact(world, 0, [Put(rush)])?;
+            world.run_until("the rival's take", |it| is_done(it, rival))?;
+            let late = begin(world, 0, [claim(&sources)]);
+            world.run_for(ms(900));
+            match [early, late].map(|call| world.history().calls[call].attempts.len()) {
+                [2, 1] => Ok(()),
+                runs => Promise::Woken.broken(format!("the bodies ran {runs:?} times")),
+            }
+        });
+    }
+}
+
 // What a body may learn.
 
 /// `A` is set together with the first put, so no state has an item and the old `A`.
@@ -300,6 +321,33 @@ fn items_are_promised() {
             true => Ok(()),
             false => Promise::Progress.broken("a newer claim took the item".into()),
         }
+    });
+}
+
+/// Every round trip is slow, and an undecided commit writes the cell that is to get the result.
+#[test]
+fn a_take_that_keeps_losing_on_slow_links_is_rerun_in_time() {
+    needs(rules::LateLosersRerun, &[Promise::Woken], |world| {
+        let [jobs] = queues(world, [1])?;
+        let call = begin(world, 1, [claim_into(&[jobs], Store::Cell(C))]);
+        world.hold(|it| {
+            matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+        });
+        transact(world, 0, [Set(A), Set(C)])?;
+        let is_slow = |it: &tessel_sim::Packet| {
+            it.to == NodeId(2) && matches!(it.reply(), Some(Reply::Ready | Reply::Vote(_)))
+        };
+        world.hold(is_slow);
+        transact(world, 0, [Put(jobs)])?;
+        for _ in 0..4 {
+            world.run_for(ms(240));
+            let replies = Vec::from_iter(world.held().extract_if(.., |it| is_slow(it)));
+            replies.into_iter().for_each(|reply| world.pass(reply));
+        }
+        if world.history().calls[call].attempts.len() == 1 {
+            return Promise::Woken.broken("the take has neither ended nor rerun".into());
+        }
+        release(world)
     });
 }
 

@@ -72,6 +72,8 @@ tessel_base::rules! {
     ResultsAreListed,
     /// An item is kept for a moment for the claim that has been told of it.
     ItemsArePromised,
+    /// A claim is woken if its guard has changed while it stood.
+    GuardsWake,
     /// A decider that has intents on other hosts waits for no lock.
     DecidersAwaitNoLock,
     /// A claim is served only once its guard has been seen to be empty.

@@ -36,6 +36,11 @@ pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 /// A park that follows a longer enrolment than this is woken without delay, as a repeated one is.
 pub const SLOW_ENROLMENT: Duration = part(WAKE_DEADLINE, 1, 10);
 
+// Deferred operations.
+
+/// An attempt whose commit loses to another sends a new one only if its first left under this long ago.
+pub const LAST_RESEND: Duration = part(WAKE_DEADLINE, 1, 4);
+
 // Snapshots.
 
 /// How long a snapshot lasts, unless its program says otherwise.

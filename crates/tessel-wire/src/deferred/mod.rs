@@ -95,7 +95,7 @@ pub enum Unmet {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Look {
     pub guard: Vec<VarId>,
-    /// How many of the takes could go there for an item.
+    /// How many of the takes could go there for an item. With none, the answer is a [`Sight::Version`].
     pub takers: u32,
     /// If this is set, "empty" is an answer too. It must hold at this timestamp or a later one, and at
     /// this many that follow.
@@ -112,8 +112,10 @@ pub enum Sight {
     Empty(Timestamp),
     /// This many items are kept for the asker's takes for a moment.
     Items(u32),
-    /// Neither came about in time.
+    /// Neither came about in time, or before the guard changed.
     Nothing,
+    /// The sum of the guard's durable versions, at a moment after the look was made. Since format 0.4.
+    Version(u64),
 }
 
 impl Write {

@@ -14,12 +14,15 @@ use crate::verdict::{Promise, Verdict};
 
 /// How long a rerun may take while there is no fault.
 pub const SECOND: Duration = Duration::from_secs(1);
+/// How long a claim, or the answer to it, may take to travel then.
+const IN_TRANSIT: Duration = Duration::from_millis(100);
 
 /// The second starts when the body has retried, some worker has been told of the commit, and all
 /// faults have ended.
 pub fn on_time(history: &History, serial: &Serial) -> Verdict {
     for (id @ (number, nth), attempt) in history.attempts() {
         stood_briefly(history, serial, id)?;
+        missed_nothing_standing(history, serial, id)?;
         let Some(retried) = attempt.retried else { continue };
         let Some(change) = first_news(serial, id, attempt) else { continue };
         let call = &history.calls[number];
@@ -45,8 +48,7 @@ fn stood_briefly(history: &History, serial: &Serial, id @ (number, nth): Attempt
     };
     let reran = call.attempts.get(nth + 1).map_or(call.ended(), |next| next.began).min(history.now);
     let deferred = attempt.deferred.iter().flat_map(|(operation, _)| operation.keys());
-    // A worker that runs the operations itself is like a rerun, whose reads and commit may take longer.
-    let stood_until = history.taken_over.get(&id).copied().or(attempt.retried).unwrap_or(reran);
+    let stood_until = attempt.retried.unwrap_or(reran);
     let deferred = deferred.map(|key| (key, stood_until));
     let waited_until = if attempt.retried.is_some() { reran } else { stood_until };
     let read = model::surely_read(&attempt.ops[..own]).into_iter().map(|key| (key, waited_until));
@@ -58,6 +60,37 @@ fn stood_briefly(history: &History, serial: &Serial, id @ (number, nth): Attempt
             return Promise::Woken.broken(format!(
                 "attempt {id:?} stood until {answered:?}, though {key:?} changed by {start:?}: {attempt:?}"
             ));
+        }
+    }
+    Ok(())
+}
+
+/// A take that parks must still rerun for an item that came and went while it stood. Its hosts do not look
+/// at its sources while its commit is on its way to them, or the refusal on its way back.
+fn missed_nothing_standing(
+    history: &History,
+    serial: &Serial,
+    id @ (number, nth): AttemptId,
+) -> Verdict {
+    let (call, attempt) = (&history.calls[number], history.attempt(id));
+    if attempt.retried.is_none() || attempt.deferred.is_empty() {
+        return Ok(());
+    }
+    let reran = call.attempts.get(nth + 1).map_or(call.ended(), |next| next.began).min(history.now);
+    let keys = Vec::from_iter(attempt.deferred.iter().flat_map(|(operation, _)| operation.keys()));
+    for claim in history.commits.values().filter(|commit| commit.attempt == id) {
+        let Some(&(refused, _)) = claim.verdicts.first() else { continue };
+        for Change { commit, .. } in keys.iter().flat_map(|&key| serial.changes(key)) {
+            let known = commit.verdicts[0].0;
+            if claim.sent + IN_TRANSIT < commit.sent
+                && known + IN_TRANSIT < refused
+                && history.troubles.is_calm(call.worker, claim.sent, refused)
+                && reran > history.troubles.calm_by(call.worker, known, SECOND)
+            {
+                return Promise::Woken.broken(format!(
+                    "attempt {id:?} stood through a change at {known:?}, and reran at {reran:?}: {attempt:?}"
+                ));
+            }
         }
     }
     Ok(())

@@ -93,6 +93,10 @@ impl Guards {
         }
     }
 
+    pub fn has_claims(&self, guard: &[VarId]) -> bool {
+        self.by_guard.get(guard).is_some_and(|it| !it.claims.is_empty())
+    }
+
     /// Notes that `source` has an item for a claim that stands with this guard.
     pub fn note_stocked(&mut self, guard: &[VarId], source: VarId) {
         let guarded = self.by_guard.get_mut(guard).expect("a claim with this guard stands");
@@ -134,6 +138,9 @@ impl Leader {
                 lost.inspect(|(_, check)| claims.uses.end(check.mark));
                 it.lookout.take_if(|(until, _)| *until <= now);
                 due.insert(guard.clone());
+                if it.claims.is_empty() {
+                    claims.guard_changes.forget(guard);
+                }
                 !it.claims.is_empty() || it.check.is_some()
             });
         }
@@ -168,7 +175,15 @@ impl Leader {
     /// Acts on the answer to a look.
     pub(crate) fn on_sight(&mut self, look: &Look, sight: Sight, step: &mut Step) {
         let Some(it) = self.claims.guards.by_guard.get_mut(&look.guard) else { return };
-        it.lookout.take_if(|(_, out)| **out == *look);
+        if let Sight::Version(version) = sight {
+            if look.term == self.participant.term() {
+                self.claims.guard_changes.on_version(look, version);
+            }
+            return;
+        }
+        if it.lookout.take_if(|(_, out)| **out == *look).is_some() {
+            self.claims.guard_changes.ask_soon(&look.guard, step.now);
+        }
         let check = it.check.take_if(|(_, out)| *out.look == *look).map(|(_, check)| check);
         let offered = if let Sight::Items(count) = sight { count as usize } else { 0 };
         for ticket in Vec::from_iter(it.claims.iter().copied().take(offered)) {

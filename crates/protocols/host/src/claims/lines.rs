@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_state::State;
 use tessel_wire::deferred::TakeFirst;
-use tessel_wire::{Key, NodeId, Part, ReadCondition, Timestamp, TxId};
+use tessel_wire::{Key, NodeId, Part, ReadCondition, Timestamp, TxId, VarId};
 
 use crate::request::{Asker, Commit};
 
@@ -54,7 +54,12 @@ fn keys_of(part: &Part) -> impl Iterator<Item = Key> {
 /// A number that changes whenever one of a claim's sources does, since versions only rise.
 pub fn fingerprint(part: &Part, state: &State) -> u64 {
     let sources = part.takes().flat_map(|take| &take.sources);
-    sources.fold(0, |sum, source| sum.wrapping_add(state.version(source.var.head()).0))
+    version_of(sources.map(|source| source.var), state)
+}
+
+/// The sum of the versions of some bags and queues.
+pub fn version_of(vars: impl Iterator<Item = VarId>, state: &State) -> u64 {
+    vars.fold(0, |sum, var| sum.wrapping_add(state.version(var.head()).0))
 }
 
 #[derive(Clone, Debug, Default)]

@@ -14,6 +14,7 @@ use tessel_wire::VarId;
 use tessel_wire::deferred::{Look, Sight};
 use tessel_wire::host::Reply;
 
+use super::lines::version_of;
 use super::promises::len_of;
 use crate::request::Asker;
 use crate::{Leader, Step, rules, timing, wake_dormant};
@@ -21,7 +22,8 @@ use crate::{Leader, Step, rules, timing, wake_dormant};
 /// The looks that wait here, numbered in the order of their arrival.
 #[derive(Clone, Debug, Default)]
 pub struct Looks {
-    waiting: BTreeMap<u64, (Time, Asker, Arc<Look>)>,
+    /// Each has its deadline, and the version that its guard had when it came.
+    waiting: BTreeMap<u64, (Time, Asker, Arc<Look>, u64)>,
     by_var: BTreeSet<(VarId, u64)>,
     /// The variables that have changed since their looks were last tried.
     stirred: BTreeSet<VarId>,
@@ -40,13 +42,13 @@ impl Looks {
     }
 
     fn remove(&mut self, number: u64) -> Asker {
-        let (_, asker, look) = self.waiting.remove(&number).expect("the look is waiting");
+        let (_, asker, look, _) = self.waiting.remove(&number).expect("the look is waiting");
         look.guard.iter().for_each(|&var| _ = self.by_var.remove(&(var, number)));
         asker
     }
 
     pub fn askers(&self) -> impl Iterator<Item = Asker> {
-        self.waiting.values().map(|&(_, asker, _)| asker)
+        self.waiting.values().map(|&(_, asker, ..)| asker)
     }
 
     pub fn next_timer(&self) -> Time {
@@ -60,11 +62,16 @@ impl Leader {
         if !wake_dormant(look.guard.iter().copied(), step) {
             return self.reply(asker, Reply::Busy);
         }
-        if !self.try_look(asker, &look, step) {
+        let version = version_of(look.guard.iter().copied(), step.state());
+        if look.takers == 0 {
+            self.participant.confirm(asker, Reply::Sight(Sight::Version(version)), step);
+        } else if !self.try_look(asker, &look, step) {
             let looks = &mut self.claims.looks;
             looks.arrivals += 1;
             looks.by_var.extend(look.guard.iter().map(|&var| (var, looks.arrivals)));
-            looks.waiting.insert(looks.arrivals, (step.now + timing::LOOK_TIMEOUT, asker, look));
+            looks
+                .waiting
+                .insert(looks.arrivals, (step.now + timing::LOOK_TIMEOUT, asker, look, version));
         }
     }
 
@@ -72,9 +79,14 @@ impl Leader {
     pub(super) fn poll_looks(&mut self, step: &mut Step) {
         while let Some(var) = self.claims.looks.stirred.pop_first() {
             for number in Vec::from_iter(self.claims.looks.at(var)) {
-                let (_, asker, look) = self.claims.looks.waiting[&number].clone();
+                let (_, asker, look, version) = self.claims.looks.waiting[&number].clone();
                 if self.try_look(asker, &look, step) {
                     self.claims.looks.remove(number);
+                } else if look.empty_at.is_none()
+                    && version != version_of(look.guard.iter().copied(), step.state())
+                {
+                    self.claims.looks.remove(number);
+                    self.reply(asker, Reply::Sight(Sight::Nothing));
                 }
             }
         }

@@ -10,9 +10,10 @@
 //! - A claim that stands has had no effect. It is validated as a new commit is when its turn comes, so
 //!   a fence withdraws it.
 //! - No claim waits for an item while its other participants have intents.
-//! - A claim stands for half a second at most. After that its worker reruns it if a source has changed,
-//!   and otherwise parks it. So wakeups, idle workers and failovers need no rules of their own here.
+//! - A claim stands for half a second at most. After that its worker reruns it if a source or its guard has
+//!   changed, and otherwise parks it. So wakeups, idle workers and failovers need no rules of their own here.
 
+mod guard_changes;
 mod guards;
 mod lines;
 mod looks;
@@ -30,6 +31,7 @@ use tessel_wire::deferred::{MAX_PATIENCE, Returned, TakeFirst, Unmet};
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::{Ask, Key, NodeId, Refusal, TxId, VarId, Want};
 
+use self::guard_changes::GuardChanges;
 use self::guards::Guards;
 use self::lines::{Lines, Standing, Ticket, fingerprint};
 use self::looks::Looks;
@@ -47,6 +49,7 @@ pub struct Claims {
     places: Places,
     promises: Promises,
     guards: Guards,
+    guard_changes: GuardChanges,
     looks: Looks,
     pub uses: Uses,
     /// The keys whose lines may be able to move.
@@ -88,7 +91,7 @@ impl Claims {
         let stirred = if self.stirred.is_empty() { Time::NEVER } else { Time(0) };
         (self.lines.next_timer().min(self.promises.next_timer()))
             .min(self.guards.next_timer().min(self.looks.next_timer()))
-            .min(stirred)
+            .min(self.guard_changes.next_timer().min(stirred))
     }
 
     fn remove(&mut self, ticket: Ticket) -> Standing {
@@ -281,6 +284,9 @@ impl Leader {
         let take = part.claim().expect("only a claim stands");
         let after = commit.proposal.id.born.max(commit.votes.unwrap_or_default());
         claims.guards.add(take, ticket, after, is_impatient);
+        if !take.guard.is_empty() {
+            claims.guard_changes.ask_soon(&take.guard, step.now);
+        }
         for source in take.sources.iter().filter(|_| needs_look(take) && !only_awaits) {
             if len_of(source.var, step.state()) > Some(0) {
                 claims.guards.note_stocked(&take.guard, source.var);
@@ -355,6 +361,7 @@ impl Leader {
         while let Some(ticket) = self.claims.lines.next_expired(step.now) {
             let claim = self.claims.lines.get_mut(ticket).expect("it stands until it is answered");
             let has_changed = claim.stale_from.is_some()
+                || self.claims.guard_changes.has_changed_for(&claim.take().guard, ticket)
                 || fingerprint(&claim.commit.proposal.part, step.state()) != claim.fingerprint;
             // A wakeup waits for the whole log. A worker that is told to retry reads the change at once.
             let wakes = has_changed && !self.scheduler.large.would_delay(&claim.commit.proposal);
@@ -363,6 +370,7 @@ impl Leader {
         self.retry_ready(step);
         self.poll_looks(step);
         self.send_looks(me, step);
+        self.ask_for_versions(me, step);
     }
 
     /// Answers all that waits here. A claim that was merely handed back would get its whole patience again.

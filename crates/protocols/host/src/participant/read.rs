@@ -147,7 +147,8 @@ impl Participant {
         true
     }
 
-    fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {
+    /// Sends a reply once all that it may show is durable, and this leader is known to lead still.
+    pub(crate) fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {
         let shown = match rules::ConfirmWaitsForDisk.kept() {
             true => step.speculative.head(),
             false => Position::default(),

@@ -20,7 +20,7 @@ use crate::attempt::Attempt;
 use crate::deferred::{Action, Step, Store, Supply};
 use crate::prefetch::Prefetch;
 use crate::tx::State;
-use crate::{Error, Later, Lease, Stop, Worker};
+use crate::{Error, Later, Lease, Stop, Worker, rules, timing};
 
 /// How many commits one attempt may send before it runs its steps in place.
 const MAX_SENDS: usize = 8;
@@ -162,6 +162,18 @@ impl Call {
                 }
                 _ => return Ok(None),
             };
+            // Each further commit takes several round trips, and the body is owed a rerun within a second.
+            let has_lost = match refusal {
+                Refusal::NotEnrolled | Refusal::Unmet(Unmet::Elsewhere) => false,
+                Refusal::Unmet(Unmet::Retry) => sends > 0 || !was_stocked,
+                _ => true,
+            };
+            if has_lost
+                && self.worker.0.driver.now() - began > timing::LAST_RESEND
+                && rules::LateLosersRerun.kept()
+            {
+                return Ok(Some(self.rerun_in_place()));
+            }
             if conflicts == MAX_CONFLICTS {
                 break;
             }
@@ -170,7 +182,7 @@ impl Call {
     }
 
     fn was_prompt(&self, began: Time) -> bool {
-        self.worker.0.driver.now() - began < crate::timing::KEEPALIVE
+        self.worker.0.driver.now() - began < timing::KEEPALIVE
     }
 
     fn is_still_patient(&self, attempt: &Attempt, until: Time) -> bool {
@@ -178,7 +190,7 @@ impl Call {
         matches!(
             (operations.next(), operations.next()),
             (Some(Step { action: Action::Take(_), .. }), None)
-        ) && self.worker.0.driver.now() + crate::timing::KEEPALIVE < until
+        ) && self.worker.0.driver.now() + timing::KEEPALIVE < until
             && self.worker.session().may_stand()
     }
 

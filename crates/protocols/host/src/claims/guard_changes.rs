@@ -1,0 +1,80 @@
+//! Noticing that a [guard](super::guards) has changed while its claims stood, as when an item came and went.
+//!
+//! A look with no takers asks only for the guard's durable version. One is sent soon after a claim arrives,
+//! and after each lookout ends, which it does at any change. A claim is woken at the end of its patience if
+//! two looks that were both sent after its arrival found different versions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tessel_base::Time;
+use tessel_wire::deferred::Look;
+use tessel_wire::host::Reply;
+use tessel_wire::{Format, NodeId, VarId};
+
+use super::lines::Ticket;
+use crate::request::Asker;
+use crate::{Leader, Step, rules, timing};
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct GuardChanges {
+    seen: BTreeMap<Vec<VarId>, Seen>,
+    /// When to send the next looks, and for which guards.
+    due: Option<(Time, BTreeSet<Vec<VarId>>)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Seen {
+    version: u64,
+    /// The last arrival before a look that found `version`, and before one that found a lower version.
+    arrivals: u64,
+    outdated: u64,
+}
+
+impl GuardChanges {
+    /// Has the guard's version looked at soon. Claims that are served before then cost no look.
+    pub fn ask_soon(&mut self, guard: &[VarId], now: Time) {
+        let (_, guards) = self.due.get_or_insert((now + timing::SWEEP_INTERVAL, BTreeSet::new()));
+        if !guards.contains(guard) {
+            guards.insert(guard.to_vec());
+        }
+    }
+
+    /// Takes in the answer to one of this leader's looks, whose number is that of the last arrival before it.
+    pub fn on_version(&mut self, look: &Look, version: u64) {
+        let seen = self.seen.entry(look.guard.clone()).or_default();
+        if version > seen.version {
+            (seen.version, seen.outdated) = (version, seen.arrivals);
+        }
+        seen.arrivals = seen.arrivals.max(look.number);
+    }
+
+    pub fn has_changed_for(&self, guard: &[VarId], (_, arrival): Ticket) -> bool {
+        self.seen.get(guard).is_some_and(|seen| arrival <= seen.outdated)
+    }
+
+    pub fn forget(&mut self, guard: &[VarId]) {
+        self.seen.remove(guard);
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.due.as_ref().map_or(Time::NEVER, |&(at, _)| at)
+    }
+}
+
+impl Leader {
+    /// Asks the gateway of this node, `me`, for the versions that are due.
+    pub(super) fn ask_for_versions(&mut self, me: NodeId, step: &Step) {
+        let due = self.claims.guard_changes.due.take_if(|(at, _)| *at <= step.now);
+        if self.participant.timer_clocks.format() < Format::V0_4 || !rules::GuardsWake.kept() {
+            return;
+        }
+        let (term, number) = (self.participant.term(), self.claims.lines.arrivals());
+        let guards = due.into_iter().flat_map(|(_, guards)| guards);
+        for guard in guards.filter(|guard| self.claims.guards.has_claims(guard)) {
+            let look = Arc::new(Look { guard, takers: 0, empty_at: None, term, number });
+            self.participant.outbox().now(Asker::unprompted(me), Reply::Look(look));
+        }
+    }
+}
