@@ -87,6 +87,7 @@ impl Request {
             | Self::Residences(_)
             | Self::Snapshot(..)
             | Self::Alive
+            | Self::Received(_)
             | Self::Ping
             | Self::Map
             | Self::Headroom
@@ -137,6 +138,7 @@ impl Request {
                 true
             }
             Self::Ping
+            | Self::Received(_)
             | Self::Map
             | Self::Headroom
             | Self::Awaited

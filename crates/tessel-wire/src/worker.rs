@@ -108,6 +108,9 @@ pub enum Request {
     Awaited,
     /// As `Condemn`, for these sessions alone. Since format 0.4.
     CondemnSessions(Vec<SessionId>),
+    /// The connection has brought this many bytes in [`Response::Piece`]s. A node sends those only after it has
+    /// had one of these. Since format 0.4.
+    Received(u64),
 }
 
 impl Request {
@@ -241,6 +244,11 @@ pub enum Response {
     Snapshot(Box<snapshot::Reply>),
     /// Since format 0.3.
     Awaited(Vec<activity::Awaited>),
+    /// Part of an encoded response. Since format 0.4.
+    Piece {
+        bytes: bytes::Bytes,
+        is_last: bool,
+    },
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

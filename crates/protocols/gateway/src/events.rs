@@ -7,7 +7,7 @@
 use tessel_base::Time;
 use tessel_wire::host::Reply;
 use tessel_wire::worker::Response;
-use tessel_wire::{HostId, Term};
+use tessel_wire::{HostId, Refusal, Term};
 
 use crate::combiner::{self, Finished};
 use crate::coordinator::{self, Outcome};
@@ -92,6 +92,11 @@ impl Gateway {
                 coordinator.on_results(id, &it, transport)
             }
             (Purpose::Results(_), Reply::Vote(_)) => {}
+            (Purpose::Bounds(caller), Reply::Answer(it)) => {
+                if self.bounds.is_vain(caller, &it) {
+                    self.hand_back(caller, Response::Refused(Refusal::Conflict), now)
+                }
+            }
             (Purpose::Look(number), Reply::Sight(it)) => self.looks.on_sight(number, it, transport),
             (Purpose::Introduction(host), Reply::Answer(it)) => self.on_introduction(host, it),
             (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),

@@ -13,6 +13,7 @@
 //! | `scheduler` | each call's priority and leases, and admission |
 //! | `combiner` | batches of calls on hot variables |
 //! | `parking` | parked transactions, their watches, and the order of waking |
+//! | `bounds` | the check that a commit which waits for a host could succeed |
 //! | `looks` | the questions that one host has for another, about its claims' guards |
 //! | `introductions` | a new host's question for the directory, about the feed |
 //!
@@ -20,6 +21,7 @@
 //! a worker's request from state to state, and `events` routes what the parts report.
 
 mod activity;
+mod bounds;
 mod collection;
 mod combiner;
 mod coordinator;
@@ -48,6 +50,7 @@ use tessel_wire::status::GatewayStatus;
 use tessel_wire::worker::{FromWorker, Response, ToWorker};
 use tessel_wire::*;
 
+use self::bounds::BoundsChecks;
 use self::combiner::Combiner;
 use self::coordinator::Coordinator;
 use self::ids::Caller;
@@ -73,6 +76,7 @@ pub struct Gateway {
     combiner: Combiner,
     parking: Parking,
     looks: Looks,
+    bounds: BoundsChecks,
     /// The new hosts for which the directory has been asked about the feed.
     introducing: std::collections::BTreeSet<HostId>,
 }
@@ -93,6 +97,7 @@ impl Gateway {
             combiner,
             parking,
             looks,
+            bounds: BoundsChecks::default(),
             introducing: Default::default(),
         }
     }

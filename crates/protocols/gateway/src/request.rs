@@ -79,6 +79,7 @@ impl Gateway {
             }
             Request::Goodbye => sessions.holds.goodbye(conn),
             Request::Alive
+            | Request::Received(_)
             | Request::Status
             | Request::Headroom
             | Request::Awaited
@@ -98,6 +99,9 @@ impl Gateway {
     }
 
     fn submit(&mut self, caller: Caller, request: Request, bytes: usize, now: Time) {
+        if let Request::Commit { priority, parts, .. } = &request {
+            self.bounds.on_commit((caller, *priority), parts, &mut self.transport, now);
+        }
         match self.scheduler.submit(caller, request, bytes, &mut self.transport, now) {
             Submitted::Start(request) => self.start(caller, request, now),
             Submitted::Queued => self.sessions.open(caller, Open::Queued),
@@ -321,6 +325,7 @@ impl Gateway {
     fn close(&mut self, caller: Caller, now: Time) -> Option<Open> {
         let open = self.sessions.close(caller)?;
         self.scheduler.admission.on_closed(caller, now);
+        self.bounds.on_closed(caller, &mut self.transport);
         match open {
             Open::Query { priority, since }
             | Open::Commit { priority, since, .. }

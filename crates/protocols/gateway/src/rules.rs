@@ -24,6 +24,8 @@ tessel_base::rules! {
     ResolvesAwaitAdmission,
     /// An unsent commit that has waited for a lost host waits for admission again.
     HeldCommitsAwaitAdmission,
+    /// A commit does not wait for a host that is down, if its bounds do not hold at one that is up.
+    VainCommitsDoNotWait,
     /// A commit is remembered until its worker has released it.
     RememberForWorker,
     /// A commit is remembered until every participant has durably decided it.

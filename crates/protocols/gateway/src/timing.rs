@@ -17,6 +17,8 @@ pub const MAP_SEARCH_INTERVAL_PER_MEMBER: Duration = part(MAX_BACKOFF, 1, 100);
 pub const CONTENDED_TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
 /// How often a congestion window is adjusted. It covers the two round trips of a slow commit.
 pub const CONTROL_INTERVAL: Duration = times(MIN_TIMEOUT, 2);
+/// A gateway asks about the bounds of commits that wait for a host no more often than this.
+pub const BOUNDS_CHECK_INTERVAL: Duration = part(WAKE_DEADLINE, 1, 1000);
 
 // Waking parked calls.
 

@@ -226,6 +226,11 @@ impl Worker {
         self.drive(Session::receiving);
     }
 
+    /// Tells the node how many bytes have arrived in pieces. Poll afterwards.
+    pub fn acknowledge_pieces(&self, bytes: u64) {
+        self.session().notify(Request::Received(bytes));
+    }
+
     /// A watched node has stopped running, after all the messages so far. Poll afterwards.
     pub fn stalled(&self) {
         self.session().stalled();

@@ -6,6 +6,7 @@
 //!   ask for more.
 //! - A worker's pings wait behind its other requests. So while those are slow to arrive, their bytes
 //!   count as pings.
+//! - A worker that asks for it is sent large answers in pieces, which other responses pass.
 //! - Each `WorkerJoined` is followed by exactly one `WorkerLeft`.
 
 use std::collections::VecDeque;
@@ -14,8 +15,9 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use rustc_hash::FxHashMap;
-use tessel_base::ConnId;
+use tessel_base::pieces::responses::Outgoing;
 use tessel_base::timing::PING_TICK;
+use tessel_base::{ConnId, Time};
 use tessel_io::Input;
 use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
@@ -58,9 +60,34 @@ struct Worker {
     in_writers: bool,
     /// Since when every read has ended in the middle of a request, or when that last counted as a ping.
     arriving_since: Option<Instant>,
+    /// The large answers, if the worker has asked for them in pieces, and when it did.
+    pieces: Option<Box<(Outgoing, Instant)>>,
 }
 
 impl Worker {
+    fn unsent(&self) -> usize {
+        self.connection.unsent() + self.pieces.as_ref().map_or(0, |it| it.0.unsent())
+    }
+
+    fn queue(&mut self, message: &ToWorker) {
+        let out = self.connection.outbox();
+        let Some((pieces, since)) = self.pieces.as_deref_mut() else {
+            return frame::put(message, out);
+        };
+        pieces.send(message, out);
+        if pieces.unsent() > 0 {
+            pieces.poll(Time(0) + since.elapsed(), out);
+        }
+    }
+
+    fn note_received(&mut self, bytes: u64) {
+        let new = || Box::new((Outgoing::default(), Instant::now()));
+        let (pieces, since) = &mut **self.pieces.get_or_insert_with(new);
+        let now = Time(0) + since.elapsed();
+        pieces.note_received(bytes, now);
+        pieces.poll(now, self.connection.outbox());
+    }
+
     /// Whether the read that has just been made counts as a ping. Before it, this many bytes of a
     /// request were `unfinished`.
     fn is_still_sending(&mut self, unfinished: usize) -> bool {
@@ -148,8 +175,14 @@ impl Workers {
             Some(shm) => connection.set_shm(shm),
             None => connection.queue_opening(&Greeting::Worker { socket }),
         }
-        let mut worker =
-            Worker { connection, seat, in_readers: false, in_writers: false, arriving_since: None };
+        let mut worker = Worker {
+            connection,
+            seat,
+            in_readers: false,
+            in_writers: false,
+            arriving_since: None,
+            pieces: None,
+        };
         self.round_robin.enter(id, &mut worker);
         self.workers.insert(id, worker);
         inputs.push(Input::WorkerJoined(id, role));
@@ -207,16 +240,16 @@ impl Workers {
 
     pub fn send(&mut self, id: ConnId, message: &ToWorker, inputs: &mut Vec<Input>) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
-        if worker.connection.unsent() >= DROP_BYTES {
+        if worker.unsent() >= DROP_BYTES {
             tracing::warn!("dropped a worker that does not read its responses");
             return self.remove(id, &Broken::Closed, inputs);
         }
         #[cfg(next_format)]
         let message = &*pack(message, worker.connection.format());
-        let is_behind = worker.connection.unsent() >= SPARE_BYTES;
+        let is_behind = worker.unsent() >= SPARE_BYTES;
         let lighter = is_behind.then(|| bulk::spare(message)).flatten();
         let instead = lighter.or_else(|| in_format(message, worker.connection.format()));
-        frame::put(instead.as_ref().unwrap_or(message), worker.connection.outbox());
+        worker.queue(instead.as_ref().unwrap_or(message));
         self.round_robin.enter(id, worker);
     }
 
@@ -283,8 +316,14 @@ fn receive(
     buffer: &mut [u8],
     inputs: &mut Vec<Input>,
 ) -> Result<(), Broken> {
-    let deliver = |message| inputs.push(Input::Worker(id, message));
-    worker.connection.receive(buffer, REQUEST_BYTES, deliver)
+    let mut acknowledged = None;
+    let deliver = |message: FromWorker| match message.request {
+        Request::Received(bytes) => acknowledged = Some(bytes),
+        _ => inputs.push(Input::Worker(id, message)),
+    };
+    worker.connection.receive(buffer, REQUEST_BYTES, deliver)?;
+    acknowledged.into_iter().for_each(|bytes| worker.note_received(bytes));
+    Ok(())
 }
 
 #[test]

@@ -12,8 +12,8 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
-use tessel_wire::RequestId;
 use tessel_wire::worker::{Response, ToWorker};
+use tessel_wire::{Format, RequestId};
 use tokio::task::coop::unconstrained;
 
 use super::socket::Connection;
@@ -96,20 +96,35 @@ impl Wake for Inbox {
 fn deliver(Inbox { link, routes, .. }: &Inbox, connection: &mut Connection) -> io::Result<()> {
     link.then_flush(|| {
         while let Some(message) = connection.take::<ToWorker>()? {
-            #[cfg(next_format)]
-            let message = unpack(message).map_err(io::Error::other)?;
-            match &message.response {
-                &Response::Unreachable(host) if message.id == RequestId::default() => {
-                    _ = link.unreachable.send(host)
-                }
-                Response::Welcome(welcome) => routes.prepare(&welcome.fallbacks),
-                Response::Fallbacks(fallbacks) => routes.prepare(fallbacks),
-                _ => {}
+            let whole = connection.pieces.receive(message).map_err(io::Error::other)?;
+            match whole {
+                Some(message) => hand_over(link, routes, message)?,
+                None => link.worker.receiving(),
             }
-            link.worker.handle(message).map_err(io::Error::other)?;
+            // Nothing waits long in shared memory, so it needs no pieces.
+            if connection.shm().is_none()
+                && connection.format >= Format::V0_4
+                && let Some(bytes) = connection.pieces.take_acknowledgement()
+            {
+                link.worker.acknowledge_pieces(bytes);
+            }
         }
         Ok(())
     })
+}
+
+fn hand_over(link: &Link, routes: &Routes, message: ToWorker) -> io::Result<()> {
+    #[cfg(next_format)]
+    let message = unpack(message).map_err(io::Error::other)?;
+    match &message.response {
+        &Response::Unreachable(host) if message.id == RequestId::default() => {
+            _ = link.unreachable.send(host)
+        }
+        Response::Welcome(welcome) => routes.prepare(&welcome.fallbacks),
+        Response::Fallbacks(fallbacks) => routes.prepare(fallbacks),
+        _ => {}
+    }
+    link.worker.handle(message).map_err(io::Error::other)
 }
 
 #[cfg(next_format)]

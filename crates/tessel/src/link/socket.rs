@@ -14,6 +14,7 @@ use rustix::net::{SendFlags, send};
 use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
+use tessel_base::pieces::responses::Incoming;
 use tessel_tls::{Identity, Session};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
@@ -54,6 +55,7 @@ pub(super) struct Connection {
     filled: usize,
     /// The newest format that the node knows.
     pub(super) format: tessel_wire::Format,
+    pub(super) pieces: Incoming,
 }
 
 impl Connection {
@@ -133,6 +135,7 @@ impl Connection {
             taken: 0,
             filled: 0,
             format: Default::default(),
+            pieces: Incoming::default(),
         };
         loop {
             // After the first time, this sends only what the TLS handshake has to say.

@@ -64,18 +64,10 @@ async fn a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked
     in_time(async { join!(wait, transfer) }).await.0.unwrap();
 }
 
-/// The answer to the large read takes several seconds to cross the link. On a busy machine a wakeup may
-/// get ahead of it by chance, so there are three rounds.
+/// The answer to the large read takes several seconds to cross the link. A busy machine slows the link,
+/// so the wakeup is allowed a fifth of the read's time, if that is over a second.
 #[tokio::test]
-#[should_panic(expected = "the wakeup waited behind the large answer")]
-async fn known_issue_a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
-    for _ in 0..3 {
-        let took = delay_of_wakeup_beside_a_large_read().await;
-        assert!(took.as_secs() < 1, "the wakeup waited behind the large answer, for {took:?}");
-    }
-}
-
-async fn delay_of_wakeup_beside_a_large_read() -> Duration {
+async fn a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
     let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
     let node =
         tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
@@ -101,7 +93,9 @@ async fn delay_of_wakeup_beside_a_large_read() -> Duration {
         join!(read, raise).1
     };
     let (rerun, committed) = in_time(async { join!(wait, commit) }).await;
-    rerun.unwrap().saturating_duration_since(committed)
+    let took = rerun.unwrap().saturating_duration_since(committed);
+    let limit = Duration::from_secs(1).max(committed.elapsed() / 5);
+    assert!(took < limit, "the wakeup waited behind the large answer, for {took:?}");
 }
 
 /// There is no other node for the worker to move to.

@@ -301,3 +301,26 @@ fn a_rerun_that_is_queued_behind_a_stuck_one_keeps_no_lock_elsewhere() {
         Ok(())
     });
 }
+
+/// Whether a call ends promptly, if only a branch that has no stock goes on to `step`.
+fn passes_a_branch_with_no_stock(step: Step) -> bool {
+    let mut world = World::ready(7, 1, 0).unwrap();
+    let stock = world.create(0, [Create(A.host(), Shape::One(Content::Count(0)))]).unwrap()[0];
+    [4, 5].into_iter().for_each(|node| world.inflict(Fault::Kill(NodeId(node))));
+    world.call(0, [Read(LOST)]);
+    world.run_for(ms(1500));
+    let branches = OrElse(vec![Deduct(stock.head(), 1), step], vec![Set(A)]);
+    ends_within(&mut world, ms(50), 0, &[branches])
+}
+
+#[test]
+fn a_commit_whose_deduction_cannot_succeed_does_not_wait_for_a_lost_host() {
+    let story = || passes_a_branch_with_no_stock(Set(LOST));
+    assert!(story() && !tessel_sim::rules::VainCommitsDoNotWait.broken_in(story));
+}
+
+#[test]
+#[should_panic(expected = "the read waited")]
+fn known_issue_nor_does_a_read_that_follows_such_a_deduction() {
+    assert!(passes_a_branch_with_no_stock(Read(LOST)), "the read waited for the lost host");
+}

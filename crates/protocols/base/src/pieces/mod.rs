@@ -20,6 +20,7 @@
 //! acknowledgement  length:4  number:1  ACK:1  bytes of pieces received so far:8
 //! ```
 
+pub mod responses;
 mod stream;
 #[cfg(test)]
 mod tests;

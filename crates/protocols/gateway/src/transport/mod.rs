@@ -32,7 +32,7 @@ use self::breaks::Breaks;
 use self::bulk::Bulk;
 pub use self::cut_off::CutOffCheck;
 use self::route::Route;
-use super::ids::FetchId;
+use super::ids::{Caller, FetchId};
 use crate::timing::{self, TokenBucket};
 
 /// How many leaders may be searched for at once before the probes are rate limited.
@@ -52,6 +52,8 @@ pub enum Purpose {
     Decide(TxId),
     /// The results of a transaction that is known to have committed.
     Results(TxId),
+    /// Whether the bounds of this request's commit hold.
+    Bounds(Caller),
     Look(u64),
     /// What the directory knows of the feed, for this new host.
     Introduction(HostId),
