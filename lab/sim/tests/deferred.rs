@@ -327,7 +327,7 @@ fn items_are_promised() {
 /// Every round trip is slow, and an undecided commit writes the cell that is to get the result.
 #[test]
 fn a_take_that_keeps_losing_on_slow_links_is_rerun_in_time() {
-    needs(rules::LateLosersRerun, &[Promise::Woken], |world| {
+    needs(rules::LosersRerun, &[Promise::Woken], |world| {
         let [jobs] = queues(world, [1])?;
         let call = begin(world, 1, [claim_into(&[jobs], Store::Cell(C))]);
         world.hold(|it| {
@@ -348,6 +348,24 @@ fn a_take_that_keeps_losing_on_slow_links_is_rerun_in_time() {
             return Promise::Woken.broken("the take has neither ended nor rerun".into());
         }
         release(world)
+    });
+}
+
+/// The take is sent to the rush queue, where a pop has got the job by the time that it arrives.
+#[test]
+fn a_take_that_has_lost_its_item_is_rerun_before_it_parks() {
+    needs(rules::LosersRerun, &[Promise::Woken], |world| {
+        let [rush, jobs] = queues(world, [2, 1])?;
+        let call = begin(world, 2, [claim(&[rush, jobs])]);
+        world.hold(|it| it.from == NodeId(3) && it.to == NodeId(2) && it.request().is_some());
+        transact(world, 0, [Put(rush)])?;
+        transact(world, 0, [Pop(rush)])?;
+        release(world)?;
+        world.run_for(ms(900));
+        match world.history().calls[call].attempts.len() {
+            1 => Promise::Woken.broken("the take slept through the job".into()),
+            _ => Ok(()),
+        }
     });
 }
 

@@ -37,6 +37,8 @@ pub const PLACE_KEPT: Duration = UNREACHABLE_AFTER;
 pub const STALE_CLAIM_GAP: Duration = part(WAKE_DEADLINE, 1, 1000);
 /// The last of them is woken within this long of the change.
 pub const MAX_STALE_WAIT: Duration = part(WAKE_DEADLINE, 1, 4);
+/// A leader asks for its guards' versions no more often than this.
+pub const VERSION_LOOK_GAP: Duration = part(WAKE_DEADLINE, 1, 1000);
 /// The longest that a look waits at the guard's host.
 pub const LOOK_TIMEOUT: Duration = part(LOST_AFTER, 1, 2);
 

@@ -114,8 +114,8 @@ tessel_base::rules! {
     PresumedLeasesAreChecked,
     /// A body that reads after it has deferred a step that may retry is run again, with the step in place.
     DeferredStepsComeLast,
-    /// A body is rerun if its deferred operations lose to another commit, and have been waiting for some time.
-    LateLosersRerun,
+    /// A body is rerun if its deferred operations have lost to another commit, and no host runs them soon.
+    LosersRerun,
     /// A commit whose results hold references is released only on a connection that its decider has enrolled.
     ReleasesFollowHolds,
     /// The request that withdraws a claim is cancelled before that claim's commit is released.

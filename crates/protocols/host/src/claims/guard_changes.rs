@@ -20,8 +20,9 @@ use crate::{Leader, Step, rules, timing};
 #[derive(Clone, Debug, Default)]
 pub struct GuardChanges {
     seen: BTreeMap<Vec<VarId>, Seen>,
-    /// When to send the next looks, and for which guards.
-    due: Option<(Time, BTreeSet<Vec<VarId>>)>,
+    /// The guards that need a look, and when the last looks were sent.
+    due: BTreeSet<Vec<VarId>>,
+    asked_at: Time,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,11 +34,10 @@ struct Seen {
 }
 
 impl GuardChanges {
-    /// Has the guard's version looked at soon. Claims that are served before then cost no look.
-    pub fn ask_soon(&mut self, guard: &[VarId], now: Time) {
-        let (_, guards) = self.due.get_or_insert((now + timing::SWEEP_INTERVAL, BTreeSet::new()));
-        if !guards.contains(guard) {
-            guards.insert(guard.to_vec());
+    /// Has the guard's version looked at.
+    pub fn ask_soon(&mut self, guard: &[VarId]) {
+        if !self.due.contains(guard) {
+            self.due.insert(guard.to_vec());
         }
     }
 
@@ -59,19 +59,23 @@ impl GuardChanges {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.due.as_ref().map_or(Time::NEVER, |&(at, _)| at)
+        if self.due.is_empty() { Time::NEVER } else { self.asked_at + timing::VERSION_LOOK_GAP }
     }
 }
 
 impl Leader {
     /// Asks the gateway of this node, `me`, for the versions that are due.
     pub(super) fn ask_for_versions(&mut self, me: NodeId, step: &Step) {
-        let due = self.claims.guard_changes.due.take_if(|(at, _)| *at <= step.now);
+        let changes = &mut self.claims.guard_changes;
+        if step.now < changes.next_timer() {
+            return;
+        }
+        changes.asked_at = step.now;
+        let guards = std::mem::take(&mut changes.due).into_iter();
         if self.participant.timer_clocks.format() < Format::V0_4 || !rules::GuardsWake.kept() {
             return;
         }
         let (term, number) = (self.participant.term(), self.claims.lines.arrivals());
-        let guards = due.into_iter().flat_map(|(_, guards)| guards);
         for guard in guards.filter(|guard| self.claims.guards.has_claims(guard)) {
             let look = Arc::new(Look { guard, takers: 0, empty_at: None, term, number });
             self.participant.outbox().now(Asker::unprompted(me), Reply::Look(look));

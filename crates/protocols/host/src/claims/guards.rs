@@ -182,7 +182,7 @@ impl Leader {
             return;
         }
         if it.lookout.take_if(|(_, out)| **out == *look).is_some() {
-            self.claims.guard_changes.ask_soon(&look.guard, step.now);
+            self.claims.guard_changes.ask_soon(&look.guard);
         }
         let check = it.check.take_if(|(_, out)| *out.look == *look).map(|(_, check)| check);
         let offered = if let Sight::Items(count) = sight { count as usize } else { 0 };

@@ -285,7 +285,7 @@ impl Leader {
         let after = commit.proposal.id.born.max(commit.votes.unwrap_or_default());
         claims.guards.add(take, ticket, after, is_impatient);
         if !take.guard.is_empty() {
-            claims.guard_changes.ask_soon(&take.guard, step.now);
+            claims.guard_changes.ask_soon(&take.guard);
         }
         for source in take.sources.iter().filter(|_| needs_look(take) && !only_awaits) {
             if len_of(source.var, step.state()) > Some(0) {

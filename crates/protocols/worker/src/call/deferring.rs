@@ -1,8 +1,11 @@
 //! Committing an attempt that has [deferred](crate::deferred) steps.
 //!
-//! A host's refusal to run them is no reason to run the body again. The call may send several commits for
+//! A host's refusal to run them is seldom a reason to run the body again. The call may send several commits for
 //! one attempt, each with a new id and only after the last has been refused. In the end it runs the steps
-//! in place, and then commits or parks as any attempt does. So progress and wakeups rest on nothing here.
+//! in place, and then commits or parks as any attempt does. So progress rests on nothing here.
+//!
+//! If one of those commits has lost to another, something that the attempt waits for has changed. The steps are
+//! then run in place by a rerun of the body, so that it neither parks nor waits for locks without having woken.
 //!
 //! A take whose supplies are on two hosts is sent to one of them at a time. The first host's supplies are
 //! the guard of the second's.
@@ -108,6 +111,8 @@ impl Call {
         let last = Aim::Last { is_guard_prepared: feeds_guard };
         let was_stocked = guard.is_some() && self.worker.session().stocked_guard == guard;
         let (mut aim, mut conflicts) = (if was_stocked { Aim::Guard } else { last }, 0);
+        // Whether a host has shown that the attempt's keys have changed since its body ran.
+        let mut is_owed_rerun = false;
         for sends in 0..MAX_SENDS {
             let parts = self.deferred_parts(attempt, aim, until);
             let refusal = match self.send(attempt, parts).await? {
@@ -134,7 +139,7 @@ impl Call {
                     return Ok(Some(Finish::Done));
                 }
                 Sent::Refused(refusal) => refusal,
-                Sent::Stuck(_) => return Ok(None),
+                Sent::Stuck(_) => break,
             };
             aim = match refusal {
                 Refusal::Unmet(Unmet::Retry) if aim == Aim::Guard => last,
@@ -160,25 +165,21 @@ impl Call {
                     conflicts += 1;
                     if aim == Aim::Guard { aim } else { last }
                 }
-                _ => return Ok(None),
+                _ => break,
             };
-            // Each further commit takes several round trips, and the body is owed a rerun within a second.
             let has_lost = match refusal {
                 Refusal::NotEnrolled | Refusal::Unmet(Unmet::Elsewhere) => false,
                 Refusal::Unmet(Unmet::Retry) => sends > 0 || !was_stocked,
                 _ => true,
             };
-            if has_lost
-                && self.worker.0.driver.now() - began > timing::LAST_RESEND
-                && rules::LateLosersRerun.kept()
-            {
-                return Ok(Some(self.rerun_in_place()));
-            }
-            if conflicts == MAX_CONFLICTS {
+            is_owed_rerun |= has_lost && rules::LosersRerun.kept();
+            // Each further commit takes several round trips, which the wakeup's second may not have room for.
+            let is_late = self.worker.0.driver.now() - began > timing::LAST_RESEND;
+            if conflicts == MAX_CONFLICTS || (has_lost && is_owed_rerun && is_late) {
                 break;
             }
         }
-        Ok(None)
+        Ok(is_owed_rerun.then(|| self.rerun_in_place()))
     }
 
     fn was_prompt(&self, began: Time) -> bool {
