@@ -249,6 +249,11 @@ pub enum Response {
         bytes: bytes::Bytes,
         is_last: bool,
     },
+    /// A commit has changed what this park read, and its `Rerun` has been put off. If that has not come
+    /// in this time, the worker should cancel the park and rerun. Since format 0.4.
+    Due {
+        within_ms: u16,
+    },
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

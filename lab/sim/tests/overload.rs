@@ -321,10 +321,10 @@ fn a_wakeup_is_in_time_though_its_node_stalls_briefly_or_early() {
 }
 
 #[test]
-#[should_panic(expected = "a wakeup took")]
-fn known_issue_a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off() {
-    let slowest = slowest_wake_beside(SECOND, 150..600);
-    assert!(slowest <= SECOND, "a wakeup took {slowest:?}");
+fn a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off() {
+    let story = || slowest_wake_beside(SECOND, 150..600);
+    let slowest = [story(), rules::WorkersHearOfDueParks.broken_in(story)];
+    assert!(slowest[0] <= SECOND && slowest[1] > SECOND, "{slowest:?}");
 }
 
 /// Every node has a core for about a second at a time, and then waits as long for it. Two seconds is

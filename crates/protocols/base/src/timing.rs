@@ -77,7 +77,11 @@ pub const MAX_WAKE_DELAY: Duration = part(WAKE_DEADLINE, 59, 100);
 pub const WAVE_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 10);
 /// How long a gateway delays a watch that only consumers need. They normally hear of items by
 /// offers.
-pub const CONSUMER_WATCH_DELAY: Duration = part(WAKE_DEADLINE, 1, 4);
+pub const CONSUMER_WATCH_DELAY: Duration = DUE_NOTICE_DELAY;
+/// A worker is told that its park is due, if the park is still asleep this long after the commit.
+pub const DUE_NOTICE_DELAY: Duration = part(WAKE_DEADLINE, 12, 100);
+/// That worker wakes the call by itself this long after the commit.
+pub const SELF_WAKE_DELAY: Duration = part(WAKE_DEADLINE, 4, 5);
 /// All of a key's watchers are notified within this long of the commit.
 pub const MAX_NOTIFY_SPREAD: Duration = part(WAKE_DEADLINE, 1, 10);
 
@@ -175,6 +179,12 @@ const _: () = {
     assert!(fits(&[MAX_WAKE_DELAY, WAVE_TIMEOUT], WAKE_DEADLINE));
     assert!(fits(&[CONSUMER_WATCH_DELAY, MAX_NOTIFY_SPREAD], MAX_WAKE_DELAY));
     assert!(fits(&[FREE_ITEM_TIMEOUT], WAVE_TIMEOUT));
+    // A worker whose node stalls has either left it in time, or been told to wake by itself.
+    assert!(fits(
+        &[DUE_NOTICE_DELAY, PARKED_SILENCE, times(PING_TICK, PING_TICKS), PUT_OFF_PAUSE],
+        WAKE_DEADLINE
+    ));
+    assert!(fits(&[MAX_WAKE_DELAY, WAVE_TIMEOUT], SELF_WAKE_DELAY));
     // A wakeup is in time though its host's leader dies. An election takes about two more
     // heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);

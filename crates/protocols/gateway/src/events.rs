@@ -163,6 +163,10 @@ impl Gateway {
                 self.reads.start_wave(wave, reruns.iter().map(|it| (it.priority, it.caller)));
                 reruns.into_iter().for_each(|rerun| self.wake(rerun, now));
             }
+            parking::Event::PutOff(caller, left) => {
+                let notice = Response::Due { within_ms: left.as_millis() as u16 };
+                self.sessions.respond(caller, notice, &self.transport, now)
+            }
             parking::Event::Late(callers) => {
                 callers.into_iter().for_each(|caller| self.wake_empty_handed(caller, now))
             }

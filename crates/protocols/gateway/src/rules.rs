@@ -26,6 +26,8 @@ tessel_base::rules! {
     HeldCommitsAwaitAdmission,
     /// A commit does not wait for a host that is down, if its bounds do not hold at one that is up.
     VainCommitsDoNotWait,
+    /// A worker is told of a park that is due and has been put off, so that it can wake the call by itself.
+    WorkersHearOfDueParks,
     /// A commit is remembered until its worker has released it.
     RememberForWorker,
     /// A commit is remembered until every participant has durably decided it.

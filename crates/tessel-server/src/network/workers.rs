@@ -244,6 +244,11 @@ impl Workers {
             tracing::warn!("dropped a worker that does not read its responses");
             return self.remove(id, &Broken::Closed, inputs);
         }
+        if matches!(message.response, Response::Due { .. })
+            && worker.connection.format() < Format::V0_4
+        {
+            return;
+        }
         #[cfg(next_format)]
         let message = &*pack(message, worker.connection.format());
         let is_behind = worker.unsent() >= SPARE_BYTES;

@@ -6,6 +6,7 @@
 //! reserved item, so a consumer that is woken for a job has only to commit.
 //!
 //! - A due park is woken by its deadline, whatever the other parks do.
+//! - Its worker is told if it has to wait, and so can wake it even if this node stalls meanwhile.
 //! - However a park ends, it leaves every watch that it was in. Its [pins] outlast a broken connection.
 
 mod pins;
@@ -28,7 +29,7 @@ use self::waves::{Cause, Waves};
 use super::activity::ParkSummary;
 use super::ids::{Caller, ParkId, WaveId};
 use super::transport::Transport;
-use crate::timing;
+use crate::{rules, timing};
 
 /// The rerun that a park leads to.
 #[derive(Clone, Debug)]
@@ -45,6 +46,8 @@ pub struct Rerun {
 pub enum Event {
     /// These parks have ended, and are to rerun as one wave.
     Wake(WaveId, Vec<Rerun>),
+    /// This request's park is due, and has been put off. Its worker is to wake it after this long at most.
+    PutOff(Caller, Duration),
     /// A wave has timed out. Any of these requests that still waits for its prefetch is to be
     /// answered without it, since the slow host may be one that the rerun no longer needs.
     Late(Vec<Caller>),
@@ -62,6 +65,8 @@ struct Park {
     since: Option<Time>,
     /// Once the park is due: the latest time to wake it, and the interest that set that time.
     deadline: Option<(Time, Interest)>,
+    /// When the first change that put it off may have been made.
+    changed: Option<Time>,
 }
 
 /// See the [module](self).
@@ -69,6 +74,8 @@ struct Park {
 pub struct Parking {
     parks: FxHashMap<ParkId, Park>,
     deadlines: BTreeSet<(Time, ParkId)>,
+    /// The due parks whose workers have not been told, each with the time of its change.
+    untold: BTreeSet<(Time, ParkId)>,
     /// For each host, how many of its keys each connection's parks are waiting on.
     conns: BTreeMap<HostId, FxHashMap<ConnId, usize>>,
     last_id: u64,
@@ -134,7 +141,8 @@ impl Parking {
         for read in &reads {
             *self.conns.entry(read.key.host()).or_default().entry(caller.conn).or_default() += 1;
         }
-        self.parks.insert(id, Park { rerun, interests, pinned, since, deadline: None });
+        self.parks
+            .insert(id, Park { rerun, interests, pinned, since, deadline: None, changed: None });
 
         let stale: Vec<_> =
             reads.iter().flat_map(|read| self.watches.join(id, read, now)).collect();
@@ -202,6 +210,16 @@ impl Parking {
         for (interest, parks) in self.overdue(now) {
             self.wake(interest, parks, Cause::Deadline, now);
         }
+        while self.next_notice() <= now
+            && let Some((changed, id)) = self.untold.pop_first()
+        {
+            let left = changed + timing::SELF_WAKE_DELAY - now;
+            self.events.push_back(Event::PutOff(self.parks[&id].rerun.caller, left));
+        }
+    }
+
+    fn next_notice(&self) -> Time {
+        self.untold.first().map_or(Time::NEVER, |&(changed, _)| changed + timing::DUE_NOTICE_DELAY)
     }
 
     /// Tells the hosts which watches, subscriptions and pins to set and to drop.
@@ -212,7 +230,7 @@ impl Parking {
 
     pub fn next_timer(&self) -> Time {
         let deadline = self.deadlines.first().map_or(Time::NEVER, |&(at, _)| at);
-        deadline.min(self.watches.next_timer()).min(self.waves.next_timer())
+        deadline.min(self.next_notice()).min(self.watches.next_timer()).min(self.waves.next_timer())
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -230,6 +248,14 @@ impl Parking {
         if park.deadline.is_none() || reason == Reason::Woken || park.rerun.reason == Reason::First
         {
             park.rerun.reason = reason;
+        }
+        if park.changed.is_none()
+            && reason == Reason::Woken
+            && !max_delay.is_zero()
+            && rules::WorkersHearOfDueParks.kept()
+        {
+            park.changed = start;
+            self.untold.extend(start.map(|changed| (changed, id)));
         }
         if park.deadline.is_none_or(|(old, _)| at < old) {
             if let Some((old, _)) = park.deadline.replace((at, interest)) {
@@ -275,6 +301,9 @@ impl Parking {
         let park = self.parks.remove(&id).expect("a park ends once");
         if let Some((at, _)) = park.deadline {
             self.deadlines.remove(&(at, id));
+        }
+        if let Some(changed) = park.changed {
+            self.untold.remove(&(changed, id));
         }
         for &interest in &park.interests {
             self.watches.leave(id, interest);

@@ -9,6 +9,7 @@
 
 mod credits;
 mod deferred;
+mod due_parks;
 mod enrolments;
 mod health;
 mod holds;
@@ -19,10 +20,11 @@ mod releases;
 mod room;
 mod sending;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessel_base::Time;
@@ -103,6 +105,8 @@ pub struct Session {
     /// The parks and requests to resolve that the gateway was not ready for, each with the end of its
     /// pause, soonest first. Their calls have started, so they wait for no credit.
     put_off: VecDeque<(Time, RequestId)>,
+    /// When to end each of the [`due_parks`].
+    due_parks: BTreeSet<(Time, RequestId)>,
     room: Room,
     /// How many requests are [`Stage::Sent`]: parks, and the others.
     parks: usize,
@@ -150,6 +154,7 @@ impl Session {
             unsent: VecDeque::new(),
             deferred: DeferredReads::default(),
             put_off: VecDeque::new(),
+            due_parks: BTreeSet::new(),
             room: Room::default(),
             parks: 0,
             awaited: 0,
@@ -400,6 +405,9 @@ impl Session {
             (Link::Up, Response::Fallbacks(fallbacks)) => {
                 let welcome = self.welcome.as_mut().expect("a link is up only after a welcome");
                 Arc::make_mut(welcome).fallbacks = fallbacks;
+            }
+            (Link::Up, Response::Due { within_ms }) => {
+                self.due_parks.insert((now + Duration::from_millis(within_ms.into()), id));
             }
             (Link::Up, response) => self.respond(id, response, now)?,
             (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),

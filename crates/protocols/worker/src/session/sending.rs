@@ -20,6 +20,7 @@ use crate::{Error, Next};
 impl Session {
     pub fn poll(&mut self, out: &mut Vec<u8>, now: Time) -> Next {
         self.poll_asked = false;
+        self.wake_overdue_parks(now);
         // A cancellation may have made room.
         self.deferred.let_go(&mut self.unsent, now);
         while let Some((_, id)) = self.put_off.pop_front_if(|(due, _)| *due <= now) {
@@ -155,7 +156,8 @@ impl Session {
             false => (self.lost + timing::CONNECT_TIMEOUT).max(now + timing::CONNECT_LAST_CHANCE),
         };
         let pause_ends = self.put_off.front().map_or(Time::NEVER, |&(due, _)| due);
-        self.credits.next_timer(now).min(pause_ends).min(match self.link {
+        let overdue = self.due_parks.first().map_or(Time::NEVER, |&(at, _)| at);
+        self.credits.next_timer(now).min(pause_ends.min(overdue)).min(match self.link {
             Link::Down => unreachable,
             Link::Greeting => check,
             Link::Up => check.min(self.releases.due()).min(self.holds_due()),
