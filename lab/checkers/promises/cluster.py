@@ -17,6 +17,7 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+OVERRIDE_REFUSED = re.compile("nothing was changed|no (node|replica) is waiting|so it is not gone")
 TESSEL = shutil.which(os.environ.get("TESSEL", "tessel"))
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
@@ -237,16 +238,18 @@ class Cluster:
         env = {name: value for name, value in os.environ.items() if name != "TESSEL_TLS"}
         env.update(self.identity(role), TESSEL_ADDRESS=",".join(self.addresses()))
         is_order = words[0] == "override" and {"--accept-data-loss", "--stopped"} & set(words)
-        if is_order and role == "operator":
-            self.first_override = min(self.first_override, time.monotonic())
+        began = time.monotonic()
         try:
-            return subprocess.run(
+            done = subprocess.run(
                 [TESSEL, *map(str, words)], env=env, capture_output=True, text=True, timeout=limit
             )
         except subprocess.TimeoutExpired as late:
-            return subprocess.CompletedProcess(
+            done = subprocess.CompletedProcess(
                 words, 124, "", f"it had not ended after {limit} s: {late.stdout} {late.stderr}"
             )
+        if is_order and role == "operator" and not OVERRIDE_REFUSED.search(done.stderr):
+            self.first_override = min(self.first_override, began)
+        return done
 
     def ask(self, *words):
         done = self.command(*words, "--json", "--timeout", 3)
