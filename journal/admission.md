@@ -61,5 +61,3 @@ A disk that is rolled back in place looks like one that was not. Each case below
 | A pair's machine is cloned with its firmware's id, and the partner is then rolled back. | a reboot | The clone's start is a reboot to both members, and the original's return is a power cut. A wait at either is a wait at every reboot of a pair, and pairs exist so that those need no operator. This is a known issue. |
 
 Replacements had no safeguard while a node could run release 0.2. This release does not run in such a cluster.
-
-One lead has been read and not run: a node that has moved counts as on its old machine until the directory has recorded the new one.

@@ -418,6 +418,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [After a spread, a worker found a key missing for good](stale-layout-was-believed.md).
 - [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
+- [A node that moved renamed the neighbour that stayed](moved-node-renamed-its-neighbour.md).
+- [A node that had moved counted as a second machine](moved-node-counted-as-a-second-machine.md).
 - [A call stayed parked on a part whose deletion had been forgotten](parked-on-a-forgotten-part.md).
 - [The last release's `tessel spread` changed a finalised cluster](old-mover-on-a-finalised-cluster.md).
 - [A spread parted records from their counts](spread-parted-records-from-counts.md).

@@ -26,12 +26,12 @@ pub fn record_in_background(node: Arc<Node>, address: String, here: Whereabouts)
 
 fn record(node: &Node, me: NodeId, address: &str, here: &Whereabouts) -> Result<()> {
     // A folder that has made a new claim may be old, and its map with it.
-    let mut own = ClusterMap::clone(&*fetch_map(address, TIMEOUT)?);
-    if !here.record(&mut own, me) && !own.unrecorded.contains(&me) {
+    let own = fetch_map(address, TIMEOUT)?;
+    if !here.record(&mut ClusterMap::clone(&own), &own, me) && !own.unrecorded.contains(&me) {
         return Ok(());
     }
     let record = |map: &mut ClusterMap| {
-        here.record(map, me);
+        here.record(map, &own, me);
         Ok(())
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -162,13 +162,13 @@ fn run(
     let shared = listener.iter().flat_map(|listener| &listener.shared);
     witnesses.siblings.extend(shared.flat_map(|port| port.siblings.clone()));
     let mut acceptor = Acceptor::new(listener, reactor.registry()?)?;
+    let machine = machine.unwrap_or_else(crate::machine_identity);
     let was_empty = folder.membership().is_none();
     if was_empty {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
-        let machine = machine.unwrap_or_else(crate::machine_identity);
         let candidate = Member {
             address: address.clone(),
-            machine,
+            machine: machine.clone(),
             zone,
             permanent: true,
             token: folder.token()?,
@@ -182,6 +182,7 @@ fn run(
     }
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
+    witnesses.start_on(node, machine, &map);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
     let driver =

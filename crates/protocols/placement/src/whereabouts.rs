@@ -4,7 +4,7 @@
 //! that kept its old name beside another member would let one machine acknowledge commits alone. So the
 //! machine counts at every start. Anything else stays as the map has it, unless the start sets it.
 
-use tessel_wire::{ClusterMap, Member, NodeId};
+use tessel_wire::{ClusterMap, NodeId};
 
 /// What a node was started with.
 #[derive(Clone, Debug)]
@@ -23,16 +23,17 @@ impl Whereabouts {
     /// Puts this into the entry of the member `me`, and returns whether that changed the map.
     ///
     /// A new identity may only be the new name of the same machine, or of a container on it. So the members
-    /// that had the same name, and are still reached at the same host, take it too.
-    pub fn record(&self, map: &mut ClusterMap, me: NodeId) -> bool {
+    /// that had the same name, and are still reached at the same host, take it too. The addresses are those
+    /// of the node's `own` map, since the directory may not have recorded that it has moved.
+    pub fn record(&self, map: &mut ClusterMap, own: &ClusterMap, me: NodeId) -> bool {
         let Some(entry) = map.members.get_mut(&me) else { return false };
         let old = entry.clone();
         entry.machine = self.machine.as_ref().unwrap_or(&self.identity).clone();
         entry.zone = self.zone.as_ref().unwrap_or(&old.zone).clone();
         entry.permanent = self.permanent.unwrap_or(old.permanent);
         let has_changed = *entry != old;
-        for member in map.members.values_mut().filter(|_| self.machine.is_none()) {
-            if member.machine == old.machine && host_of(member) == host_of(&old) {
+        for (&node, member) in map.members.iter_mut().filter(|_| self.machine.is_none()) {
+            if member.machine == old.machine && host_of(own, node) == host_of(own, me) {
                 member.machine.clone_from(&self.identity);
             }
         }
@@ -41,18 +42,18 @@ impl Whereabouts {
 }
 
 /// The member's address, without its port.
-fn host_of(member: &Member) -> Option<&str> {
-    member.address.rsplit_once(':').map(|(host, _)| host)
+fn host_of(map: &ClusterMap, node: NodeId) -> Option<&str> {
+    map.members.get(&node)?.address.rsplit_once(':').map(|(host, _)| host)
 }
 
 #[cfg(test)]
 mod tests {
-    use tessel_wire::ClusterId;
+    use tessel_wire::{ClusterId, Member};
 
     use super::*;
 
     /// The machines' names in a cluster with a node for each letter, after some `starts`. Each has a node's
-    /// number, the host in its address, and its machine's identity.
+    /// number, the host in its address, and its machine's identity. The directory hears of no new address.
     fn names(letters: &str, given: Option<&str>, starts: &[(u32, &str, &str)]) -> String {
         let member = |it: char| Member {
             machine: it.into(),
@@ -60,11 +61,15 @@ mod tests {
             ..Member::default()
         };
         let mut map = crate::found(ClusterId(1), letters.chars().map(member).collect());
+        let mut own = map.clone();
         for &(node, host, identity) in starts {
-            map.members.get_mut(&NodeId(node)).unwrap().address = format!("{host}:2");
+            own.members.get_mut(&NodeId(node)).unwrap().address = format!("{host}:2");
             let (identity, machine) = (identity.into(), given.map(Into::into));
-            Whereabouts { identity, machine, zone: None, permanent: None }
-                .record(&mut map, NodeId(node));
+            Whereabouts { identity, machine, zone: None, permanent: None }.record(
+                &mut map,
+                &own,
+                NodeId(node),
+            );
         }
         map.members.into_values().map(|member| member.machine).collect()
     }

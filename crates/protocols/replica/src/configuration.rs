@@ -57,6 +57,8 @@ pub struct Assignment {
     pub witnesses: Witnesses,
     /// Which nodes fail together.
     pub machines: Machines,
+    /// Whether those still have this node on its old machine, and this host's commits depend on that.
+    pub is_misplaced: bool,
 }
 
 impl Assignment {
@@ -86,6 +88,7 @@ impl Assignment {
             order: map.moves.get(&host).map(|under_way| under_way.order),
             witnesses: Witnesses::of(map, me, seeds),
             machines: Machines::of(map),
+            is_misplaced: seeds.new_machine.is_some() && host != HostId::DIRECTORY,
         }
     }
 

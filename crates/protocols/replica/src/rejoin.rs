@@ -493,8 +493,8 @@ impl Replica {
     }
 
     pub(super) fn join_if_able(&mut self) {
-        let may_join =
-            || self.is_admitted() && (self.rejoin.credentials.is_confirmed || !self.has_peers());
+        let is_known = self.rejoin.credentials.is_confirmed && !self.assignment.is_misplaced;
+        let may_join = || self.is_admitted() && (is_known || !self.has_peers());
         if !self.rejoin.is_asking() || (!may_join() && rules::AskBeforeVoting.kept()) {
             return;
         }

@@ -33,7 +33,10 @@
 //! A host of five that has only three voters left (`logging_out`) must still survive two lost disks. So by the same
 //! steps, its entries are saved only once three voters have flushed them.
 //!
-//! The directory is exempt from the first two steps, since a repair needs its commits. It holds only
+//! All this goes by the map. So a node that has been started on another machine joins no host until the directory has
+//! recorded that.
+//!
+//! The directory is exempt from that and from the first two steps, since a repair needs its commits. It holds only
 //! the map, which every node saves, and its leader writes back a newer map that it has lost.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -38,17 +38,28 @@ pub struct Seeds {
     pub unheard: BTreeSet<String>,
     /// The addresses of this node and its siblings, if it is one of several in a folder.
     pub siblings: BTreeSet<String>,
+    /// The machine that this node was started on, until a map has it there.
+    pub new_machine: Option<(NodeId, String)>,
 }
 
 impl Seeds {
     /// The seeds of a node whose disk may be old. None has been heard from yet.
     pub fn unheard(named: impl IntoIterator<Item = String>) -> Self {
         let named: BTreeSet<_> = named.into_iter().collect();
-        Self { unheard: named.clone(), named, siblings: BTreeSet::new() }
+        Self { unheard: named.clone(), named, ..Self::default() }
+    }
+
+    /// Notes that this node, `me`, is on `machine`, which `map` may not show yet.
+    pub fn start_on(&mut self, me: NodeId, machine: String, map: &ClusterMap) {
+        let is_new = map.members.get(&me).is_some_and(|it| it.machine != machine);
+        self.new_machine = is_new.then_some((me, machine));
     }
 
     /// Has each unheard seed that is a member's address in `before` follow that member to its address in `after`.
     pub fn follow(&mut self, before: &ClusterMap, after: &ClusterMap) {
+        if let Some((me, machine)) = self.new_machine.take() {
+            self.start_on(me, machine, after);
+        }
         let moved =
             |seed: &String| Some(after.members.get(&before.member_at(seed)?)?.address.clone());
         self.unheard =

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use tessel::{HostId, NodeId, Tessel};
 use tessel_launch::{Claim, Survey};
@@ -162,4 +163,43 @@ async fn a_paused_node_whose_copy_has_taken_over_stops_when_it_wakes_and_stays_s
     // Even with the copy down, a supervisor that restarts the original does not bring it back.
     drop(successor);
     start(rig.node(0).dir(), rig.node(0).address()).fails_with("has since been started at");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_moves_while_the_directory_is_down_is_no_second_machine() {
+    let machines = ["a", "b", "c", "d", "e"];
+    let mut rig = Rig::on_machines(&machines);
+    let replicas = rig.settle().map.hosts[&HostId(1)].clone();
+    let index_of = |node| rig.nodes().iter().position(|it| it.id() == node).unwrap();
+    let [stays, moves, third] = [0, 1, 2].map(|nth| index_of(replicas[nth]));
+    let worker = rig.worker(stays).await;
+    let var = worker.on(HostId(1)).var(0).await.unwrap();
+
+    for index in (0..5).filter(|it| ![stays, third].contains(it)) {
+        rig.node_mut(index).kill();
+    }
+    rig.node_mut(moves).set_flag("--machine", machines[stays]);
+    rig.node_mut(moves).restart().unwrap();
+    // Time for it to rejoin, if it is going to.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    rig.node_mut(third).kill();
+    let write = worker.atomically_within(Duration::from_secs(2), async |tx| var.write(tx, 1));
+    assert!(write.await.is_err(), "one machine acknowledged a commit");
+
+    rig.start().unwrap();
+    assert_eq!(rig.settle().map.members[&replicas[1]].machine, machines[stays]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_serves_after_all_its_machines_have_been_renamed() {
+    let mut rig = Rig::on_machines(&["a", "b", "c"]);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    ledger.expect_progress();
+    rig.kill_all();
+    for (index, name) in ["b", "x", "y"].into_iter().enumerate() {
+        rig.node_mut(index).set_flag("--machine", name);
+    }
+    rig.start().unwrap();
+    ledger.expect_progress();
+    ledger.audit(&rig.worker(0).await).await;
 }

@@ -333,9 +333,10 @@ impl Start {
         let routes = Routes::inside(Arc::downgrade(&node), address);
         let tessel = Tessel::start(routes, Some(node.clone())).await?;
         // This comes after the start, since the directory may have its only replica here.
-        if here.record(&mut ClusterMap::clone(&*tessel.map().await?), me) {
+        let own = tessel.map().await?;
+        if here.record(&mut ClusterMap::clone(&own), &own, me) {
             let record = |map: &mut ClusterMap| {
-                here.record(map, me);
+                here.record(map, &own, me);
                 Ok(())
             };
             node.offer_map(tessel.amend_map(record).await?.into());
