@@ -133,6 +133,8 @@ pub enum Message {
         term: Term,
         body: Body,
     },
+    /// The sender's estimate, ahead of its `Answer`, since the asker may have lost its own. Since format 0.4.
+    Estimate(Estimate),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -168,6 +168,34 @@ fn body(packet: &Packet) -> Option<&Body> {
     }
 }
 
+/// One node comes back from the outage with an empty disk. Another is slow to vote, so the first elects the leader.
+#[test]
+fn an_outage_counts_though_a_disk_is_lost_in_it() {
+    let lasts = |lost: NodeId, slow: NodeId| {
+        let mut story = Story::new(3, Span::Delay);
+        story.world.run_for(ms(3000));
+        story.each(&NODES, Fault::PowerOff);
+        story.world.run_for(OUTAGE);
+        story.world.hold(move |it| {
+            it.from == slow
+                && matches!(
+                    body(it),
+                    Some(Body::RequestVote { .. } | Body::Vote { .. } | Body::Estimate(_))
+                )
+        });
+        let comeback = |node| if node == lost { Comeback::Empty } else { Comeback::Intact };
+        story.each(&NODES, |node| Fault::Restart(node, comeback(node)));
+        story.world.run_for(ms(3000));
+        story.world.release();
+        story.lasts()
+    };
+    for (lost, slow) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let story = || lasts(NODES[lost], NODES[slow]);
+        assert_about(story(), LENGTH, 100);
+        assert!(rules::LostEstimatesAreRebuilt.broken_in(story) > LENGTH + OUTAGE);
+    }
+}
+
 /// An outage goes uncounted, since the votes' estimates are lost. The next delay starts on a clock that
 /// is behind the followers' estimates, and they do not hear of that before its leader dies.
 #[test]

@@ -301,6 +301,7 @@ impl Replica {
                 }
                 self.call_back(from, now);
             }
+            Message::Estimate(estimate) => self.handle_offered_estimate(from, estimate),
         }
         self.keep_up();
     }
@@ -504,6 +505,7 @@ impl Replica {
         if self.assignment.tells_footing() {
             known_replicas.footing = self.rejoin.footing();
         }
+        self.offer_estimate(from);
         self.send(
             from,
             Message::Answer {

@@ -94,6 +94,8 @@ tessel_base::rules! {
 
     /// A new leader goes by the least estimate of the time, among those of a majority.
     LeastEstimateCounts,
+    /// A replica that has lost its estimate takes the least of a majority's as it rejoins.
+    LostEstimatesAreRebuilt,
     /// It ignores an estimate from a term before that of the last logged reading.
     OldEstimatesAreIgnored,
     /// A replica saves its estimate again when its wall clock is set.

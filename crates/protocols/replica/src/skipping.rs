@@ -102,6 +102,7 @@ impl Replica {
         match message {
             Message::Ask { .. }
             | Message::Answer { .. }
+            | Message::Estimate(_)
             | Message::Linked { body: Body::Heartbeat { .. } | Body::Alive, .. } => Some(message),
             Message::Linked { .. } => self.peers.withhold(to, message),
         }

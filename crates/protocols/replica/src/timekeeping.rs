@@ -11,13 +11,16 @@
 //!   last logged reading, or a later one.
 //! - A new leader takes the least estimate, and only if a majority of the voters have given one. So a
 //!   delay is early only if a whole majority was stopped, and had its wall clocks set forward meanwhile.
+//! - A replica that has lost its estimate, or has one from an earlier term, takes the least of a majority's as it
+//!   rejoins. So any majority can count an outage, as long as some majority has kept its estimates.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::{MachineTime, Time};
 use tessel_wire::log::Record;
-use tessel_wire::replica::Body;
-use tessel_wire::{Estimate, NodeId, Term, WallTime};
+use tessel_wire::replica::{Body, Message};
+use tessel_wire::{Estimate, Format, NodeId, Term, WallTime};
 
 use super::Replica;
 use crate::{rules, timing};
@@ -39,6 +42,10 @@ pub struct Timekeeper {
     told: Option<(Term, Time)>,
     /// The estimates that came with votes, and the term of each vote.
     votes: BTreeMap<NodeId, (Term, Estimate)>,
+    /// The estimates that came with answers, as of the last reading of the machine's clocks, and those that
+    /// have come since.
+    offers: BTreeMap<NodeId, Estimate>,
+    new_offers: BTreeMap<NodeId, Estimate>,
 }
 
 /// The estimate that a saved one gives when the wall clock shows `now`.
@@ -69,6 +76,19 @@ impl Timekeeper {
         Some(Record::Estimate(estimate, wall + slack))
     }
 
+    /// Rebuilds the estimate from those of most of the `replicas`, if they are all from later terms.
+    fn take_offers(&mut self, replicas: &BTreeSet<NodeId>) {
+        self.offers.append(&mut self.new_offers);
+        let mut offers = Vec::from_iter(replicas.iter().filter_map(|node| self.offers.get(node)));
+        offers.sort_by_key(|it| Reverse(it.term));
+        if let Some(majority @ [.., oldest]) = offers.get(..=replicas.len() / 2)
+            && self.estimate.is_none_or(|own| own.term < oldest.term)
+        {
+            let delays_us = majority.iter().map(|it| it.delays_us).fold(u64::MAX, u64::min);
+            self.estimate = Some(Estimate { term: oldest.term, delays_us });
+        }
+    }
+
     /// Notes that a snapshot has let the disk drop the old records.
     pub fn forget_record(&mut self) {
         self.saved = None;
@@ -80,13 +100,19 @@ impl Replica {
     pub fn set_machine_time(&mut self, machine: MachineTime) {
         let keeper = &mut self.timekeeper;
         keeper.is_renewed |= keeper.heard.is_some();
-        keeper.estimate = keeper.heard.take().or(match keeper.machine.replace(machine) {
-            None => keeper.saved.map(|saved| carry_on(saved, machine.wall)),
-            Some(last) => keeper.estimate.map(|it| {
+        match keeper.machine.replace(machine) {
+            None => keeper.estimate = keeper.saved.map(|saved| carry_on(saved, machine.wall)),
+            Some(last) => {
                 let passed_us = machine.boot.0.saturating_sub(last.boot.0);
-                Estimate { delays_us: it.delays_us.saturating_add(passed_us), ..it }
-            }),
-        });
+                for it in keeper.estimate.iter_mut().chain(keeper.offers.values_mut()) {
+                    it.delays_us = it.delays_us.saturating_add(passed_us);
+                }
+            }
+        }
+        keeper.estimate = keeper.heard.take().or(keeper.estimate);
+        if !keeper.new_offers.is_empty() && rules::LostEstimatesAreRebuilt.kept() {
+            keeper.take_offers(self.rejoin.nodes_asked());
+        }
     }
 
     /// Passes on what this leader's clock for delays shows, unless it has done so lately.
@@ -127,6 +153,16 @@ impl Replica {
         let term = self.term();
         self.timekeeper.votes.retain(|_, vote| vote.0 == term);
         self.timekeeper.votes.insert(from, (term, estimate));
+    }
+
+    pub(super) fn offer_estimate(&mut self, asker: NodeId) {
+        if let Some(estimate) = self.timekeeper.estimate.filter(|_| self.format() >= Format::V0_4) {
+            self.send(asker, Message::Estimate(estimate));
+        }
+    }
+
+    pub(super) fn handle_offered_estimate(&mut self, from: NodeId, estimate: Estimate) {
+        self.timekeeper.new_offers.insert(from, estimate);
     }
 
     /// Only a leader in format 0.3 gives a replica an estimate, so the candidate can read this.
