@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::feed::{Acceptance, Change, Consumer, Edit, Entry, Form, Header};
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{Cell, Content, Key, Timestamp, Value, frame};
+use tessel_wire::{Cell, Content, Key, Timestamp, Value, VarId, frame};
 
 use super::{State, Undo, whole};
 
@@ -132,6 +132,10 @@ impl Backlog {
             .chain((self.first > 0).then_some(Edit::Trim(self.first)))
             .chain(slices)
             .map(Mutation::Feed)
+    }
+
+    pub(super) fn record_as_logged(&mut self, var: VarId, mutation: &Mutation) {
+        self.push(Entry::Change(Change::Other(var, frame::encode(mutation).into())));
     }
 
     fn push(&mut self, entry: Entry) {
@@ -297,11 +301,11 @@ impl State {
 #[cfg(test)]
 mod tests {
     use tessel_wire::feed::Terms;
-    use tessel_wire::jobs::{Job, JobKey, TALLY};
-    use tessel_wire::{HostId, Shape, VarId};
+    use tessel_wire::jobs::{Job, JobKey, Stage, TALLY};
+    use tessel_wire::{HostId, Schedule, Shape, WallTime};
 
     use super::*;
-    use crate::SpeculativeState;
+    use crate::{Replayer, SpeculativeState};
 
     const VAR: VarId = VarId { host: HostId(1), maker: 1, serial: 1 };
 
@@ -363,8 +367,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the backlog has the payload")]
-    fn known_issue_a_step_of_a_large_job_adds_little_to_the_backlog() {
+    fn an_extension_of_a_large_job_adds_little_to_the_backlog_and_is_replayed() {
+        let until = |end| Stage::Leased {
+            ends: Schedule::At(WallTime(end)),
+            lease: JobKey::Lease.at(1),
+            is_last_try: false,
+        };
         let (mut leader, bag, payload) =
             (recording(), VarId { serial: 2, ..VAR }, Value::from(&[7; 10_000][..]));
         let cell =
@@ -382,13 +390,22 @@ mod tests {
                 bag.at(TALLY),
                 Cell { version: Timestamp(2), content: Content::Count(0) },
             ),
-            Mutation::Cell(key, cell(Job::new(&payload))),
+            Mutation::Cell(key, cell(Job { stage: until(1), ..Job::new(&payload) })),
         ] {
             leader.mutation(mutation);
         }
-        let before = leader.state().backlog().bytes();
-        leader.mutation(Mutation::JobStep(key, cell(Job { tries: 1, ..Job::default() })));
-        assert!(leader.state().backlog().bytes() - before < 1000, "the backlog has the payload");
+        let mut backup = leader.state().clone();
+        leader.mutation(Mutation::JobStep(key, cell(Job { stage: until(2), ..Job::default() })));
+        let backlog = leader.state().backlog();
+        assert!(backlog.bytes() - backup.backlog().bytes() < 1000, "the backlog has the payload");
+        let Some(Entry::Change(step)) = backlog.entries_from(backup.backlog().end()).next() else {
+            panic!("the extension was not recorded")
+        };
+        Replayer::default().apply(&mut backup, step.clone()).unwrap();
+        let extended = cell(Job { stage: until(2), ..Job::new(&payload) }).content;
+        for state in [leader.state(), &backup] {
+            assert_eq!(state.cell(key).unwrap().content, extended);
+        }
     }
 
     #[test]

@@ -94,7 +94,14 @@ impl State {
                 }
             }
             Change::Free(var, _) => Mutation::Free(vec![var]),
-            Change::Other(_, encoded) => frame::decode(&encoded)?,
+            Change::Other(_, encoded) => match frame::decode(&encoded)? {
+                Mutation::JobStep(key, step) => {
+                    return self
+                        .change_by_step(key, step)
+                        .map_or(Ok(()), |it| self.replay(it, first_put));
+                }
+                other => other,
+            },
             Change::Context(..) => return Ok(()),
         };
         self.timestamp_bound = self.timestamp_bound.max(match mutation {
