@@ -89,8 +89,7 @@ def test_known_issue_a_prefix_is_not_woken_by_a_time_that_is_spelled_in_another_
     )
 
 
-@pytest.mark.xfail(strict=True, raises=WokenByNothing)
-def test_known_issue_a_length_is_not_woken_by_a_key_that_comes_and_goes_in_one_commit(t):
+def test_a_length_is_not_woken_by_a_key_that_comes_and_goes_in_one_commit(t):
     events = t.ordered_map()
     expect_no_wakeup(
         t, events.len, lambda tx, key: (events.insert(tx, key, 0), events.remove(tx, key))

@@ -271,7 +271,7 @@ impl Attempt {
         }
     }
 
-    fn added(&self, key: Key) -> Result<i64, Error> {
+    pub fn added(&self, key: Key) -> Result<i64, Error> {
         match self.changes.cell(key) {
             None => Ok(0),
             Some(Change::Add(amount)) => Ok(*amount),

@@ -47,6 +47,7 @@ mod tests;
 mod timers;
 mod timing;
 pub mod tree;
+mod turnover;
 mod tx;
 mod undo;
 mod view;

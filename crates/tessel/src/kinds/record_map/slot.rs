@@ -11,7 +11,6 @@ use tessel_worker::{FieldChange, RecordKey, field_count};
 use super::layout::{RecordLayout, field_of};
 use super::width;
 use crate::key::Canonical;
-use crate::kinds::map::note_turnover;
 
 use crate::{AnyHandle, Attempt, Dynamic, Error, Id, Result, Tx, value};
 
@@ -314,7 +313,7 @@ impl<'a> Slot<'a> {
         }
         self.tx.core.write_record(self.cell, stored, &counts)?;
         if was_there != is_there {
-            note_turnover(self.tx, self.cell.var, was_there)?;
+            self.tx.core.note_turnover(self.cell, was_there)?;
         }
         Ok(())
     }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use tessel_wire::Value;
 
 use super::slot::Slot;
-use crate::kinds::map::note_turnover;
 use crate::{Tessel, Tx};
 
 type Record = BTreeMap<String, i64>;
@@ -32,7 +31,7 @@ async fn spoilt_records_stop_no_scan_and_can_be_replaced_or_removed() {
             tx.core.take(count, tx.core.count(count).await?).await?;
             let cell = Slot::of(tx, &map.any, &WITHOUT_RECORD).await?.cells()?[1];
             tx.core.write(cell, Value::default())?;
-            note_turnover(tx, cell.var, true)
+            tx.core.note_turnover(cell, true)
         };
         tessel.atomically(spoil).await.unwrap();
         let entries = async || tessel.atomically(async |tx| map.entries(tx).await).await.unwrap();
