@@ -16,6 +16,14 @@ const EXPIRING: &[u8] = &[0xdc, 0, 1];
 pub const OLD_FORMAT: &str =
     "entries that expire need format 0.3; upgrade every node, and run `tessel upgrade finalise`";
 
+/// The [digest](crate::worker::Parked::digest) of a parked call that has read an entry, but not its expiry.
+pub const UNSEEN: Option<u64> = Some(u64::MAX - 1);
+
+/// Whether two cells hold the same entry, whatever their expiries.
+pub fn have_same_entry(a: &Value, b: &Value) -> bool {
+    split(a.bytes()).zip(split(b.bytes())).is_some_and(|(a, b)| a.0 == b.0) && a.refs() == b.refs()
+}
+
 /// The key and value of a cell that holds exactly one entry, and when that expires.
 #[inline]
 pub fn split(cell: &[u8]) -> Option<(&[u8], Option<Schedule>)> {

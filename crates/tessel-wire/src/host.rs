@@ -183,7 +183,7 @@ pub enum Reply {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// Durably prepared. The timestamp is this leader's proposal, and the next leader may make another.
+    /// Durably prepared. The timestamp is the host's proposal. Before format 0.4, the next leader may make another.
     Yes(Timestamp),
     /// Durably committed, at this timestamp.
     Committed(Timestamp),
@@ -211,6 +211,9 @@ pub enum Inherited {
     /// Only such transactions have changed the key since the version `before`. The digest is of its
     /// content, if that is all that a reader can have seen.
     Committed { before: Timestamp, digest: u64 },
+    /// No such transaction is involved, but the key is a map's entry in which only the expiry has changed after
+    /// the version `since`. Since format 0.4.
+    Renewed { since: Timestamp },
 }
 
 /// A key's durable version.

@@ -95,6 +95,8 @@ pub enum Mutation {
     /// Sets or drops the record that a host is to delete all that this collection has doomed there. The timestamp is
     /// that of [`Sweep::Free`](crate::reclaim::Sweep::Free). Since format 0.4.
     Sentence(CollectionId, HostId, Option<Timestamp>),
+    /// Sets or drops the timestamp that the host proposes for a transaction that it has prepared. Since format 0.4.
+    Vote(TxId, Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

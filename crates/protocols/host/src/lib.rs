@@ -54,7 +54,7 @@ use self::alarms::Alarms;
 use self::claims::Claims;
 use self::feed::Feed;
 pub use self::participant::{CutClocks, Owner, TimerClocks, wake_dormant};
-use self::participant::{DurableVote, Obstacle, Participant, Pause};
+use self::participant::{Obstacle, OwedVote, Participant, Pause};
 use self::request::{Asker, Commit, Firing, Wait, Work};
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::random::RandomScheduler;
@@ -172,6 +172,9 @@ impl Leader {
         self.fire_timers(step);
         self.ring_alarms(step);
         self.poll_claims(detector.me(), step);
+        for vote in self.scheduler.take_held_votes(step.now) {
+            self.vote(vote, step);
+        }
         self.participant.timer_clocks.poll(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
@@ -184,12 +187,7 @@ impl Leader {
     /// Sends the replies whose wait is over. It makes no mutation, so it may be called while the
     /// leadership is being transferred.
     pub fn release(&mut self, confirmed: u64, step: &Step, out: &mut Vec<Output>) {
-        for vote in self.scheduler.take_held_votes(step.now) {
-            self.vote(vote, step.now);
-        }
-        while let Some(vote) = self.participant.next_durable_vote(step) {
-            self.vote(vote, step.now);
-        }
+        self.participant.send_durable_votes(step);
         for (asker, reply) in self.scheduler.take_messages() {
             self.participant.outbox().now(asker, reply);
         }
@@ -282,10 +280,10 @@ impl Leader {
     }
 
     /// Lets no reader pass the undecided transactions from now on, since a cut may show them committed.
-    pub fn vote_for_cut(&mut self, now: Time) {
-        self.participant.cast_all_votes(now, |proposal| self.scheduler.on_vote(proposal));
+    pub fn vote_for_cut(&mut self, step: &mut Step) {
+        self.participant.cast_all_votes(step.now, |proposal| self.scheduler.on_vote(proposal));
         for vote in self.scheduler.drain_held_votes() {
-            self.vote(vote, now);
+            self.vote(vote, step);
         }
     }
 
@@ -507,7 +505,8 @@ impl Leader {
         self.claims.uses.note_part(&proposal.part);
         if commit.is_prepare() {
             self.watches.inheritance.on_prepare(&proposal.part, step);
-            self.participant.prepare(asker, valid, step);
+            let vote = self.participant.prepare(asker, valid, step);
+            self.vote(vote, step);
             self.scheduler.large.on_logged(proposal, step.speculative.head());
         } else {
             let changed = self.participant.commit(asker, valid, Vec::new(), step);
@@ -530,8 +529,9 @@ impl Leader {
         self.follow_timer(key, step);
     }
 
-    fn vote(&mut self, vote: DurableVote, now: Time) {
-        self.participant.vote(vote, now, |prepared| self.scheduler.may_vote(vote, prepared, now));
+    fn vote(&mut self, vote: OwedVote, step: &mut Step) {
+        let now = step.now;
+        self.participant.vote(vote, step, |prepared| self.scheduler.may_vote(vote, prepared, now));
     }
 
     fn reply(&mut self, asker: Asker, reply: Reply) {

@@ -22,6 +22,8 @@ tessel_base::rules! {
 
     /// A result or a vote waits until what it depends on is durable.
     VoteWaitsForDisk,
+    /// A yes is sent only with a logged timestamp, so a commit keeps its timestamp through any failover.
+    VotesAreLogged,
     /// No answer shows a decider's part of a transaction before it is durable.
     DecidersShowOnlyDurable,
     /// A confirmation of reads waits until what was read is durable.
@@ -38,6 +40,8 @@ tessel_base::rules! {
     InheritedDecisionsAreTold,
     /// The log says which versions only inherited transactions have made.
     InheritanceIsLogged,
+    /// A watcher is told if only an entry's expiry has changed, so that no call which has not seen that reruns.
+    RenewalsAreTold,
     /// The watchers of a counter or a collection wait only briefly for an inherited transaction.
     InheritedCountsAreAwaitedBriefly,
     /// A confirmation waits until the leader knows that it still leads.

@@ -414,6 +414,7 @@ fn account_for(
 pub fn follow_override(leader: &mut Leader, step: &mut Step) {
     leader.participant().void_horizons(step);
     leader.participant().reprieve_all(step);
+    leader.participant().raise_override_mark(step);
     leader.lapse_consumers(step);
 }
 

@@ -25,7 +25,7 @@ mod speculative;
 mod timers;
 mod unborn;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use backlog::Backlog;
 pub use dooms::Dooms;
@@ -69,6 +69,7 @@ pub struct State {
     /// The outcomes are stored densely, so that they take little of the cache however many there
     /// once were.
     outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
+    votes: BTreeMap<TxId, Timestamp>,
     subscribers: BTreeSet<NodeId>,
     timestamp_bound: Timestamp,
     watermark: Timestamp,
@@ -199,6 +200,11 @@ impl State {
     /// Everything remembered of transactions, in no order.
     pub fn outcomes(&self) -> impl ExactSizeIterator<Item = (TxId, &Outcome)> {
         self.outcomes.iter().map(|(&id, outcome)| (id, outcome))
+    }
+
+    /// See [`Mutation::Vote`].
+    pub fn votes(&self) -> &BTreeMap<TxId, Timestamp> {
+        &self.votes
     }
 
     /// The nodes that a new leader announces itself to.
@@ -394,6 +400,7 @@ impl State {
         .chain(self.born.map(|born| Mutation::Born(Some(born))))
         .chain(self.backlog.into_mutations())
         .chain(outcomes)
+        .chain(self.votes.into_iter().map(|(id, vote)| Mutation::Vote(id, Some(vote))))
         .chain(self.variables.into_mutations())
     }
 
@@ -433,6 +440,8 @@ impl State {
                 self.variables.set_item(key, value).map(|old| Mutation::Item(key, old))
             }
             Mutation::Outcome(id, new) => Some(Mutation::Outcome(id, self.set_outcome(id, new))),
+            Mutation::Vote(id, Some(new)) => Some(Mutation::Vote(id, self.votes.insert(id, new))),
+            Mutation::Vote(id, None) => Some(Mutation::Vote(id, self.votes.remove(&id))),
             Mutation::Subscriber(node, true) => {
                 Some(Mutation::Subscriber(node, !self.subscribers.insert(node)))
             }

@@ -1,6 +1,6 @@
 //! Giving a map's entry an [expiry](tessel_wire::expiry). That is an ordinary write of its cell.
 
-use tessel_wire::{Due, Key, expiry};
+use tessel_wire::{Due, Key, Schedule, expiry};
 
 use super::{Error, Stop, Tx};
 
@@ -8,6 +8,15 @@ impl Tx {
     /// Fails unless the cluster's hosts remove the entries that expire.
     pub async fn require_expiry(&self) -> Result<(), Stop> {
         Ok(self.worker().require_format_0_3(expiry::OLD_FORMAT).await?)
+    }
+
+    /// When the entry in `cell`, which the attempt has read, expires. A new expiry then wakes the call if it parks.
+    pub fn expiry(&self, cell: Key) -> Result<Option<Schedule>, Stop> {
+        self.with(|state| {
+            state.attempt.view.show_expiry(cell);
+            Ok(())
+        })?;
+        Ok(expiry::of(&self.reread(cell)?))
     }
 
     /// Has the entry in `cell`, which the attempt has read, removed when it is due. Call

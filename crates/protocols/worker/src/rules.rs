@@ -53,6 +53,8 @@ tessel_base::rules! {
     AssumptionsAreChecked,
     /// A write to a copied variable counts as a change if an override has left the copies' stamps unequal.
     WritesLevelCopies,
+    /// The first such write after an override of the root's host looks for the copies that the root has forgotten.
+    WritesListOrphans,
     /// A body is shown two cached values only if their validity intervals overlap.
     AssumptionsOverlap,
     /// A change to a counter field relies on the record with its very key existing.
@@ -112,6 +114,8 @@ tessel_base::rules! {
     CopiesAwaitTheSwitch,
     /// A body that has presumed a lease to be held is told nothing more until that has been checked.
     PresumedLeasesAreChecked,
+    /// A run of claims that frees a place in a group allows for the stored jobs that the group's limit had hidden.
+    FreedPlacesRaiseTheHorizon,
     /// A body that reads after it has deferred a step that may retry is run again, with the step in place.
     DeferredStepsComeLast,
     /// A body is rerun if its deferred operations have lost to another commit, and no host runs them soon.

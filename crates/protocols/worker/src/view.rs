@@ -17,7 +17,7 @@ use tessel_wire::jobs::{Question, Report};
 use tessel_wire::worker::Parked;
 use tessel_wire::{
     Answer, Bounds, Content, Found, HostId, Key, Listing, Query, ReadCondition, Seen, Term,
-    Timestamp, Value, VarId, Want,
+    Timestamp, Value, VarId, Want, expiry,
 };
 
 use super::Stop;
@@ -27,6 +27,9 @@ use crate::rules;
 
 /// The most reads of one attempt that may be guessed.
 const MAX_OPENING: usize = 8;
+
+/// A group of jobs is asked whether its count is within these, which it never is. The answer is then that count.
+pub const UNDER_ANY_GROUP: Bounds = Bounds { min: i64::MIN, max: i64::MIN };
 
 /// One answer from a host, not yet shown to the body.
 pub struct Sighting {
@@ -61,7 +64,13 @@ impl Sighting {
     }
 
     fn condition(&self) -> Option<ReadCondition> {
-        self.seen.condition(self.key, &self.want)
+        match self.seen.found {
+            // No intent keeps the version of a group of jobs. Its reader relies on the queue's head too.
+            Found::Count(max) if self.want == Want::Within(UNDER_ANY_GROUP) => {
+                Some(ReadCondition::Within(self.key, Bounds { max, ..Bounds::ANY }))
+            }
+            _ => self.seen.condition(self.key, &self.want),
+        }
     }
 }
 
@@ -75,6 +84,8 @@ pub struct Known {
     durable: bool,
     /// Whether a take found it empty.
     pub had_no_item: bool,
+    /// Whether the body has been told when the map's entry in it expires.
+    has_shown_expiry: bool,
     /// Whether a change to it could make no difference to the body, so that no park watches it.
     is_unwatched: bool,
     /// The key's content, once that is known exactly. The inner `None` means that it does not
@@ -408,6 +419,10 @@ impl View {
         self.keys.entry(key).and_modify(|known| known.is_unwatched = true);
     }
 
+    pub fn show_expiry(&mut self, key: Key) {
+        self.keys.entry(key).and_modify(|known| known.has_shown_expiry = true);
+    }
+
     pub fn has_unwatched(&self) -> bool {
         self.keys.values().any(|known| known.is_unwatched)
     }
@@ -417,7 +432,7 @@ impl View {
             key,
             version: known.version.max(known.since),
             unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
-            digest: known.exact.iter().flatten().find(|_| !known.durable).map(Content::digest),
+            digest: known.digest(),
             wants_item: known.had_no_item && known.reports.is_empty(),
             was_empty: matches!(&known.exact, Some(Some(content)) if content.is_blank_at(key.index)),
         };
@@ -444,6 +459,7 @@ impl Known {
             since: Timestamp::NEVER,
             durable,
             had_no_item: false,
+            has_shown_expiry: false,
             is_unwatched: false,
             exact: None,
             bounds: Bounds::ANY,
@@ -451,6 +467,18 @@ impl Known {
             taken: TakenIndexes::default(),
             listings: BTreeMap::new(),
             reports: Vec::new(),
+        }
+    }
+
+    /// See [`Parked::digest`].
+    fn digest(&self) -> Option<u64> {
+        match self.exact.as_ref()?.as_ref()? {
+            Content::Value(cell)
+                if !self.has_shown_expiry && expiry::split(cell.bytes()).is_some() =>
+            {
+                expiry::UNSEEN
+            }
+            content => (!self.durable).then(|| content.digest()),
         }
     }
 

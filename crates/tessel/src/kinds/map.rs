@@ -180,7 +180,7 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             let slot = self.slot(tx, &key).await?;
             if slot.value.is_some() {
                 slot.store(tx, None)?;
-                note_turnover(tx, slot.cell.var, true)?;
+                tx.core.note_turnover(slot.cell, true)?;
             }
             Ok(slot.value)
         })
@@ -344,18 +344,9 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     }
 }
 
-/// Counts a key that has been added to `table`, or removed from it.
-pub(super) fn note_turnover(tx: &Tx, table: VarId, is_removal: bool) -> Attempt<()> {
-    tx.core.add(table.at(Shape::TURNOVER), 1)?;
-    if is_removal {
-        tx.core.add(table.at(Shape::REMOVALS), 1)?;
-    }
-    Ok(())
-}
-
 /// When the entry in a cell that has been read expires, if it does.
 pub(super) fn expiry_at(tx: &Tx, cell: Key) -> Attempt<Option<SystemTime>> {
-    let schedule = expiry::of(&tx.core.reread(cell)?);
+    let schedule = tx.core.expiry(cell)?;
     Ok(schedule.map(|it| it.expected(SystemTime::now().into()).into()))
 }
 
@@ -382,7 +373,7 @@ impl<V: Serialize + DeserializeOwned> Slot<V> {
     fn replace(self, tx: &Tx, value: &V) -> Attempt<Option<V>> {
         self.store(tx, Some(value))?;
         if self.value.is_none() {
-            note_turnover(tx, self.cell.var, false)?;
+            tx.core.note_turnover(self.cell, false)?;
         }
         Ok(self.value)
     }

@@ -176,12 +176,37 @@ fn a_value_that_one_copy_has_lost_reaches_its_readers_when_it_is_written_again()
     assert_eq!(tessel_sim::rules::WritesLevelCopies.broken_in(story).bytes(), b"old");
 }
 
+/// Host 6 gains a copy, and the root's host then comes back from two disks that are older than that.
 #[test]
-#[should_panic(expected = "the worker read a copy that no write reaches")]
-fn known_issue_a_copy_that_its_root_has_forgotten_is_not_read() {
-    let unlist = async |tx: &Tx, var: Copied, copies: &[HostCopy]| {
-        tx.write(var.0.head(), Value::new(b"", vec![copies[1].stamp.var, copies[1].value.var]))
+fn a_write_reaches_a_copy_that_an_override_has_made_its_root_forget() {
+    let reads = || {
+        let world = &mut World::ready(7, 7, 0).unwrap();
+        let steps = [Create(B.host(), Shape::Bag), Kind(CreateCopied(B.host(), Vec::new()))];
+        let key = world.create(4, steps).unwrap()[1].head();
+        let ops_of = |world: &mut World, worker, steps: &[Step]| {
+            let call = world.complete(worker, steps).unwrap();
+            the_call(world, call).attempts.last().unwrap().ops.clone()
+        };
+        let elsewhere = VarId::root(HostId(6)).head();
+        let read = |world: &mut World| {
+            ops_of(world, 5, &[Kind(ReadCopied(key)), Set(elsewhere)]).remove(0)
+        };
+        world.run_for(ms(500));
+        let nodes @ [gone, old @ ..] = &[2, 3, 4].map(NodeId);
+        old.iter().for_each(|&node| world.inflict(Fault::BackUp(node)));
+        let [_, mut last] = [(); 2].map(|()| read(world));
+        nodes.iter().for_each(|&node| world.inflict(Fault::Kill(node)));
+        old.iter().for_each(|&node| world.inflict(Fault::Restart(node, Comeback::OldAnyway)));
+        world.run_for(ms(4000));
+        for host in (0..=7).map(HostId) {
+            world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: *gone });
+        }
+        world.run_for(ms(5000));
+        [(); 2].map(|()| {
+            ops_of(world, 4, &[Kind(SetCopied(key))]);
+            std::mem::replace(&mut last, read(world)) != last
+        })
     };
-    let read = read_after_an_override(unlist, b"newer");
-    assert_eq!(read.bytes(), b"newer", "the worker read a copy that no write reaches");
+    assert_eq!(reads(), [true; 2], "the worker read a copy that no write reaches");
+    assert_eq!(tessel_sim::rules::WritesListOrphans.broken_in(reads), [false; 2]);
 }

@@ -67,3 +67,46 @@ fn expiry_is_refused_until_the_upgrade_is_finalised() {
     let refusal = transact(&mut world, async |tx| Ok(tx.require_expiry().await));
     assert_eq!(refusal, Err(Error::Invalid(expiry::OLD_FORMAT.into()).into()));
 }
+
+/// One call has read an entry's value, and another its expiry too. Returns how often each has run after each step.
+fn runs_of_parked_calls() -> Vec<[u32; 2]> {
+    let (mut world, cells) = expiring(1);
+    let (cell, runs) = (cells[0], [(); 2].map(|()| std::rc::Rc::new(std::cell::Cell::new(0))));
+    for (runs, reads_expiry) in runs.clone().into_iter().zip([false, true]) {
+        world.spawn(0, async move |context| {
+            let wait = async |tx: &tessel_worker::Tx, _: &_| {
+                tx.read(cell).await?;
+                runs.update(|it| it + 1);
+                reads_expiry.then(|| tx.expiry(cell)).transpose()?;
+                Err::<(), _>(tx.retry())
+            };
+            context.call_with_timer_events(wait, ms(60_000)).await;
+        });
+    }
+    let renew = |world: &mut World| {
+        transact(world, async move |tx| tx.read(cell).await.and(tx.expire(cell, Due::After(DELAY))))
+    };
+    let fail_over = |world: &mut World| world.inflict(Fault::Kill(world.leader(B.host()).unwrap()));
+    let insert = |entry: &'static [u8]| {
+        move |world: &mut World| transact(world, async move |tx| tx.write(cell, entry.into()))
+    };
+    let steps: [&dyn Fn(&mut World); 6] = [
+        &|_| (),
+        &renew,
+        &renew,
+        &fail_over,
+        &insert(b"\x91\x92\x00\x00"),
+        &insert(b"\x91\x92\x00\x01"),
+    ];
+    Vec::from_iter(steps.map(|step| {
+        step(&mut world);
+        world.run_for(ms(1000));
+        runs.each_ref().map(|it| it.get())
+    }))
+}
+
+#[test]
+fn a_new_expiry_wakes_only_the_calls_that_have_seen_the_old_one() {
+    assert_eq!(runs_of_parked_calls(), [[1, 1], [1, 2], [1, 3], [1, 3], [1, 4], [2, 5]]);
+    assert_eq!(tessel_sim::rules::RenewalsAreTold.broken_in(runs_of_parked_calls)[1], [2, 2]);
+}

@@ -13,7 +13,7 @@ use tessel_worker::{JobOptions, Lease, Stop, Tx, WorkQueue};
 
 use super::*;
 
-const HOUR: Duration = Duration::from_secs(3600);
+pub const HOUR: Duration = Duration::from_secs(3600);
 
 pub fn transact<T: 'static>(
     world: &mut World,
@@ -35,10 +35,11 @@ pub fn transact_as<T: 'static>(
         result.replace(Some(call.await));
     });
     world.run_until("the call to end", |_| ended.borrow().is_some()).unwrap();
-    ended.take().unwrap().unwrap()
+    let end = || world.history().calls.last().and_then(|call| call.end.clone());
+    ended.take().unwrap().unwrap_or_else(|| panic!("the last call ended with {:?}", end()))
 }
 
-fn queue_in(format: Format) -> (World, WorkQueue) {
+pub fn queue_in(format: Format) -> (World, WorkQueue) {
     let mut world = World::ready_on(Hardware { format, ..Hardware::plain(3, 1) }, 1).unwrap();
     let queue = transact(&mut world, async |tx| {
         let queue = WorkQueue::create(tx, B.host(), 2)?;
@@ -357,21 +358,6 @@ fn a_thousand_claims_in_one_transaction_ask_a_few_questions() {
     }
 }
 
-#[test]
-#[should_panic(expected = "each claim asked a question")]
-fn known_issue_claims_of_a_transactions_own_jobs_ask_a_few_questions() {
-    let (mut world, queue) = queue_in(Format::NEWEST);
-    let questions = count_questions(&mut world);
-    transact(&mut world, async move |tx| {
-        (0..100).try_for_each(|number| queue.put(tx, &job(number)))?;
-        for _ in 0..100 {
-            queue.claim(tx, HOUR).await?;
-        }
-        Ok(())
-    });
-    assert!(questions.get() < 30, "each claim asked a question");
-}
-
 fn count_questions(world: &mut World) -> Rc<Cell<u32>> {
     let questions = Rc::new(Cell::new(0));
     let counted = questions.clone();
@@ -533,16 +519,21 @@ fn in_group() -> JobOptions {
     JobOptions { group: Some("aisle".into()), ..Default::default() }
 }
 
-/// A worker submits two jobs, one after the other. Every node restarts before the first's hosts hear its decision.
-fn first_claim_after_a_failover(options: fn() -> JobOptions) -> u8 {
-    let (mut world, queue) = queue_in(Format::NEWEST);
+/// A worker submits two jobs, one after the other, or puts them if there are no `options`. Every node restarts before
+/// the first's hosts hear its decision.
+fn first_claim_after_a_failover(format: Format, options: Option<fn() -> JobOptions>) -> u8 {
+    let (mut world, queue) = queue_in(format);
+    let add = async move |tx: &Tx, number| match options {
+        Some(options) => queue.submit(tx, &job(number), &options()).await.map(drop),
+        None => queue.put(tx, &job(number)),
+    };
     hold_decisions(&mut world);
     transact(&mut world, async move |tx| {
         tx.write(C.var.at(101), job(1))?;
-        queue.submit(tx, &job(1), &options()).await
+        add(tx, 1).await
     });
     world.spawn(0, async move |context| {
-        let submit = async |tx: &Tx, _: &_| queue.submit(tx, &job(2), &options()).await;
+        let submit = async |tx: &Tx, _: &_| add(tx, 2).await;
         context.call_with_timer_events(submit, ms(20_000)).await;
     });
     world.run_for(ms(20));
@@ -559,15 +550,62 @@ fn first_claim_after_a_failover(options: fn() -> JobOptions) -> u8 {
 }
 
 #[test]
-fn a_group_keeps_its_order_through_a_failover() {
-    let first = || first_claim_after_a_failover(in_group);
-    assert_eq!([first(), rules::GroupsAwaitDecisions.broken_in(first)], [1, 2]);
+fn jobs_keep_their_order_through_a_failover() {
+    for options in [None, Some(JobOptions::default as _)] {
+        let first = || first_claim_after_a_failover(Format::NEWEST, options);
+        assert_eq!([first(), rules::VotesAreLogged.broken_in(first)], [1, 2]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the later job came first")]
-fn known_issue_jobs_with_no_group_keep_their_order_through_a_failover() {
-    assert_eq!(first_claim_after_a_failover(JobOptions::default), 1, "the later job came first");
+fn a_group_keeps_its_order_through_a_failover() {
+    assert_eq!(first_claim_after_a_failover(Format::NEWEST, Some(in_group)), 1);
+    let first = || first_claim_after_a_failover(Format::V0_3, Some(in_group));
+    assert_eq!([first(), rules::GroupsAwaitDecisions.broken_in(first)], [1, 2]);
+}
+
+/// A commit submits a job, and uses a host whose clock leaps as it fails over. Its decision is held up, so the
+/// queue's host does not hear of that leap. Once the call has returned, a worker of another node submits a second job.
+fn first_claim_after_a_leap(options: fn() -> JobOptions) -> u8 {
+    let mut world = World::ready(9, 9, 1).unwrap();
+    let queue = transact(&mut world, async |tx| {
+        let queue = WorkQueue::create(tx, A.host(), 2)?;
+        tx.write(A.var.at(100), Value::new(b"", vec![queue.root])).map(|()| queue)
+    });
+    let other = VarId::root(HostId(5)).at(101);
+    transact_as(&mut world, 8, async move |tx| {
+        tx.write(other, job(0)).and(tx.write(A.var.at(101), job(0)))
+    });
+    world.run_for(ms(100));
+    world.hold(|it| matches!(it.request(), Some(Request::Decide(..))));
+    let leader = world.leader(other.host()).unwrap();
+    for fault in [Fault::Pause(leader), Fault::Resume(leader)] {
+        world.inflict(fault);
+        world.run_for(ms(300));
+    }
+    transact_as(&mut world, 8, async move |tx| {
+        tx.write(other, job(1))?;
+        queue.submit(tx, &job(1), &options()).await
+    });
+    world.spawn(0, async move |context| {
+        let submit = async |tx: &Tx, _: &_| queue.submit(tx, &job(2), &options()).await;
+        context.call_with_timer_events(submit, ms(20_000)).await;
+    });
+    world.run_for(ms(20));
+    world.release();
+    world.run_for(ms(5_000));
+    transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job.bytes()[0]
+}
+
+#[test]
+fn jobs_keep_their_order_though_another_hosts_clock_leaps() {
+    let first = || first_claim_after_a_leap(JobOptions::default);
+    assert_eq!([first(), rules::CommitsAwaitClocks.broken_in(first)], [1, 2]);
+    assert_eq!(
+        rules::CommitsAwaitClocks.broken_in(|| first_claim_after_a_leap(in_group)),
+        1,
+        "a group needs no clock"
+    );
 }
 
 /// What a claim gets, if it starts while decisions are held and they then arrive.

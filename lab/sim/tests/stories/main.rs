@@ -19,6 +19,7 @@ mod machines;
 mod old_copies;
 mod outages;
 mod preloading;
+mod runs_of_claims;
 mod slow_machines;
 mod spreading;
 mod timestamps;

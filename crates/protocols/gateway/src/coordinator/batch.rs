@@ -18,6 +18,7 @@ use tessel_base::Time;
 use tessel_wire::host::{BatchMember, Decision, Proposal, Request};
 use tessel_wire::*;
 
+use super::commit_wait::placers;
 use super::round::{Origin, Phase, Round};
 use super::{CONFLICT, Commit, Coordinator};
 use crate::rules;
@@ -92,7 +93,7 @@ impl Coordinator {
     pub fn add_member(&mut self, commit: &Commit, now: Time) {
         let hosts = commit.parts.iter().map(|(host, _)| *host).collect();
         let round = Round::of_call(commit.caller, commit.call, hosts, Phase::InBatch, now);
-        self.rounds.insert(commit.id, round);
+        self.rounds.insert(commit.id, Round { placers: placers(&commit.parts), ..round });
     }
 
     /// Commits a batch. Whatever the outcome, the locks that `priority` has on `locked` end.

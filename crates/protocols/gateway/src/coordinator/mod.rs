@@ -22,6 +22,7 @@
 
 mod batch;
 mod claims;
+mod commit_wait;
 mod decider;
 mod forgetting;
 mod recovery;
@@ -40,6 +41,7 @@ use tessel_wire::worker::Response;
 use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 
 pub use self::batch::BatchCommit;
+use self::commit_wait::{Unreported, placers};
 use self::decider::ContendedQueues;
 use self::forgetting::Forgetting;
 use self::round::{Callers, Origin, Phase, Round, Stand};
@@ -112,6 +114,7 @@ pub struct Coordinator {
     recoveries: Vec<TxId>,
     /// The commit decisions that are to be sent once their outcomes have been reported.
     decisions: VecDeque<(TxId, Request, Arc<[HostId]>)>,
+    unreported: Vec<Unreported>,
     forgetting: Forgetting,
     pub queues: ContendedQueues,
     events: VecDeque<Event>,
@@ -135,7 +138,9 @@ impl Coordinator {
     /// do not count, since a worker can send them through any gateway.
     pub fn is_idle(&self) -> bool {
         let mut phases = self.rounds.values().map(|round| &round.phase);
-        phases.all(|phase| matches!(phase, Phase::Decided { .. })) && self.forgetting.is_sent()
+        phases.all(|phase| matches!(phase, Phase::Decided { .. }))
+            && self.unreported.is_empty()
+            && self.forgetting.is_sent()
     }
 
     /// The calls whose commits are under way.
@@ -170,9 +175,10 @@ impl Coordinator {
         let decider = operating.filter(|_| parts.len() > 1).or_else(|| self.queues.decider(&parts));
         let is_claim = operating.is_some_and(|at| parts[at].1.claim().is_some());
         let stand = if is_claim { Stand::Unasked } else { Stand::Never };
+        let placers = if parts.len() > 1 { placers(&parts) } else { Default::default() };
         let proposals = parts.into_iter().map(proposal).map(Arc::new).collect();
         let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals, decider }, now);
-        let earlier = self.rounds.insert(id, Round { refs, stand, ..round });
+        let earlier = self.rounds.insert(id, Round { refs, stand, placers, ..round });
         assert!(earlier.is_none(), "a transaction that has a round is not prepared again");
         match operating {
             Some(_) => self.send_operations(id, transport, now),
@@ -239,6 +245,7 @@ impl Coordinator {
                 self.try_prepare(id, transport, now);
             }
         }
+        self.poll_unreported(transport, now);
         self.poll_awaiting(transport, now);
         self.poll_forgetting(transport, now);
     }
@@ -262,6 +269,7 @@ impl Coordinator {
     pub fn next_timer(&self) -> Time {
         let check = (!self.unsent.is_empty()).then(|| self.unsent_checked + timing::SWEEP_INTERVAL);
         let overdue = self.awaiting.front().map_or(Time::NEVER, |&(at, _)| at);
+        let overdue = self.unreported.iter().map(|it| it.until).fold(overdue, Time::min);
         check.unwrap_or(Time::NEVER).min(overdue).min(self.forgetting.next_timer())
     }
 
@@ -359,12 +367,14 @@ impl Coordinator {
             (call, round.origin) = (Some(priority), Origin::Other);
         }
         let (callers, hosts) = (std::mem::take(&mut round.callers), round.hosts.clone());
-        self.report(Outcome::Committed {
-            callers,
-            response: round.success(timestamp),
-            call,
-            hosts,
-        });
+        let outcome =
+            Outcome::Committed { callers, response: round.success(timestamp), call, hosts };
+        self.report_in_time(
+            outcome,
+            (std::mem::take(&mut round.placers), timestamp),
+            transport,
+            now,
+        );
         round
     }
 

@@ -66,7 +66,8 @@ impl Coordinator {
         now: Time,
     ) {
         let round = self.rounds.entry(id).or_insert_with(|| {
-            let mut round = Round::unknown(hosts);
+            let placers = hosts.iter().copied().filter(|_| caller.is_some()).collect();
+            let mut round = Round { placers, ..Round::unknown(hosts) };
             round.query_and_fence(id, transport, now);
             round
         });

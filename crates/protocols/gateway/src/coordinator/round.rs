@@ -9,6 +9,7 @@ use tessel_wire::host::{Proposal, Request};
 use tessel_wire::worker::Response;
 use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, VarId};
 
+use super::commit_wait::Placers;
 use crate::ids::Caller;
 use crate::rules;
 use crate::transport::{Purpose, Transport};
@@ -31,6 +32,8 @@ pub struct Round {
     /// The earliest time at which to ask other nodes for [help](super::Coordinator::seek_help) again.
     pub seek_help_at: Time,
     pub stand: Stand,
+    /// The hosts whose clocks its report [waits for](super::commit_wait).
+    pub placers: Placers,
     /// The results of its deferred operations, once a participant has reported them.
     pub returns: Option<Arc<Returns>>,
 }
@@ -99,6 +102,7 @@ impl Round {
             requests,
             seek_help_at,
             stand,
+            placers: Placers::new(),
             returns,
         }
     }

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_wire::host::{Change, Inherited, Request};
 use tessel_wire::worker::{Parked, Reason};
-use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, limits};
+use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, expiry, limits};
 
 use crate::ids::ParkId;
 use crate::rules;
@@ -126,6 +126,13 @@ impl Report {
         {
             // The call has seen this very change, under the version that an earlier leader gave it.
             read.version = self.version;
+        }
+        if let Some(Inherited::Renewed { since }) = self.inherited
+            && read.digest == expiry::UNSEEN
+            && read.unsure_in.is_none_or(|read_in| read_in == self.term)
+            && read.version >= since
+        {
+            read.version = read.version.max(self.version);
         }
         // No commit that began after the read has changed the key, though its version differs.
         let is_doubt = read.unsure_in.is_some_and(|read_in| read_in < self.term)

@@ -185,11 +185,14 @@ pub fn versions_match(state: &State, part: &Part) -> bool {
 }
 
 /// Whether the versions that the part read are still current. Tables are left out, because purging
-/// may change the version of an empty element without changing its value.
+/// may change the version of an empty element without changing its value. So is the override mark, which
+/// waits for no intent.
 pub fn reads_are_current(state: &State, part: &Part) -> bool {
     part.conditions.iter().all(|condition| match *condition {
         ReadCondition::Version(key, version) => {
-            state.version(key) == version || state.table(key.var).is_some()
+            state.version(key) == version
+                || state.table(key.var).is_some()
+                || key == Key::override_mark(key.host())
         }
         ReadCondition::Within(..) | ReadCondition::LeftBy(..) => true,
     })

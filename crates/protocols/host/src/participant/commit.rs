@@ -14,13 +14,13 @@ use tessel_wire::deferred::{Returned, Returns};
 use tessel_wire::feed::Edit;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Mutation, Outcome};
-use tessel_wire::{Key, Shape, Timestamp, Write};
+use tessel_wire::{Cell, Format, Key, Shape, Timestamp, Write};
 
 use super::jobs::JobWrites;
 use super::put_back;
 use super::recovery::Recovery;
 use super::validate::Valid;
-use super::{Participant, Prepared, View};
+use super::{OwedVote, Participant, Prepared, View};
 use crate::Step;
 use crate::request::Asker;
 use crate::rules;
@@ -47,8 +47,7 @@ impl Participant {
     }
 
     /// Logs a prepare and leaves its intents.
-    pub fn prepare(&mut self, asker: Asker, valid: Valid, step: &mut Step) {
-        // The timestamp is chosen at the vote, but a bound that covers it can share this flush.
+    pub fn prepare(&mut self, asker: Asker, valid: Valid, step: &mut Step) -> OwedVote {
         let reading = self.accept(&valid, step);
         let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
         let id = proposal.id;
@@ -64,7 +63,7 @@ impl Participant {
             recovery,
             placed: None,
         });
-        self.unflushed_votes.push_back((step.speculative.head(), id, asker));
+        OwedVote { id, asker }
     }
 
     /// Advances the clock for a new transaction, and returns its new reading.
@@ -121,7 +120,7 @@ impl Participant {
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         let mut jobs = JobWrites::new(timestamp, version);
-        if proposal.hosts.len() > 1 {
+        if proposal.hosts.len() > 1 && self.timer_clocks.format() >= Format::V0_3 {
             jobs.find_overtaken(&proposal.part.writes, step.state());
         }
         for (var, shape) in &proposal.part.creates {
@@ -251,6 +250,16 @@ impl Participant {
         self.clock.raise(cell.version, step);
         step.speculative.mutation(Mutation::Cell(write.cell(), cell));
         besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));
+    }
+
+    /// Gives the [override mark](Key::override_mark) a version above all others.
+    pub fn raise_override_mark(&mut self, step: &mut Step) {
+        let (mark, version) =
+            (Key::override_mark(self.host), self.clock.next(Timestamp::NEVER, step.now));
+        let Some(cell) = step.state().cell(mark).cloned() else { return };
+        self.clock.raise(version, step);
+        step.speculative.mutation(Mutation::Cell(mark, Cell { version, ..cell }));
+        self.clock.note_unflushed(version, step);
     }
 
     /// Sends a vote once everything logged so far is durable.

@@ -85,9 +85,9 @@ impl JobWrites {
     /// Finds the work queues in which a decided part's plain items would come after later commits' jobs.
     pub fn find_overtaken(&mut self, writes: &[Write], state: &State) {
         for write in writes.iter().filter(|_| rules::JobsArePlacedByTimestamp.kept()) {
-            if let &Write::Put(var, _) = write
-                && jobs_of(var, state).is_some()
+            if let Write::Put(var, _) | Write::PutResult(var, _) = *write
                 && (state.version(var.head()) >= self.timestamp || self.version > self.timestamp)
+                && is_work_queue(var, state)
                 && !self.overtaken.contains(&var)
             {
                 self.overtaken.push(var);

@@ -58,7 +58,7 @@ use tessel_base::Time;
 use tessel_state::{Position, State};
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
+use tessel_wire::{HostId, NodeId, Term, Timestamp};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
@@ -87,7 +87,7 @@ pub use self::settling::CutClocks;
 use self::throttle::Throttle;
 pub use self::timer_clocks::TimerClocks;
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
-pub use self::vote::DurableVote;
+pub use self::vote::OwedVote;
 use super::Step;
 use super::request::Asker;
 
@@ -113,8 +113,8 @@ pub struct Participant {
     members: BatchMembers,
     decisions: Decisions,
     extremes: Extremes,
-    /// The votes whose prepares are not yet durable, in log order.
-    unflushed_votes: VecDeque<(Position, TxId, Asker)>,
+    /// The votes that are not yet durable, in log order.
+    unflushed_votes: VecDeque<(Position, OwedVote)>,
     outbox: Outbox,
     pause: Pause,
     pub room: Room,
@@ -188,9 +188,7 @@ impl Participant {
                     let accesses = Preview::new(step.state(), part).accesses(part);
                     let accesses = accesses.expect("a prepared part stays valid");
                     self.add_prepared(Prepared::inherited(proposal.clone(), accesses, step.now));
-                    // The last leader may have sent this prepare's yes, so treat it as having
-                    // voted.
-                    self.cast_vote(id, step.now);
+                    self.inherit_vote(id, step);
                 }
                 Outcome::Committed(_) | Outcome::Returned(_) => {}
             }
@@ -270,9 +268,9 @@ impl Participant {
     }
 
     /// Answers every outstanding request, including the votes and requests that the scheduler held.
-    pub fn depose(&mut self, held: Vec<DurableVote>, waiting: impl Iterator<Item = Asker>) {
-        let unflushed = self.unflushed_votes.drain(..).map(|(.., asker)| asker);
-        self.outbox.give_up(unflushed.chain(held.into_iter().map(DurableVote::asker)));
+    pub fn depose(&mut self, held: Vec<OwedVote>, waiting: impl Iterator<Item = Asker>) {
+        let unflushed = self.unflushed_votes.drain(..).map(|(_, vote)| vote.asker);
+        self.outbox.give_up(unflushed.chain(held.into_iter().map(|vote| vote.asker)));
         for asker in waiting.chain(self.members.drain()) {
             self.outbox.now(asker, Reply::NotLeader);
         }

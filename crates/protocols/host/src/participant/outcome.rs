@@ -49,7 +49,7 @@ impl Participant {
             _ => Vote::Absent,
         };
         let vote = match step.state().outcome(id) {
-            Some(Outcome::Prepared(_)) => Vote::Yes(self.cast_vote(id, step.now)),
+            Some(Outcome::Prepared(_)) => Vote::Yes(self.log_vote(id, step)),
             Some(Outcome::Committed(timestamp)) => Vote::Committed(*timestamp),
             Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.timestamp),
             Some(Outcome::Returned(returns)) => {
@@ -163,7 +163,7 @@ impl Participant {
         Some(Resolved { prepared, changed: None })
     }
 
-    fn remove_prepared(&mut self, id: TxId, step: &Step) -> Option<Prepared> {
+    fn remove_prepared(&mut self, id: TxId, step: &mut Step) -> Option<Prepared> {
         let prepared = self.intents.remove(id)?;
         assert!(
             matches!(step.state().outcome(id), Some(Outcome::Prepared(_)))
@@ -171,6 +171,7 @@ impl Participant {
             "a transaction with intents is logged as prepared"
         );
         self.members.remove(&prepared.proposal);
+        super::vote::drop_vote(id, step);
         Some(prepared)
     }
 

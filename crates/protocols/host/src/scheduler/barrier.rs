@@ -5,8 +5,8 @@
 //! stages:
 //!
 //! 1. **Holding votes.** Later votes on the reader's counts are held until the transactions that
-//!    have voted are decided. Nothing is refused, and the held prepares are being flushed
-//!    meanwhile.
+//!    have voted are decided. Nothing is refused, but each held vote then takes a flush
+//!    of its own.
 //! 2. **Closed.** If the reader is still being overtaken after [`timing::HOLD_STAGE_TIMEOUT`], its
 //!    counts are also closed to new locks, and to prepares that have no lock. This is the last
 //!    resort, since each refused prepare comes back as three requests.
@@ -27,7 +27,7 @@ use tessel_base::Time;
 use tessel_wire::host::Proposal;
 use tessel_wire::{Access, Key, Timestamp, TxId};
 
-use crate::participant::{DurableVote, Prepared, View};
+use crate::participant::{OwedVote, Prepared, View};
 use crate::request::Asker;
 use crate::timing;
 
@@ -62,7 +62,7 @@ pub struct Barriers {
     holds: FxHashMap<Asker, VoteHold>,
     /// The readers that hold votes on each key.
     readers: FxHashMap<Key, Vec<Asker>>,
-    held_votes: Vec<DurableVote>,
+    held_votes: Vec<OwedVote>,
     /// The latest transaction that has voted.
     last_voted: Option<SendOrder>,
     /// When a held vote may next be free to go.
@@ -133,8 +133,8 @@ impl Barriers {
         readers.map_or(&[], Vec::as_slice)
     }
 
-    /// Whether a vote may be sent now. If not, it is held.
-    pub fn may_vote(&mut self, vote: DurableVote, prepared: &Prepared, now: Time) -> bool {
+    /// Whether a vote may be cast now. If not, it is held.
+    pub fn may_vote(&mut self, vote: OwedVote, prepared: &Prepared, now: Time) -> bool {
         let until = self.held_until(prepared, now);
         #[cfg(feature = "sabotage")]
         let until = super::random::hold_vote(until, now);
@@ -156,12 +156,12 @@ impl Barriers {
     }
 
     /// Takes the held votes, if any of them may now be free to go.
-    pub fn take_held_votes(&mut self, now: Time) -> Vec<DurableVote> {
+    pub fn take_held_votes(&mut self, now: Time) -> Vec<OwedVote> {
         let is_due = self.review_at.take_if(|at| *at <= now).is_some();
         if is_due { self.drain_held_votes() } else { Vec::new() }
     }
 
-    pub fn drain_held_votes(&mut self) -> Vec<DurableVote> {
+    pub fn drain_held_votes(&mut self) -> Vec<OwedVote> {
         std::mem::take(&mut self.held_votes)
     }
 

@@ -44,7 +44,7 @@ use self::locks::Locks;
 use self::queue::Waiters;
 pub use self::queue::{Pass, Pending};
 use self::wide::WideWork;
-use super::participant::{DurableVote, Prepared, View};
+use super::participant::{OwedVote, Prepared, View};
 use super::request::{Asker, Wait};
 use crate::timing;
 
@@ -159,8 +159,8 @@ impl Scheduler {
         self.locks.holder(item).is_some()
     }
 
-    /// Whether a vote may be sent now. If not, it comes back from [`Self::take_held_votes`].
-    pub fn may_vote(&mut self, vote: DurableVote, prepared: &Prepared, now: Time) -> bool {
+    /// Whether a vote may be cast now. If not, it comes back from [`Self::take_held_votes`].
+    pub fn may_vote(&mut self, vote: OwedVote, prepared: &Prepared, now: Time) -> bool {
         self.barriers.may_vote(vote, prepared, now)
     }
 
@@ -170,11 +170,11 @@ impl Scheduler {
     }
 
     /// Takes the held votes, if any of them may now be free to go.
-    pub fn take_held_votes(&mut self, now: Time) -> Vec<DurableVote> {
+    pub fn take_held_votes(&mut self, now: Time) -> Vec<OwedVote> {
         self.barriers.take_held_votes(now)
     }
 
-    pub fn drain_held_votes(&mut self) -> Vec<DurableVote> {
+    pub fn drain_held_votes(&mut self) -> Vec<OwedVote> {
         self.barriers.drain_held_votes()
     }
 

@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_base::detector::Detector;
 use tessel_state::{Items, Position};
-use tessel_wire::host::{Change, News, Reply};
+use tessel_wire::host::{Change, Inherited, News, Reply};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Format, Freeze, HostId, Key, NodeId, RequestId, Timestamp, limits};
 
@@ -69,6 +69,8 @@ struct Unacked {
 
 #[derive(Clone, Debug, Default)]
 pub struct Watches {
+    /// Whether every gateway can read [`Inherited::Renewed`].
+    tells_of_renewals: bool,
     /// Each key's watches, oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
@@ -119,6 +121,8 @@ impl Watches {
         step: &mut Step,
         participant: &mut Participant,
     ) {
+        self.tells_of_renewals =
+            participant.timer_clocks.format() >= Format::V0_4 && rules::RenewalsAreTold.kept();
         self.add_subscriber(asker.node, step);
         let mut is_new = false;
         for &key in &keys {
@@ -481,13 +485,17 @@ impl Watches {
             let frozen = Frozen::of(key.host(), step.state(), step.now);
             version = frozen.possible_deletion_of(key.var).unwrap_or(version);
         }
+        let renewed = || {
+            let table = step.state().table(key.var).filter(|_| self.tells_of_renewals)?;
+            Some(Inherited::Renewed { since: table.renewed_since(key.index)? })
+        };
         Change {
             key,
             watch: asker.id,
             stands: false,
             version,
             is_purged: purged.is_some(),
-            inherited: self.inheritance.of(key, version, step.state()),
+            inherited: self.inheritance.of(key, version, step.state()).or_else(renewed),
             age_us: None,
             offer: 0,
         }

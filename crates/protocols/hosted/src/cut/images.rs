@@ -84,7 +84,7 @@ impl Images {
     fn hold(&mut self, owner: Owner, leader: &mut Leader, step: &mut Step) -> Option<Report> {
         leader.pause().hold(owner, step.now).then_some(())?;
         if tessel_host::rules::ImagesCastVotes.kept() {
-            leader.vote_for_cut(step.now);
+            leader.vote_for_cut(step);
         }
         if let Owner::Snapshot(cut) = owner {
             // What was displaced until now is no part of this image.

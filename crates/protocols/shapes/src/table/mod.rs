@@ -11,7 +11,7 @@ mod trie;
 
 use std::iter::once;
 
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId, expiry};
@@ -36,9 +36,20 @@ pub struct Table {
     tombstones: OrdSet<(Timestamp, u64)>,
     /// The deadline and the index of each entry that [expires](expiry).
     expiries: OrdSet<((TimerClock, u64), u64)>,
+    renewals: Renewals,
     /// See [`Mutation::Purged`].
     purged: Timestamp,
     refers: Refers,
+}
+
+/// See [`Table::renewed_since`]. It is not stored, so replicas may differ in how much of it they know.
+#[derive(Clone, Debug, Default)]
+struct Renewals(OrdMap<u64, Timestamp>);
+
+impl PartialEq for Renewals {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Table {
@@ -52,6 +63,7 @@ impl Table {
             written: Trie::default(),
             tombstones: OrdSet::new(),
             expiries: OrdSet::new(),
+            renewals: Renewals::default(),
             purged: Timestamp::NEVER,
             refers: Refers::default(),
         }
@@ -83,7 +95,12 @@ impl Table {
         on_clock.map(|&((_, at_us), index)| (at_us, index))
     }
 
-    /// The first of those deadlines on each clock.
+    /// A version after which only the expiry of the entry at `index` has changed, if one is known.
+    pub fn renewed_since(&self, index: u64) -> Option<Timestamp> {
+        self.renewals.0.get(&index).copied()
+    }
+
+    /// The first of the entries' deadlines on each clock.
     pub fn alarms(&self) -> [Option<u64>; TimerClock::ALL.len()] {
         TimerClock::ALL.map(|clock| {
             let &((next, at_us), _) = self.expiries.get_next(&((clock, 0), 0))?;
@@ -144,11 +161,21 @@ impl Table {
         };
         old.as_ref().and_then(tombstone).inspect(|old| _ = self.tombstones.remove(old));
         self.tombstones.extend(added);
-        if self.has_expiries() {
+        if self.has_expiries() || new_deadline.is_some() || !self.renewals.0.is_empty() {
+            self.note_renewal(index, old.as_ref());
             old.as_ref().and_then(deadline).inspect(|old| _ = self.expiries.remove(old));
         }
         self.expiries.extend(new_deadline);
         old.unwrap_or_else(|| self.unwritten(index).clone())
+    }
+
+    /// Notes whether the cell that has just replaced `old` holds the same entry.
+    fn note_renewal(&mut self, index: u64, old: Option<&Cell>) {
+        let cells = old.and_then(value_of).zip(value_of(self.get(index)));
+        match old.filter(|_| cells.is_some_and(|(old, new)| expiry::have_same_entry(old, new))) {
+            Some(old) => _ = self.renewals.0.entry(index).or_insert(old.version),
+            None => _ = self.renewals.0.remove(&index),
+        }
     }
 
     fn unwritten(&self, index: u64) -> &Cell {

@@ -141,7 +141,9 @@ impl Call {
         };
         self.end_cancelled_park();
         let Some(versions) = versions else { return Ok(None) };
-        reads.iter_mut().for_each(|read| read.digest = versions.get(&read.key).copied());
+        for read in reads.iter_mut().filter(|read| read.unsure_in.is_some()) {
+            read.digest = versions.get(&read.key).copied();
+        }
         Ok(Some(reads))
     }
 

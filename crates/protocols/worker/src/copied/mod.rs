@@ -16,10 +16,12 @@
 //!
 //! An operator's override may undo commits that a session remembers. So a stamp rises by a random step, lest
 //! a new value get the stamp of a lost one. And a session that finds a copy missing fetches the list again.
-//! An override may also leave the copies unequal. The next write of any value gives them all one new stamp.
+//! An override may also leave the copies unequal. The next write of any value gives them all one new stamp. That write also
+//! reaches the [`orphans`], which the root has forgotten.
 
 mod assumptions;
 mod cache;
+mod orphans;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -170,7 +172,7 @@ impl Copied {
 
     /// Sets every copy. Returns the cell of one whose old value the attempt has read.
     pub async fn write(self, tx: &Tx, value: Value) -> Result<Key, Stop> {
-        let copies = self.copies(tx).await?;
+        let copies = self.copies_to_write(tx).await?;
         check_total(&value, copies.all().len())?;
         let near = copies.nearest([self.0.host], tx.home()).value;
         // Because it reads the stamps, a rerun locks them exclusively, and so readers wait for it.
