@@ -1,6 +1,7 @@
-//! A commit that has two timestamps, because a new leader voted afresh.
+//! A commit whose votes are counted twice. Before format 0.4 it has two timestamps, since a new leader votes afresh.
 
-use tessel_sim::rules;
+use tessel_sim::{Hardware, rules};
+use tessel_wire::Format;
 use tessel_wire::host::Vote;
 
 use super::*;
@@ -10,14 +11,13 @@ fn asks(packet: &Packet, host: HostId, is_meant: fn(&Request) -> bool) -> bool {
 }
 
 /// Host 1 learns the outcome by recovery, and goes on to other commits. The commit's own gateway
-/// still lacks host 2's vote, and gets it from a new leader. So the worker is told a timestamp at
-/// which what it read had long been overwritten. The commit's place is at its lowest timestamp, and
+/// still lacks host 2's vote, and gets it from a new leader. In format 0.3, the worker is then told a timestamp
+/// at which what it read had long been overwritten. The commit's place is at its lowest timestamp, and
 /// no one may see it on host 1 and miss it on host 2.
-#[test]
-fn a_commit_that_is_reported_with_a_later_timestamp_keeps_its_place() {
+fn count_votes_twice(format: Format) {
     for (seed, writes_to_both) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let story = || {
-            let mut world = World::ready(6, 6, seed)?;
+            let mut world = World::ready_on(Hardware { format, ..Hardware::plain(6, 6) }, seed)?;
             // Messages within a node cannot be held, so the gateway has no replica of either host.
             let is_outside = |node: &NodeId| {
                 [A, B].iter().all(|key| world.map().holders(key.host()).all(|it| it != *node))
@@ -58,7 +58,12 @@ fn a_commit_that_is_reported_with_a_later_timestamp_keeps_its_place() {
             };
             let (late, overwrite) = (commit_of(late), commit_of(overwrite));
             let (told, applied) = (late.verdicts[0].1.unwrap(), late.timestamp().unwrap());
-            assert!((applied.next()..told).contains(&overwrite.timestamp().unwrap()), "{late:?}");
+            let overwritten = overwrite.timestamp().unwrap();
+            assert!(applied < overwritten, "{late:?}");
+            assert!(
+                if format < Format::V0_4 { overwritten < told } else { told == applied },
+                "{late:?}"
+            );
             world.judge(Fences::MustGo)
         };
         story().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
@@ -67,4 +72,14 @@ fn a_commit_that_is_reported_with_a_later_timestamp_keeps_its_place() {
             assert!(verdict.is_err(), "the reader is in time to see half of the commit");
         }
     }
+}
+
+#[test]
+fn a_commit_that_is_reported_with_a_later_timestamp_keeps_its_place() {
+    count_votes_twice(Format::V0_3);
+}
+
+#[test]
+fn a_commit_with_logged_votes_has_one_timestamp() {
+    count_votes_twice(Format::NEWEST);
 }
