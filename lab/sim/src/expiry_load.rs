@@ -101,7 +101,11 @@ impl ExpiryLoad {
                 }
             };
             if let Some((seen, len)) = context.call_with_timer_events(body, limit).await {
-                let is_misled = context.history.borrow().clocks_misled.is_some();
+                let is_misled = context.history.borrow().clock_faults.excuse_early(
+                    |_| true,
+                    Time(0),
+                    context.now(),
+                );
                 self.check(&seen, len, if is_misled { Time::NEVER } else { context.now() });
             }
             context.sleep(dice.span(us(100), ms(80).min(end - context.now()).max(us(200)))).await;

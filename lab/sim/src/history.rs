@@ -10,6 +10,7 @@ use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, T
 use tessel_wire::*;
 use tessel_worker::{Claim, Error, Later, Resolution};
 
+use crate::clock_faults::ClockFaults;
 use crate::copies::CopiedVariables;
 use crate::deferred::Deferred;
 use crate::model::Op;
@@ -66,13 +67,12 @@ pub struct History {
     pub upsets: Vec<Time>,
     /// Which workers' clocks have leapt ahead, when, and how far.
     pub leaps: Vec<(usize, Time, Duration)>,
-    /// Whether some node's wall clock has ever been wrong.
-    pub has_wrong_wall_clock: bool,
+    /// The wall clocks that were set while their nodes were stopped.
+    pub(crate) clock_faults: ClockFaults,
     /// The nodes that have ever been short of disk or memory.
     pub filled: BTreeSet<NodeId>,
-    /// Since when so many nodes have had their wall clocks set forward while they were stopped that
-    /// they could be a majority of a host's replicas.
-    pub clocks_misled: Option<Time>,
+    /// When a node last ran in a format that cannot log votes.
+    pub(crate) unlogged_votes_until: Time,
     /// Whether collections are spread anew.
     pub has_spreads: bool,
     /// What stands behind each copied variable.
@@ -223,8 +223,8 @@ pub struct Commit {
 }
 
 impl Commit {
-    /// Its position in the serial order, if a worker was told that it committed. A new leader votes
-    /// afresh, so a cross-host commit may have several timestamps. It must fit in at the lowest.
+    /// Its position in the serial order, if a worker was told that it committed. Before format 0.4 a new
+    /// leader votes afresh, so a cross-host commit may have several timestamps. It must fit in at the lowest.
     pub fn timestamp(&self) -> Option<Timestamp> {
         self.verdicts.first()?.1?;
         self.verdicts.iter().filter_map(|(_, timestamp)| *timestamp).chain(self.shown).min()
@@ -653,13 +653,34 @@ impl Troubles {
     /// The end of the first period of `length`, from `start` on, in which no fault affects
     /// `worker`.
     pub fn calm_by(&self, worker: usize, mut start: Time, length: Duration) -> Time {
-        let spans = || [None, Some(worker)].into_iter().filter_map(|w| self.0.get(&w)).flatten();
         while let Some(&(_, end)) =
-            spans().find(|(from, to)| *from <= start + length && *to > start)
+            self.spans(worker).find(|(from, to)| *from <= start + length && *to > start)
         {
             start = end;
         }
         start + length
+    }
+
+    /// As [`Self::calm_by`], for calm periods that add up to `length`. The first `grace` of each does not count.
+    pub fn calm_in_all_by(
+        &self,
+        worker: usize,
+        mut start: Time,
+        mut length: Duration,
+        grace: Duration,
+    ) -> Time {
+        loop {
+            start = self.calm_by(worker, start, grace);
+            let next = self.spans(worker).map(|span| span.0).filter(|&from| from > start).min();
+            match next.filter(|&next| next <= start + length) {
+                Some(next) => (start, length) = (next, length - (next - start)),
+                None => return start + length,
+            }
+        }
+    }
+
+    fn spans(&self, worker: usize) -> impl Iterator<Item = &(Time, Time)> {
+        [None, Some(worker)].into_iter().filter_map(|whose| self.0.get(&whose)).flatten()
     }
 
     /// Whether no fault affected `worker` between the two times.

@@ -5,6 +5,7 @@
 //! hand, which is called a **story**. `lab/TESTING.md` has more.
 
 pub mod check;
+mod clock_faults;
 mod copies;
 mod dead_nodes;
 pub mod deferred;

@@ -105,6 +105,7 @@ fn judge(timer_events: &[(u64, TimerEvent)]) -> Verdict {
             timer_event,
             worker: 0,
             call: at as usize,
+            commit: None,
             timestamp: Timestamp(at),
             began,
             known: began + ms(1),
@@ -123,9 +124,9 @@ fn the_checker_notices_what_no_rule_breaks() {
         (0, TimerEvent::Submitted(1)),
         (1, TimerEvent::Armed { payload, delay: ms(100), may_wait: false }),
     );
-    assert_eq!(broken(&[put, claim, (2000, TimerEvent::Cancelled(payload))]), None);
+    assert_eq!(broken(&[put, claim, (1100, TimerEvent::Cancelled(payload))]), None);
     assert_eq!(
-        broken(&[put, claim, (2200, TimerEvent::Cancelled(payload))]),
+        broken(&[put, claim, (1110, TimerEvent::Cancelled(payload))]),
         Some(Promise::Woken),
         "late"
     );
@@ -154,6 +155,7 @@ fn the_model_of_work_queues_replays_commits_whole_though_they_share_a_timestamp(
         timer_event: TimerEvent::Job(event),
         worker: 0,
         call,
+        commit: None,
         timestamp: Timestamp(5),
         began: Time(0),
         known: Time(1),

@@ -61,6 +61,9 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
         if state.backlog().bytes() > 0 && !state.backlog().is_recording() {
             return Promise::Tidy.broken(format!("host {host} keeps changes for no consumer"));
         }
+        if !state.votes().is_empty() {
+            return Promise::Tidy.broken(format!("host {host} still has {:?}", state.votes()));
+        }
         let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
             Outcome::Prepared(..) | Outcome::Arrived(_) => false,
             Outcome::Committed(_) | Outcome::Returned(_)

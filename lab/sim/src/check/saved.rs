@@ -32,14 +32,15 @@ pub fn only_the_gone_are_forgotten(history: &History, alive: &[usize]) -> Verdic
 pub fn outcomes_agree(history: &History) -> Verdict {
     let mut applied = BTreeMap::new();
     for (id, commit) in &history.commits {
-        // A new leader votes afresh on a prepare. A one-host member is prepared too if its batch
+        // Before format 0.4, a new leader votes afresh on a prepare. A one-host member is prepared too if its batch
         // spans hosts.
         let was_prepared = commit.hosts.len() > 1 || history.members.contains_key(id);
-        let agrees =
-            |verdict: Option<Timestamp>| match was_prepared && history.elected >= commit.sent {
-                true => verdict.is_some() == commit.timestamp().is_some(),
-                false => verdict == commit.timestamp(),
-            };
+        let may_differ =
+            was_prepared && commit.sent <= history.elected.min(history.unlogged_votes_until);
+        let agrees = |verdict: Option<Timestamp>| match may_differ {
+            true => verdict.is_some() == commit.timestamp().is_some(),
+            false => verdict == commit.timestamp(),
+        };
         if !commit.verdicts.iter().all(|&(_, verdict)| agrees(verdict)) {
             return Promise::Saved.broken(format!("{id:?} has two outcomes: {commit:?}"));
         }

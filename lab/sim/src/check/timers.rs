@@ -4,16 +4,17 @@
 //! - A job is claimed with one try after another, and ends exactly once: finished by its last claim,
 //!   or in the dead letters after its last try.
 //! - No lease ends early in true time, whatever the wall clocks do. Nor does a delay, unless a majority
-//!   of its host's replicas have had their wall clocks set forward while they were stopped.
-//! - A timer is under a second late once there has been no fault for its whole length. While every
-//!   wall clock is right, a delay counts the time that faults took as well.
+//!   of its host's replicas have restarted during it with their wall clocks set forward.
+//! - A delay has fired once there has been a second with no fault since it fell due. A lease counts only the calm
+//!   periods, less a second of each. A delay may start again if a node restarts with its wall clock set back.
 //!
 //! No worker sees a firing, so these transactions are not in the [model](crate::model).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessel_base::Time;
-use tessel_wire::Timestamp;
+use tessel_wire::{HostId, Timestamp, TxId};
 
 use super::woken::SECOND;
 use crate::history::{AttemptId, End, History};
@@ -29,6 +30,8 @@ pub struct CommittedEvent {
     pub worker: usize,
     /// The attempt's call, which commits at most once.
     pub call: usize,
+    /// The attempt's commit, if it made one.
+    pub commit: Option<TxId>,
     /// The timer event's place in the serial order.
     pub timestamp: Timestamp,
     /// When its attempt began.
@@ -39,18 +42,20 @@ pub struct CommittedEvent {
 
 /// The timer events in `history` that count. The outcome of each commit must be in it.
 pub fn committed_events(history: &History) -> Vec<CommittedEvent> {
-    let commits = history.commits.values();
-    let committed: BTreeMap<AttemptId, _> =
-        commits.filter_map(|it| Some((it.attempt, (it.timestamp()?, it.verdicts[0].0)))).collect();
+    let commits = history.commits.iter();
+    let committed: BTreeMap<AttemptId, _> = commits
+        .filter_map(|(&id, it)| Some((it.attempt, (Some(id), it.timestamp()?, it.verdicts[0].0))))
+        .collect();
     let event = |(id @ (number, nth), timer_event): (AttemptId, TimerEvent)| {
         let call = &history.calls[number];
         let is_done = matches!(call.end, Some((_, End::Done))) && nth + 1 == call.attempts.len();
-        let confirmed = is_done.then_some((Timestamp::LIMIT, call.ended()));
-        let (timestamp, known) = committed.get(&id).copied().or(confirmed)?;
+        let confirmed = is_done.then_some((None, Timestamp::LIMIT, call.ended()));
+        let (commit, timestamp, known) = committed.get(&id).copied().or(confirmed)?;
         Some(CommittedEvent {
             timer_event,
             worker: call.worker,
             call: number,
+            commit,
             timestamp,
             began: history.attempt(id).began,
             known,
@@ -120,25 +125,53 @@ fn check_jobs(
     }
 }
 
+/// A delay or a lease.
+#[derive(Clone, Copy)]
+struct Running<'a> {
+    /// It started between these times, on one of these hosts.
+    sent: Time,
+    applied: Time,
+    hosts: &'a [HostId],
+    length: Duration,
+    is_lease: bool,
+}
+
+impl Running<'_> {
+    fn may_end_by(self, time: Time, history: &History) -> bool {
+        let is_its_host = |host| self.hosts.contains(&host);
+        self.sent + self.length <= time
+            || (!self.is_lease && history.clock_faults.excuse_early(is_its_host, self.sent, time))
+    }
+
+    fn must_end_by(self, time: Time, worker: usize, history: &History) -> bool {
+        let latest = if self.is_lease {
+            history.troubles.calm_in_all_by(worker, self.applied, self.length, SECOND)
+        } else if history.clock_faults.excuse_late(self.sent, time) {
+            history.troubles.calm_by(worker, self.applied, self.length + SECOND)
+        } else {
+            history.troubles.calm_by(worker, self.applied + self.length, SECOND)
+        };
+        latest < time
+    }
+}
+
 /// `life` is one payload's events, in the serial order.
 fn check_times(history: &History, payload: Payload, life: &[CommittedEvent]) -> Verdict {
-    // A report of a lost lease has no position in the order, so it may follow any of the lease's
-    // delays.
-    let (mut earliest, mut ever_earliest) = (Time(0), Time::NEVER);
-    // The timer has fired once there has been so long a calm, from this time on.
-    let mut latest = None;
-    let mut is_lease = payload.tries > 0;
+    let (mut spans, mut is_lease) = (Vec::<Running>::new(), payload.tries > 0);
     let may_wait = life
         .iter()
         .any(|event| matches!(event.timer_event, TimerEvent::Armed { may_wait: true, .. }));
     for event in life {
+        let may_be_over = |span: &Running| span.may_end_by(event.known, history);
         let is_early = match event.timer_event {
-            TimerEvent::Received(_) | TimerEvent::DeadLetter(_) => event.known < earliest,
-            TimerEvent::Lost(_) => event.known < ever_earliest,
+            TimerEvent::Received(_) | TimerEvent::DeadLetter(_) => {
+                !spans.last().is_none_or(may_be_over)
+            }
+            // A report of a lost lease has no position in the order, so it may follow any of the lease's spans.
+            TimerEvent::Lost(_) => !spans.iter().any(may_be_over),
             _ => false,
         };
-        let is_excused = !is_lease && history.clocks_misled.is_some_and(|at| at <= event.known);
-        if is_early && !is_excused {
+        if is_early {
             return Promise::Woken
                 .broken(format!("a timer had fired early by {event:?}: {life:?}"));
         }
@@ -146,26 +179,21 @@ fn check_times(history: &History, payload: Payload, life: &[CommittedEvent]) -> 
             event.timer_event,
             TimerEvent::Moved(..) | TimerEvent::PutBack(..) | TimerEvent::Cancelled(_)
         ) && !may_wait
-            && latest.is_some_and(|(from, calm)| {
-                history.troubles.calm_by(event.worker, from, calm) < event.began
-            })
+            && spans.last().is_some_and(|span| span.must_end_by(event.began, event.worker, history))
         {
             return Promise::Woken
                 .broken(format!("a timer had still not fired by {event:?}: {life:?}"));
         }
-        if let TimerEvent::Armed { delay, .. }
-        | TimerEvent::Moved(_, delay)
-        | TimerEvent::PutBack(_, delay) = event.timer_event
+        if let TimerEvent::Armed { delay: length, .. }
+        | TimerEvent::Moved(_, length)
+        | TimerEvent::PutBack(_, length) = event.timer_event
         {
             is_lease &= !matches!(event.timer_event, TimerEvent::PutBack(..));
-            earliest = event.began + delay;
-            ever_earliest = ever_earliest.min(earliest);
-            // A host that is slow to hear the decision starts the delay late.
-            let start = history.troubles.calm_by(event.worker, event.known, SECOND);
-            latest = Some(match is_lease || history.has_wrong_wall_clock {
-                true => (start, delay + SECOND),
-                false => (start + delay, SECOND),
-            });
+            let (sent, applied, hosts) = match event.commit.map(|id| &history.commits[&id]) {
+                Some(it) => (it.sent, history.last_applied[&it.attempt], &it.hosts[..]),
+                None => (event.began, event.known, &[][..]),
+            };
+            spans.push(Running { sent, applied, hosts, length, is_lease });
         }
     }
     Ok(())

@@ -191,10 +191,11 @@ impl World {
             Fault::HalveCpu(node, slice) => self.machine(node).time_slice = slice,
             Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
             Fault::SetWallClock(node, ahead_ms) => {
-                self.history.borrow_mut().has_wrong_wall_clock = true;
                 let machine = self.machine(node);
                 machine.wall_clock_ahead_ms = ahead_ms;
-                machine.least_ahead_ms = machine.least_ahead_ms.map(|least| least.min(ahead_ms));
+                machine.been_ahead_ms = machine
+                    .been_ahead_ms
+                    .map(|(least, most)| (least.min(ahead_ms), most.max(ahead_ms)));
                 self.run_node_at(node, now);
             }
             Fault::Rumour(node, peer) => {

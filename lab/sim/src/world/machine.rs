@@ -42,11 +42,9 @@ pub struct Machine {
     /// The nodes whose addresses the node is started with.
     pub seeds: Vec<NodeId>,
     pub wall_clock_ahead_ms: i64,
-    /// The least that this has been since the node last ran and had all its writes flushed, and the
-    /// least that it has ever been.
-    pub least_ahead_ms: [i64; 2],
-    /// Whether the node has started with its wall clock further ahead than its disk can know of.
-    is_misled: bool,
+    /// The least and the most that this has been since the node last ran and had all its writes flushed, and
+    /// that it has ever been.
+    pub been_ahead_ms: [(i64, i64); 2],
     pub twin: Option<Twin>,
     /// What the driver will find out about the folder at the next start.
     pub origin: Origin,
@@ -90,8 +88,7 @@ impl Machine {
             condemned: false,
             seeds: Vec::new(),
             wall_clock_ahead_ms: 0,
-            least_ahead_ms: [0; 2],
-            is_misled: false,
+            been_ahead_ms: [(0, 0); 2],
             twin: None,
             origin: Origin::InPlace,
             rival_generation: 0,
@@ -182,12 +179,14 @@ impl World {
     fn note_if_misled(&mut self, id: NodeId) {
         let machine = self.machine(id);
         let has_old_disk = machine.suspect || machine.twin.is_some();
-        machine.is_misled |=
-            machine.wall_clock_ahead_ms > machine.least_ahead_ms[usize::from(has_old_disk)];
-        let misled = self.machines.iter().filter(|machine| machine.is_misled).count();
-        let has_lone_replica = self.map.hosts.values().any(|replicas| replicas.len() == 1);
-        if misled >= if has_lone_replica { 1 } else { 2 } {
-            self.history.borrow_mut().clocks_misled.get_or_insert(self.agenda.now());
+        let (least, most) = machine.been_ahead_ms[usize::from(has_old_disk)];
+        let (ahead_ms, now) = (machine.wall_clock_ahead_ms, self.agenda.now());
+        let faults = &mut self.history.borrow_mut().clock_faults;
+        if ahead_ms > least {
+            faults.note_start_ahead(id, &self.map, now);
+        }
+        if ahead_ms < most {
+            faults.note_start_behind(now);
         }
     }
 
@@ -256,7 +255,11 @@ impl World {
         self.start_flush(id);
         let machine = self.machine(id);
         if machine.disk.is_flushed() {
-            machine.least_ahead_ms[0] = machine.wall_clock_ahead_ms;
+            machine.been_ahead_ms[0] = (machine.wall_clock_ahead_ms, machine.wall_clock_ahead_ms);
+        }
+        let map = &machine.disk.durable_state.map;
+        if map.formats.in_use < tessel_wire::Format::V0_4 && map.members.contains_key(&id) {
+            self.history.borrow_mut().unlogged_votes_until = now;
         }
         self.run_node_at(id, timer.max(now + us(1)));
         self.stop_if_retired(id);
