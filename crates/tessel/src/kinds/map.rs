@@ -13,7 +13,7 @@ use std::time::SystemTime;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel_wire::{Due, Key, Shape, Value, VarId, expiry};
+use tessel_wire::{Due, Key, Shape, Value, VarId};
 
 use super::spread::place_of;
 use crate::handle::typed_handle;
