@@ -17,7 +17,7 @@ The question was whether the check now accepts only what a user was told to expe
 | [run 5117](promises-of-0.3.md) | When `status` says that a pair waits, `twin_keeps_note` kills the original and gives `override --stopped`. | **Not as strict.** Waiting is the safe thing for the cluster to do. But the fault takes the cluster's word that it must wait, so a needless wait would pass too. It then skips its second half, in which the original meets an emptied peer, and that half was its purpose. No report says that it was skipped. |
 
 Room [is no longer presumed](bugs/presumed-room.md). `twin_keeps_note` now [reports what it skips](bugs/outside-check-excused-too-much.md),
-and another fault reaches that half. The check of timers is still to be narrowed.
+and another fault reaches that half. The check of timers [has since been narrowed](bugs/lost-disk-stopped-a-delay.md#the-simulators-check).
 
 ## Tests and checks that changed in 0.4
 

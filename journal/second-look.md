@@ -41,9 +41,9 @@ another host is down, and serve the clients of 0.2.
 **The cost.** A call whose read was unsure when its leader died takes one more round trip to rerun, or three to go back to sleep. If it saw items, it also lists them as far as the last that it saw. No other call does anything new.
 A new leader logs about 40 bytes for each key of the commits that it inherits.
 
-**What is left.** A call reruns if one new leader decides an inherited commit on its counter or collection, and the next leader inherits another. That leader cannot tell the
-second commit from one that began after the call's read, since the log does not say in which term a commit was prepared. To assume the earlier term could miss a wakeup, which is worse.
-A fix is possible, and has not been made: a leader would drop a key's record whenever it prepares a commit on that key, at the cost of a lookup in every prepare.
+**Two failovers.** A call at first still reran if one new leader decided an inherited commit on its counter, and the next leader inherited another. That leader could not tell the
+second commit from one that began after the call's read. Since `dc4f7186`, a leader marks a key's record whenever it prepares a commit on that key.
+`nor_do_two_failovers_that_each_decide_a_commit_on_its_counter` shows it. This page went on calling the bug open, and the known issues copied that.
 
 ## A missing key
 

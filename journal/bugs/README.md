@@ -106,7 +106,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A worker kept a copied variable's lost value after an override](copied-value-outlived-an-override.md) **(safety)**
 - [A worker kept reading a copy that an override had lost](copy-lost-by-an-override.md).
 - [Writing a lost value again did not reach a running worker](lost-value-written-again.md).
-- [A copy that its root has forgotten is still read](copy-forgotten-by-its-root.md). **Open.**
+- [A copy that its root had forgotten was still read](copy-forgotten-by-its-root.md).
 - [A timeout around `gather` hid an applied take](timeout-hides-a-deferred-take.md).
 - [A timeout around `gather` hid a commit whose actions were running](timeout-hides-a-commit-with-actions.md).
 - [A timeout of asyncio or gevent was lost with a retry](cancellation-lost-with-a-retry.md).
@@ -283,11 +283,12 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A queue's depth hid a group's backlog](depth-hides-a-groups-backlog.md).
 - [The feed missed some changes to jobs](feed-misses-jobs.md).
 - [The feed gave jobs other ids](feed-gives-jobs-other-ids.md).
-- [Each step of a lease logged its job again, and a dead job was kept twice](extensions-log-their-jobs.md). **Open** for the feed's backlog.
-- [A failover reversed two jobs of a strict group](failover-reorders-a-group.md). **Open** for jobs that have no group.
+- [Each step of a lease logged its job again, and a dead job was kept twice](extensions-log-their-jobs.md). **Open** for failures in the feed's backlog.
+- [A failover reversed two jobs of a strict group](failover-reorders-a-group.md). **Open** for jobs that have no group, until finalising.
+- [A leap of another host's clock reordered two jobs](leap-reorders-jobs.md). **Open** for two failovers in a row.
 - [A restore could reverse two jobs](restore-reverses-jobs.md).
 - [A job got a new id when it left its timer](job-leaves-its-timer.md).
-- [Some runs of claims take quadratic time](claims-ask-a-question-each.md). **Open.**
+- [Some runs of claims take quadratic time](claims-ask-a-question-each.md). **Open** in part.
 - [An overloaded `dispatch --real` failed its checks of bins and jobs](dispatch-calls-waiting-jobs-lost.md).
 
 ### Security and hostile callers
@@ -411,6 +412,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Some wakeups still waited for a large entry](wakeups-behind-a-large-entry.md). **Open** after a failover.
 - [A wakeup waits behind a large answer on its worker's connection](wakeup-behind-a-large-answer.md). **Open.**
 - [Some wakes were late under overload](late-wakes-under-overload.md). **Open.**
+- [`expire`, and a key that came and went, woke calls for nothing](expiry-woke-its-readers.md). **Open** in part.
+- [A delay did not count an outage in which a disk was lost](lost-disk-stopped-a-delay.md). **Open** if only one is left.
 - [Four timers fired 2 or 3 ms early](timers-a-little-early.md). Patched for a clock that is up to a second ahead, and then fixed by [elapsed time](../elapsed-time.md).
 
 ### Spreading and snapshots

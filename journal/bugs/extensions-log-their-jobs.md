@@ -19,6 +19,8 @@ no longer fitted on its disks.
 **The tests.** `no_step_of_a_lease_logs_or_stores_its_job_again`,
 `a_rerun_extends_the_leases_of_more_jobs_than_a_transaction_can_hold`.
 
-**Still open** while the feed has a consumer, as in release 0.3. The backlog holds the whole record from before and after each step. A
-shorter entry needs a new kind of change, which every consumer and the replay would have to know. The expected failure is
-`known_issue_a_step_of_a_large_job_adds_little_to_the_backlog`.
+**The feed's backlog** held the whole record from before and after each step. No consumer is shown an extension, so the backlog now has that as it was logged, and a replay takes the
+payload from its own state. Consumers of 0.3 skip such an entry. The test is `an_extension_of_a_large_job_adds_little_to_the_backlog_and_is_replayed`.
+
+**Still open** for a step that changes the job's state. The feed must give that job, perhaps after its queue has been deleted, so the backlog needs the payload. The expected failure is
+`known_issue_a_failure_of_a_large_job_adds_little_to_the_backlog`.

@@ -4,13 +4,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from conftest import PATIENCE
-from machines import StillBroken, known_issue
 
 import tessel
 
 
-@known_issue
-def test_known_issue_a_new_expiry_wakes_no_call_that_has_read_only_the_value(lone):
+def test_a_new_expiry_wakes_no_call_that_has_read_only_the_value(lone):
     was_woken = threading.Event()
 
     def await_new_price(tx):
@@ -30,5 +28,4 @@ def test_known_issue_a_new_expiry_wakes_no_call_that_has_read_only_the_value(lon
                 break
         t.atomically(prices.insert, "milk", 3)
         parked.result()
-    if was_woken.is_set():
-        raise StillBroken("it was woken to find the same value")
+    assert not was_woken.is_set(), "it was woken to find the same value"

@@ -149,7 +149,8 @@ pub struct Parked {
     pub unsure_in: Option<Term>,
     /// A digest of the key's content, if the version is unsure and the content was read exactly. After
     /// a second look it is instead the version at which the key gave the same answers, and during one it
-    /// is [`Self::LOOKING`]. To a node of format 0.2 those are digests that match nothing.
+    /// is [`Self::LOOKING`]. For a map's entry it may be [`UNSEEN`](crate::expiry::UNSEEN). To an older node
+    /// those are digests that match nothing.
     pub digest: Option<u64>,
     /// Whether the key is a bag or queue that had no item to take.
     pub wants_item: bool,

@@ -196,6 +196,20 @@ fn an_outage_counts_though_a_disk_is_lost_in_it() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the outage was not counted")]
+fn known_issue_an_outage_counts_though_only_one_disk_is_left() {
+    let mut story = Story::new(3, Span::Delay);
+    story.world.run_for(ms(3000));
+    story.each(&NODES, Fault::PowerOff);
+    story.world.run_for(OUTAGE);
+    story.world.inflict(Fault::Restart(NODES[0], Comeback::Intact));
+    story.world.inflict(Fault::Restart(NODES[1], Comeback::Empty));
+    story.world.run_for(ms(2000));
+    story.each(&NODES[..2], |node| Fault::Override(node, NODES[2]));
+    assert!(story.lasts() < LENGTH + ms(1000), "the outage was not counted");
+}
+
 /// An outage goes uncounted, since the votes' estimates are lost. The next delay starts on a clock that
 /// is behind the followers' estimates, and they do not hear of that before its leader dies.
 #[test]

@@ -366,13 +366,26 @@ mod tests {
         assert_eq!(leader.state().backlog().entries_from(0).last(), Some(&freed));
     }
 
-    #[test]
-    fn an_extension_of_a_large_job_adds_little_to_the_backlog_and_is_replayed() {
-        let until = |end| Stage::Leased {
+    fn until(end: u64) -> Stage {
+        Stage::Leased {
             ends: Schedule::At(WallTime(end)),
             lease: JobKey::Lease.at(1),
             is_last_try: false,
-        };
+        }
+    }
+
+    #[test]
+    fn an_extension_of_a_large_job_adds_little_to_the_backlog_and_is_replayed() {
+        step_a_large_job_to(until(2));
+    }
+
+    #[test]
+    #[should_panic(expected = "the backlog has the payload")]
+    fn known_issue_a_failure_of_a_large_job_adds_little_to_the_backlog() {
+        step_a_large_job_to(Stage::Ready);
+    }
+
+    fn step_a_large_job_to(stage: Stage) {
         let (mut leader, bag, payload) =
             (recording(), VarId { serial: 2, ..VAR }, Value::from(&[7; 10_000][..]));
         let cell =
@@ -395,14 +408,14 @@ mod tests {
             leader.mutation(mutation);
         }
         let mut backup = leader.state().clone();
-        leader.mutation(Mutation::JobStep(key, cell(Job { stage: until(2), ..Job::default() })));
+        leader.mutation(Mutation::JobStep(key, cell(Job { stage, ..Job::default() })));
         let backlog = leader.state().backlog();
         assert!(backlog.bytes() - backup.backlog().bytes() < 1000, "the backlog has the payload");
         let Some(Entry::Change(step)) = backlog.entries_from(backup.backlog().end()).next() else {
             panic!("the extension was not recorded")
         };
         Replayer::default().apply(&mut backup, step.clone()).unwrap();
-        let extended = cell(Job { stage: until(2), ..Job::new(&payload) }).content;
+        let extended = cell(Job { stage, ..Job::new(&payload) }).content;
         for state in [leader.state(), &backup] {
             assert_eq!(state.cell(key).unwrap().content, extended);
         }

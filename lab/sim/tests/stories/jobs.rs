@@ -558,6 +558,32 @@ fn jobs_keep_their_order_through_a_failover() {
 }
 
 #[test]
+#[should_panic(expected = "the later job came first")]
+fn known_issue_jobs_keep_their_order_through_a_failover_before_finalising() {
+    assert_eq!(first_claim_after_a_failover(Format::V0_3, None), 1, "the later job came first");
+}
+
+#[test]
+fn a_job_that_is_given_the_priority_that_it_has_is_not_written() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    transact(&mut world, async move |tx| {
+        queue.put(tx, &job(1)).and(queue.put_later(tx, &job(2), HOUR.into()))
+    });
+    transact(&mut world, async move |tx| submit_to_group(queue, tx, 3, 5).await);
+    let commits = world.history().commits.len();
+    let changed = transact(&mut world, async move |tx| {
+        let mut changed = 0;
+        for state in [State::Ready, State::Delayed] {
+            for job in queue.page(tx, state, Cursor::Start, 10, Default::default()).await?.0 {
+                changed += usize::from(queue.set_priority(tx, &job.id, job.priority).await?);
+            }
+        }
+        Ok(changed)
+    });
+    assert_eq!((changed, world.history().commits.len()), (3, commits));
+}
+
+#[test]
 fn a_group_keeps_its_order_through_a_failover() {
     assert_eq!(first_claim_after_a_failover(Format::NEWEST, Some(in_group)), 1);
     let first = || first_claim_after_a_failover(Format::V0_3, Some(in_group));

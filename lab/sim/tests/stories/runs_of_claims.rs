@@ -215,6 +215,28 @@ fn the_questions_of_a_run_carry_a_few_writes_for_each_claim() {
     }
 }
 
+#[test]
+#[should_panic(expected = "each claim asked a question")]
+fn known_issue_claims_that_alternate_with_the_ends_of_earlier_leases_carry_a_few_writes() {
+    let (mut world, model) = Model::new();
+    let model = model.commit(&mut world, async |model, tx| {
+        for nth in 0..400 {
+            model.submit(tx, 0, Some(nth % 200), 1).await?;
+        }
+        while model.claim(tx).await?.is_some() {}
+        Ok(())
+    });
+    let carried = count_carried_writes(&mut world);
+    model.commit(&mut world, async |model, tx| {
+        for _ in 0..200 {
+            model.finish(tx, 0).await?;
+            model.claim(tx).await?;
+        }
+        Ok(())
+    });
+    assert!(carried.get() < 10_000, "each claim asked a question");
+}
+
 fn count_carried_writes(world: &mut World) -> Rc<Cell<usize>> {
     let carried = Rc::new(Cell::new(0));
     let counted = carried.clone();
