@@ -206,7 +206,10 @@ fn known_issue_an_outage_counts_though_only_one_disk_is_left() {
     story.world.inflict(Fault::Restart(NODES[0], Comeback::Intact));
     story.world.inflict(Fault::Restart(NODES[1], Comeback::Empty));
     story.world.run_for(ms(2000));
-    story.each(&NODES[..2], |node| Fault::Override(node, NODES[2]));
+    story.world.stop_predecessors(NODES[1]);
+    for host in (0..=3).map(HostId) {
+        story.world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: NODES[2] });
+    }
     assert!(story.lasts() < LENGTH + ms(1000), "the outage was not counted");
 }
 

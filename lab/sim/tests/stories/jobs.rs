@@ -527,6 +527,9 @@ fn first_claim_after_a_failover(format: Format, options: Option<fn() -> JobOptio
         Some(options) => queue.submit(tx, &job(number), &options()).await.map(drop),
         None => queue.put(tx, &job(number)),
     };
+    // The hosts' clocks start far apart, and the first call would wait for that.
+    world.complete(0, [Set(B), Set(C)]).unwrap();
+    world.run_for(ms(100));
     hold_decisions(&mut world);
     transact(&mut world, async move |tx| {
         tx.write(C.var.at(101), job(1))?;
