@@ -540,6 +540,8 @@ fn first_claim_after_a_failover(format: Format, options: Option<fn() -> JobOptio
         context.call_with_timer_events(submit, ms(20_000)).await;
     });
     world.run_for(ms(20));
+    // The worker's receipt has the first timestamp, and could get to the hosts ahead of the recovery.
+    world.inflict(Fault::PauseWorker(0));
     world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
     world
         .nodes()
@@ -548,6 +550,8 @@ fn first_claim_after_a_failover(format: Format, options: Option<fn() -> JobOptio
     world.held().clear();
     world.release();
     world.run_for(ms(5_000));
+    world.inflict(Fault::ResumeWorker(0));
+    world.run_for(ms(1_000));
     assert_eq!(counts(&mut world, queue), [2, 0, 0, 0]);
     transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job.bytes()[0]
 }
