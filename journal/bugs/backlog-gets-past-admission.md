@@ -89,9 +89,9 @@ cannot wait, or for 50 ms.
 
 **Still open.** Reruns, calls that hold locks, and the query with which a call waits after its commit was handed back.
 
-An expected failure for the reruns was deleted in `e5e1819b`, because its light calls stayed within their 2 s. The likely reason comes from reading it,
-not from a run. Its 4,000 tasks shared 600 variables, so at most 600 could hold a lock and go on when the outage ended. It took 2,048
-to delay a call by 2.6 s. A test needs about 2,000 variables, with two tasks on each.
+An expected failure for the reruns was deleted in `e5e1819b`, because its light calls stayed within their 2 s. We guessed that its 600 variables were too few, since it had taken
+2,048 holders of locks to delay a call by 2.6 s. That was wrong. It passed with 60 and with 1,998 variables too, and with two variables for each task among 1,998 or 4,000.
+It is back as a plain test, `a_backlog_of_reruns_delays_no_one`. Reruns still pass admission, so the known issue stays.
 
 **The tests.** In `lab/sim/tests/overload.rs`: the four whose names begin with `a_floods_backlog_delays_no_one`, and
 `a_backlog_of_commits_that_store_references_delays_no_one`. `a_backlog_of_calls_that_are_under_way_delays_no_one` has

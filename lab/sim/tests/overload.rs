@@ -505,6 +505,16 @@ fn a_backlog_of_calls_that_are_under_way_delays_no_one() {
     assert_prompt_after_an_outage_with(look, 3 * SECOND, None);
 }
 
+/// Two of the flood's tasks share each variable, so many of their attempts are reruns that hold locks.
+#[test]
+fn a_backlog_of_reruns_delays_no_one() {
+    let contend = |_: &mut World, task: u64| {
+        let key = VarId::root(HostId(1 + task as u32 % 3)).at(100 + task % 1998);
+        Some(Join(vec![Read(key), Set(key)]))
+    };
+    assert_prompt_after_an_outage_with(contend, 3 * SECOND, None);
+}
+
 /// This is the load of `tessel demo`, whose own test cannot require it to keep up on a busy machine.
 /// Each step of 2.5 ms submits a job and makes two other calls, and each job is claimed and then picked.
 #[test]
