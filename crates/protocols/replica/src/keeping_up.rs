@@ -29,10 +29,11 @@ pub struct Pace {
     behind_ticks: usize,
     restarts: usize,
     snapshots: usize,
-    /// The last entry that the follower had, and the last that was committed, as this measurement began.
+    /// How much the follower had taken in, and how much had been committed, as this measurement began.
     began: (u64, u64),
-    /// Whether this measurement is void, because the follower was silent or was being sent a snapshot, which may
-    /// have to queue behind other hosts'.
+    /// Whether the follower is being sent a snapshot, so that those are in bytes and not in entries.
+    counts_bytes: bool,
+    /// Whether this measurement is void, because the follower was silent, or a snapshot began or ended.
     is_excused: bool,
     slow_measurements: usize,
 }
@@ -43,13 +44,15 @@ impl Pace {
     }
 
     pub fn note_snapshot(&mut self) {
-        self.snapshots += 1;
+        (self.snapshots, self.is_excused) = (self.snapshots + 1, true);
     }
 
     fn tick_behind(&mut self, matched: u64, committed: u64) {
         if self.behind_ticks.is_multiple_of(PACE_TICKS) {
             let (had, was_committed) = std::mem::replace(&mut self.began, (matched, committed));
-            let is_slow = 2 * matched.saturating_sub(had) < committed - was_committed;
+            let is_slow = 2 * matched.saturating_sub(had) < committed.saturating_sub(was_committed);
+            // A snapshot that stands still may be waiting behind other hosts', or be on its way to the disk.
+            self.is_excused |= self.counts_bytes && matched <= had;
             if !std::mem::take(&mut self.is_excused) && self.behind_ticks > 0 {
                 self.slow_measurements = if is_slow { self.slow_measurements + 1 } else { 0 };
             }
@@ -132,10 +135,15 @@ impl Replica {
             if follower.is_caught_up() {
                 follower.pace = Pace::default();
             } else {
-                follower.pace.is_excused |=
-                    follower.is_silent() || follower.snapshot_transfer.is_some() || is_stuck_here;
-                let matched = self.consensus.progress(*node).matched;
-                follower.pace.tick_behind(matched, self.consensus.committed());
+                let counts_bytes = follower.snapshot_transfer.is_some();
+                let has_switched = std::mem::replace(&mut follower.pace.counts_bytes, counts_bytes)
+                    != counts_bytes;
+                follower.pace.is_excused |= follower.is_silent() || has_switched || is_stuck_here;
+                let (taken, made) = match counts_bytes {
+                    true => (follower.snapshot_bytes as u64, self.consensus.log().appended_bytes()),
+                    false => (self.consensus.progress(*node).matched, self.consensus.committed()),
+                };
+                follower.pace.tick_behind(taken, made);
             }
         }
     }

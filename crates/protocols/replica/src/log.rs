@@ -23,6 +23,7 @@ pub struct Log {
     base: Point,
     entries: VecDeque<Entry>,
     bytes: usize,
+    appended_bytes: u64,
     /// The index of the newest entry that was over [`LARGE_BYTES`].
     last_large: u64,
 }
@@ -54,6 +55,7 @@ impl Log {
             base,
             entries: VecDeque::new(),
             bytes: 0,
+            appended_bytes: 0,
             last_large: 0,
         };
         // Ignore the entries if there is no snapshot, or if the snapshot is of a later term than
@@ -82,6 +84,11 @@ impl Log {
     /// About how much memory the entries take.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The size of all that has been appended since this replica started.
+    pub fn appended_bytes(&self) -> u64 {
+        self.appended_bytes
     }
 
     pub fn end(&self) -> Point {
@@ -159,6 +166,7 @@ impl Log {
             let place = (entry.point.index - self.base.index - 1) as usize;
             self.bytes -= self.entries.drain(place..).map(|old| weight(&old)).sum::<usize>();
             self.bytes += weight(entry);
+            self.appended_bytes += weight(entry) as u64;
             if is_large(entry) {
                 self.last_large = entry.point.index;
             }
