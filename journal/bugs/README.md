@@ -38,6 +38,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Restarts waited for a member that should have been logged out](restart-waits-for-a-dead-member.md).
 - [A new host waited for a seed that had been removed](new-host-waits-for-a-removed-seed.md).
 - [An emptied witness vouched for an old disk, which then wiped the majority](emptied-witness-vouches.md). **Open** under a map of release 0.3.
+- [An old disk served once its only witness had been removed](only-witness-is-removed.md).
+- [A slow replica was kept while it received a snapshot](slow-snapshot-was-excused.md).
 - [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
 - [One of two machines confirmed a read by itself](one-machine-confirms-a-read.md).
 - [A clone with the same network addresses passed for a reboot](clone-with-the-same-network-card.md).

@@ -90,6 +90,21 @@ pub enum NodeError {
         /// The file that keeps the folder from starting.
         mark: PathBuf,
     },
+    /// The cluster has outgrown this machine, and nothing would tell an old copy of the folder so.
+    #[error(
+        "node {node}'s cluster began on this machine, so an old copy of this folder would serve old \
+         data unless --peers names another machine; add `--peers {peers}` (a program gives them to \
+         `join`), or if no such copy or snapshot exists, delete {}",
+        mark.display()
+    )]
+    NeedsPeers {
+        /// The folder's node.
+        node: NodeId,
+        /// The addresses of some nodes on other machines.
+        peers: String,
+        /// The file that keeps the folder from starting.
+        mark: PathBuf,
+    },
     /// The folder can serve a host with no other machine, and was copied or moved while it was in use.
     #[error(
         "node {node} may still be running at {address}, on the folder that this one came from, and \

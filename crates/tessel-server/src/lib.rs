@@ -18,6 +18,7 @@ mod connection;
 mod delayed_acks;
 mod driver;
 mod error;
+mod first_machine;
 mod founding;
 mod listener;
 mod mailbox;

@@ -1,0 +1,15 @@
+# An old disk served once its only witness had been removed
+
+**Found by** an outside test of recovery.
+
+**How it showed.** A cluster grew from one machine, whose `--peers` named only b. Later b was removed, and taken off the list, as the manual said. The first machine then came back
+cut off, on a copy from before the growth. It served an old value, and confirmed a write that was lost.
+
+**The cause.** `--peers` were checked only until the hosts had left the machine.
+
+**The fix.** Nothing can be done as the old disk starts, since its bytes and its command are those of a cluster that never grew. So the start that drops the last witness is refused
+(`tessel-server/src/first_machine.rs`). A folder is marked while the directory is all on its machine, so no other node is affected. The manual now says to list another node in a removed one's place.
+
+**The cost.** Such a node needs `--peers` for good, unless its operator deletes the mark. A list that is changed, and first used with the old disk, is not caught. Nor is a cluster that grew under release 0.3, which is a known issue.
+
+**The test.** `a_first_machine_does_not_start_once_its_only_witness_is_off_the_list`.
