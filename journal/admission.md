@@ -42,6 +42,14 @@ paused A wakes and reaches only B. A and B cannot tell the two histories apart. 
 As B stops, no one knows whether it will restart or the cluster is being shut down. A pair at every shutdown would have each cluster in containers ask for that word when it starts again.
 So stops under 5 s apart count as a shutdown, and B then waits for C. Having A vouch for C's last words was considered, and fails in the second history.
 
+### A disk that has just hung
+
+C's disk hangs, and B restarts before that is noticed. C cannot save B's run, so it does not answer, and B waits. It could answer from memory. But a node with a hung disk is usually restarted next,
+and it would then have forgotten that run, while its folder passes for sound. That is an old disk, and B's may be a second. Seeds fail when the rule `RunsAreSavedFirst` is switched off.
+
+A clean stop could wait until every neighbour had shown a write. That was tried, and [stopped a cluster for a hiccup](bugs/stuck-disk-stops-a-restart.md). It would also leave the disk that hangs a moment later,
+which is just like a node that dies while another is down. A joiner's new host is in the same position, since its replicas [cannot tell that they are new](bugs/joiner-dies-at-once.md).
+
 ### An address in `--peers` that does not answer
 
 A machine with most of a host's voters restarts, and one of its `--peers` is silent. Its map may say that the node there was removed. But a new node may have joined at that address, and
@@ -57,7 +65,8 @@ A disk that is rolled back in place looks like one that was not. Each case below
 | A quorum's disks are rolled back in place, or one is while another is lost. | a power cut, with at most one lost disk | Every power cut would need an operator. P1 excludes it. |
 | Of two machines, the one with two replicas is rolled back, and the other starts on a retired folder. | a power cut | The same, or else one lost disk among three replicas would need an operator. |
 | An override is given to an old disk, which has forgotten a replacement. | an override to a sound disk | The host did wait, and the operator ended the wait. Only the skipped node knew. The command now names this risk. |
+| Two of five disks are rolled back in place to when they were a pair. | a pair's power cut | Every such power cut would need an operator. A pair does not wait for its third member, so it hears of no later one. |
 | A pair's machine is resumed twice from a memory snapshot. | a pause | No process starts, so there is no moment at which to wait. |
-| A pair's machine is cloned with its firmware's id, and the partner is then rolled back. | a reboot | The clone's start is a reboot to both members, and the original's return is a power cut. A wait at either is a wait at every reboot of a pair, and pairs exist so that those need no operator. This is a known issue. |
+| A pair's machine is cloned with its firmware's id, and the partner is then rolled back. | a reboot | The clone's start is a reboot to both members, and the original's return is a power cut. A wait at either is a wait at every reboot of a pair. That would be safe, but it would break the promise that a power cut 45 seconds after a death needs no person, which is all that pairs are for. A node that cannot read its firmware's id does wait, so an operator who clones machines can choose that. This is a known issue. |
 
 Replacements had no safeguard while a node could run release 0.2. This release does not run in such a cluster.

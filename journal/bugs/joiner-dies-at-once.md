@@ -12,7 +12,8 @@ have committed, that the other follower has missed it all, and that the first th
 **The fix.** A joiner takes no part until both followers have saved its run. So if neither knows of any run of it, it has been in no quorum, and after 5 s they go on
 without it (`replica/src/skipping.rs`). They must be on different machines, and on their own folders.
 
-**What is left.** A joiner that has spoken to a follower, and dies before it has answered both, is like any node that dies while another restarts. The host is served once it is
+**What is left.** A joiner that has spoken to a follower, and dies before it has answered both, is like any node that dies while another restarts. The follower that has heard nothing may be on an old disk, and may have confirmed a write with the joiner.
+`they_wait_for_a_joiner_that_either_has_heard` loses that write if they go on, so the host must wait. It is served once it is
 started again, on any folder, or after `tessel override --gone`. A joiner that died even before its orders, and has lost its folder, needs `tessel refound`. `tessel status` says which case it is.
 
 **The tests.** `founded_followers_serve_a_new_host_whose_joiner_died_before_it_spoke`, and `they_wait_for_a_joiner_that_either_has_heard`. They replace an expected failure

@@ -254,7 +254,13 @@ impl World {
                 self.machine(id).seeds.clone().into_iter().for_each(|it| self.fetch_map(id, it));
             }
         }
+        unseeded.retain(|id| !self.neglected.contains(id));
         unseeded.into_iter().for_each(|id| self.restart_with_seeds(id));
+    }
+
+    /// Has the operator ignore every request to give this node other seeds.
+    pub fn neglect_seeds(&mut self, id: NodeId) {
+        self.neglected.insert(id);
     }
 
     fn lacks_a_seed(&self, id: NodeId) -> bool {

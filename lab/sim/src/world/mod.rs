@@ -111,6 +111,8 @@ pub struct World {
     pub(crate) has_overridden: bool,
     /// The hosts whose commits an operator may have left to one machine.
     on_one_machine: BTreeSet<HostId>,
+    /// The nodes whose requests for other seeds the operator ignores.
+    neglected: BTreeSet<NodeId>,
     /// Whether half of the nodes that start read a wall clock of zero.
     pub(crate) loses_clocks: bool,
     dice: Dice,
@@ -165,6 +167,7 @@ impl World {
             has_lost_two: false,
             has_overridden: false,
             on_one_machine: BTreeSet::new(),
+            neglected: BTreeSet::new(),
             loses_clocks: false,
             hardware,
             dice: Dice::new(seed),

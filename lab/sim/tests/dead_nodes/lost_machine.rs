@@ -2,8 +2,8 @@
 //! comes back on a copy of its folder from just before the loss.
 
 use tessel_sim::{Order, Packet, rules};
-use tessel_wire::Standing;
 use tessel_wire::replica::Body;
+use tessel_wire::{Format, Standing};
 
 use super::*;
 
@@ -149,4 +149,18 @@ fn copies_of_a_host_that_is_all_on_one_machine_do_not_leap() {
         assert!(replica(world, A).term.0 < 1000, "they leapt");
         Ok(())
     });
+}
+
+fn spreads_though_a_node_lacks_peers(format: Format) -> bool {
+    let world = &mut World::ready_on(Hardware { format, ..on("aaa") }, 0).unwrap();
+    world.neglect_seeds(B);
+    happen(world, [Fault::Order(Order::Join)], 20_000);
+    world.map().hosts[&HOST].contains(&D)
+}
+
+#[test]
+#[should_panic(expected = "the host has left")]
+fn known_issue_no_host_leaves_a_machine_whose_nodes_lack_peers_before_finalising() {
+    assert!(!spreads_though_a_node_lacks_peers(Format::V0_4));
+    assert!(!spreads_though_a_node_lacks_peers(Format::V0_3), "the host has left");
 }

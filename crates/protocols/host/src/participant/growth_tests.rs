@@ -287,3 +287,16 @@ fn known_issue_a_last_lease_runs_out_on_a_short_host_before_finalising() {
     let growth = host.commit(firing::LEADER, writing([end(1, lapse)])).unwrap();
     assert!(growth.bytes <= 200, "the dead job is stored twice");
 }
+
+#[test]
+#[should_panic(expected = "the new leader allows more growth")]
+fn known_issue_a_failover_does_not_renew_the_overdraft() {
+    let mut host = Host::new();
+    let counts = Shape::Array { len: 1 << 20, fill: Content::Count(5) };
+    host.speculative.mutation(Mutation::Create(var(30), counts, Timestamp(1)));
+    let take = |index| writing([Write::Add(var(30).at(index), -1)]);
+    let refused = (0..1 << 20).find(|&index| host.is_full_for(take(index))).unwrap();
+    host.participant.room = Default::default();
+    host.participant.room.set_shortage(Some(SHORTAGE), 0);
+    assert!(host.is_full_for(take(refused)), "the new leader allows more growth");
+}
