@@ -12,8 +12,8 @@ three seconds later (`Releases::note_service`). By then only that node's memory 
 **What it cost.** A worker keeps the last two seconds' releases for a host that it never uses again, and repeats them at every
 reconnection, as an idle worker always did. It notes the time of each host's answer. No message changed.
 
-**Still open.** A worker keeps at most 65,536 releases, so a flood on other hosts can push one out. Only an acknowledgement from
-the gateway would end that.
+**In a flood.** A worker keeps at most 65,536 releases, so a flood on other hosts could push one out. A release is now set aside instead, if one
+of its hosts has not answered during the latest half of those. A worker keeps up to 65,536 of these too, which can double that memory.
 
 **The tests.** `a_release_outlasts_its_node_while_its_host_is_away` in `lab/sim/tests/forgetting.rs`, and those in
-`worker/session/releases.rs`, where `known_issue_a_release_for_an_absent_host_outlasts_a_flood_on_another` is expected to fail.
+`worker/session/releases.rs`.

@@ -29,6 +29,8 @@ pub struct Releases {
     recent: VecDeque<Release>,
     /// How many of them have been sent on this connection.
     sent: usize,
+    /// The sent releases that a flood has pushed out while one of their hosts was silent, oldest first.
+    stranded: VecDeque<Release>,
     /// The releases that wait for the connection to be enrolled.
     held_back: Vec<Release>,
     /// When each host last answered.
@@ -115,19 +117,36 @@ impl Releases {
         while self.sent > 0 && (self.recent[0].review_at < now || self.recent.len() > MAX_KEPT) {
             let is_crowded = self.recent.len() > MAX_KEPT;
             let release = self.recent.pop_front().expect("one has been sent");
-            let delivered = release.known + timing::RELEASE_DELIVERED;
-            let was_up = |host| self.heard.get(host).is_some_and(|&heard| heard > delivered);
-            if is_crowded || release.hosts.iter().all(was_up) {
+            if self.is_delivered(&release) {
                 self.sent -= 1;
+            } else if is_crowded {
+                self.sent -= 1;
+                if !self.were_up_after(&release, self.recent[MAX_KEPT / 2].known) {
+                    self.stranded.push_back(release);
+                }
             } else {
                 let review_at = now + timing::RELEASE_KEPT;
                 self.recent.insert(self.sent - 1, Release { review_at, ..release });
             }
         }
+        while self.stranded.len() > MAX_KEPT
+            || self.stranded.front().is_some_and(|it| self.is_delivered(it))
+        {
+            self.stranded.pop_front();
+        }
+    }
+
+    fn is_delivered(&self, release: &Release) -> bool {
+        self.were_up_after(release, release.known + timing::RELEASE_DELIVERED)
+    }
+
+    fn were_up_after(&self, release: &Release, time: Time) -> bool {
+        release.hosts.iter().all(|host| self.heard.get(host).is_some_and(|&heard| heard > time))
     }
 
     pub fn disconnected(&mut self) {
         self.sent = 0;
+        self.stranded.drain(..).rev().for_each(|it| self.recent.push_front(it));
     }
 }
 
@@ -179,8 +198,7 @@ fn a_release_is_repeated_until_its_own_host_has_answered_later() {
 }
 
 #[test]
-#[should_panic(expected = "the release was dropped")]
-fn known_issue_a_release_for_an_absent_host_outlasts_a_flood_on_another() {
+fn a_release_for_an_absent_host_outlasts_a_flood_on_another() {
     let (mut releases, secret, [away, up]) = (Releases::default(), Secret(1), [1, 2].map(HostId));
     for number in 0..2 * MAX_KEPT as u32 {
         let now = Time(0) + std::time::Duration::from_micros(10) * number;
@@ -190,5 +208,7 @@ fn known_issue_a_release_for_an_absent_host_outlasts_a_flood_on_another() {
         releases.push(id, hosts[..].into(), timestamp, now);
         releases.count_told();
     }
+    releases.disconnected();
+    assert!(releases.count_told() <= MAX_KEPT + 2);
     assert!(releases.recent.iter().any(|it| it.hosts[0] == away), "the release was dropped");
 }
