@@ -135,6 +135,11 @@ pub trait Behaviour {
     fn counted<'a>(&self, content: &'a Content) -> &'a [VarId] {
         content.refs()
     }
+
+    /// The references that a scan finds apart from those of single cells.
+    fn shared_refs(&self) -> &[VarId] {
+        &[]
+    }
 }
 
 /// Whether a value is within the limits.

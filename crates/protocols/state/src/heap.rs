@@ -259,7 +259,9 @@ impl Heap {
         let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
         let before = Pending::may_change(variable, key.index, cell).then(|| Pending::of(variable));
         let new_bytes = cell.content.weight();
+        let shared = variable.shared_refs().to_vec();
         variable.make_mut().swap_cell(key.index, cell)?;
+        self.references.replace(key.var, &shared, variable.shared_refs());
         self.chores.note_replaced(cell.content.weight(), new_bytes);
         let alarms = before.map(|before| (before, Pending::of(variable)));
         let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));

@@ -275,3 +275,39 @@ fn a_deletion_that_is_taken_back_leaves_its_cycle_suspected() {
     let references = speculative.state().heap().references();
     assert_eq!(cycle.map(|var| references.is_cycle_suspect(var)), [true; 2]);
 }
+
+/// Random writes, some of them taken back, are compared with what the elements hold.
+#[test]
+fn an_array_refers_to_its_fill_only_while_an_element_holds_that() {
+    use tessel_wire::{Cell, Content, Shape, Timestamp, Value};
+
+    use super::{SpeculativeState, State};
+
+    const LEN: u64 = 3;
+    let [array, first, other] = [1, 2, 3].map(|serial| VarId { host: HostId(1), maker: 1, serial });
+    let handle = |var| Content::Value(Value::new(&[1], vec![var]));
+    let mut state = State::founding(HostId(1));
+    state.apply(Mutation::Create(
+        array,
+        Shape::Array { len: LEN, fill: handle(first) },
+        Timestamp(1),
+    ));
+    let (mut speculative, mut rng) = (SpeculativeState::new(state), fastrand::Rng::with_seed(0));
+    for version in (2..2000).map(Timestamp) {
+        let content = handle(if rng.u32(..3) == 0 { first } else { other });
+        match rng.u32(..20) {
+            0 => speculative.roll_back(),
+            1 => [Mutation::Sleep, Mutation::Wake]
+                .into_iter()
+                .for_each(|it| speculative.mutation(it(vec![array]))),
+            _ => speculative
+                .mutation(Mutation::Cell(array.at(rng.u64(..LEN)), Cell { version, content })),
+        }
+        let state = speculative.state();
+        let is_held = (0..LEN).any(|at| state.cell(array.at(at)).unwrap().content == handle(first));
+        assert_eq!(state.heap().references().counts(first).in_memory, u64::from(is_held));
+        let mut copy = State::default();
+        state.clone().into_mutations().for_each(|it| copy.apply(it));
+        assert!(copy.heap() == state.heap());
+    }
+}

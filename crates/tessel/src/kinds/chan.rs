@@ -150,7 +150,7 @@ impl Tx {
     }
 
     fn reader<T>(&self, tail: &Tail, place: Option<&Link>) -> Attempt<TChan<T>> {
-        // The fill lasts as long as the array, so it must not be a link.
+        // One element always holds the fill, so that must not be a link.
         let fill = Content::Value(self.encode(tail)?);
         let chan: TChan<T> = self.create(Kind::Chan, 0, Shape::Array { len: 2, fill })?;
         self.core.write(chan.part(self, PLACE)?, self.encode(&place.cloned())?)?;

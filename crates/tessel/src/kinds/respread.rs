@@ -124,7 +124,7 @@ async fn create_parts(
 }
 
 /// The commonest content in a sample of a part's elements, since elements that hold the fill take no room.
-/// It has no handle, because an array keeps what its fill refers to even when no element does.
+/// It has no handle, because a node of release 0.3 keeps what a fill refers to even when no element does.
 async fn choose_fill(tx: &Tx, whole: Kind, part: Id) -> Attempt<Content> {
     let indexes = (0..part.extent).step_by(part.extent.div_ceil(FILL_SAMPLES) as usize);
     let mut sample = Vec::new();

@@ -22,6 +22,8 @@ pub struct Array {
     len: u64,
     /// What an element holds until it is written.
     fill: Cell,
+    /// If the fill has references, how many elements hold something else.
+    unfilled: u64,
     pages: Pages,
     refers: Refers,
 }
@@ -29,7 +31,7 @@ pub struct Array {
 impl Array {
     pub(crate) fn new(len: u64, content: Content, version: Timestamp) -> Self {
         let (len, fill) = (len.min(limits::ARRAY_LEN), Cell { version, content });
-        Self { len, fill, pages: Pages::default(), refers: Refers::default() }
+        Self { len, fill, unfilled: 0, pages: Pages::default(), refers: Refers::default() }
     }
 
     pub(crate) fn is_creatable(len: u64, fill: &Content) -> bool {
@@ -70,6 +72,10 @@ impl Behaviour for Array {
     fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
         (index < self.len).then(|| {
             self.refers.note(new.content.refs());
+            if !self.fill.content.refs().is_empty() {
+                let differs = |cell: &Cell| u64::from(cell.content != self.fill.content);
+                self.unfilled = self.unfilled + differs(new) - differs(self.get(index as usize));
+            }
             std::mem::swap(self.get_mut(index as usize), new)
         })
     }
@@ -98,7 +104,7 @@ impl Behaviour for Array {
     fn scan(&self, first: u64, found: &mut dyn FnMut(&[VarId])) -> Option<u64> {
         let (number, from) = (first as usize / PAGE_CELLS, first as usize % PAGE_CELLS);
         if first == 0 {
-            found(self.fill.content.refs());
+            found(self.shared_refs());
         }
         if !self.refers.ever() || number >= self.pages.len() {
             return None;
@@ -110,6 +116,11 @@ impl Behaviour for Array {
         let rest = rest.map(|(index, cell)| (index, self.counted(&cell.content)));
         let next_page = || Some(self.pages.next_written(number + 1)? * PAGE_CELLS);
         scan_page(rest, found).or_else(|| Some(next_page()? as u64))
+    }
+
+    /// The fill keeps nothing once no element holds it. A forward has no elements, and its fill is read.
+    fn shared_refs(&self) -> &[VarId] {
+        if self.unfilled < self.len.max(1) { self.fill.content.refs() } else { &[] }
     }
 
     /// The fill counts once, however many of the elements hold it.

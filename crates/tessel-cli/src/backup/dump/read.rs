@@ -172,7 +172,10 @@ impl Reader {
         let mut shape = self.values().take_shape(var, line)?;
         let first = self.outline.get(var).map(|(line, _)| line);
         ensure!(!var.is_inborn() && first == Some(self.lines.number), "{var} exists already");
-        self.refer_to(shape.refs());
+        // What an array's fill refers to is reclaimed once no element holds it.
+        if !matches!(shape, Shape::Array { len: 1.., .. }) {
+            self.refer_to(shape.refs());
+        }
         value_in(&shape).map(|value| self.check_handles(&value)).transpose()?;
         if let Shape::Timer(cell) = &mut shape
             && let Some(Delivery { schedule, target, item }) = Delivery::of(cell)
