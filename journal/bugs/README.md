@@ -452,7 +452,11 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [After a failover, a silent worker keeps later garbage](horizon-after-a-failover.md).
 - [An absent host keeps garbage that it no longer refers to](absent-host-keeps-garbage.md). **Open.**
 - [Absent sponsors keep garbage that they never referred to](absent-sponsors-keep-garbage.md). **Open.**
-- [A release is lost if its host is away and its node dies](release-lost-while-a-host-is-away.md), now only in a flood. **Open.**
+- [A release is lost if its host is away and its node dies](release-lost-while-a-host-is-away.md).
+- [An open snapshot and a change of leader kept unrelated garbage](snapshot-and-a-new-leader-keep-garbage.md), now only what is older than the snapshot. **Open.**
+- [What a paused worker had just got by `take_later` stayed in memory](paused-workers-result-stays-in-memory.md).
+- [An array kept the variable in its fill](array-keeps-its-fill.md).
+- [A host kept its list for a deleted variable](passed-on-list-outlives-its-variable.md).
 - [The notice of an override was lost on a broken link, and a held variable was deleted](override-notice-lost.md).
 - [Adopting many missing variables took one long turn](missing-adoptions-in-one-turn.md).
 - [Garbage left memory late under overload](late-eviction-under-overload.md), by torture's limit and not by the promise's.

@@ -1,4 +1,4 @@
-"""Open bugs that keep garbage. docs/known-issues.md describes them."""
+"""Things that must not keep garbage."""
 
 import asyncio
 import os
@@ -12,8 +12,7 @@ import tessel
 import tessel.aio
 
 
-@known_issue
-def test_known_issue_an_array_lets_go_of_a_fill_that_no_element_has(lone):
+def test_an_array_lets_go_of_a_fill_that_no_element_has(lone):
     with tessel.connect(lone.address) as t:
         fill = t.map()
         cells, id = t.array(2, fill).of(), fill.id
@@ -23,8 +22,7 @@ def test_known_issue_an_array_lets_go_of_a_fill_that_no_element_has(lone):
         expect_within(3, "it is reclaimed", lambda: lone.is_collected(id))
 
 
-@known_issue
-def test_known_issue_a_snapshot_and_a_new_leader_keep_no_unrelated_garbage(tmp_path):
+def test_a_snapshot_and_a_new_leader_keep_no_unrelated_garbage(tmp_path):
     with (
         machines(3, tmp_path, "--reclaim-every", "1") as cluster,
         tessel.connect(cluster.address) as t,
@@ -48,8 +46,7 @@ os.kill(os.getpid(), signal.SIGSTOP)
 """
 
 
-@known_issue
-def test_known_issue_what_a_paused_worker_has_got_by_a_deferred_take_leaves_memory(lone):
+def test_what_a_paused_worker_has_got_by_a_deferred_take_leaves_memory(lone):
     with tessel.connect(lone.address) as t:
         t.register("batches", batches := t.queue())
         # A worker that is slow to pause has had its outcome forgotten, so several take a turn.

@@ -97,6 +97,9 @@ pub enum Mutation {
     Sentence(CollectionId, HostId, Option<Timestamp>),
     /// Sets or drops the timestamp that the host proposes for a transaction that it has prepared. Since format 0.4.
     Vote(TxId, Option<Timestamp>),
+    /// Sets or withdraws the horizon of a [cover](crate::snapshot::cover_of). While it is set, none of the cover's
+    /// images refers to a variable that was born later. Since format 0.4.
+    CoverHorizon(VarId, Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

@@ -240,6 +240,68 @@ fn results_keep_variables() {
     });
 }
 
+/// Worker 1 is paused as it takes the only handle on a variable of host 1.
+fn pause_with_a_result(hardware: Hardware) -> Verdict {
+    let world = &mut World::ready_on(hardware, 0)?;
+    let [jobs] = queues(world, [1])?;
+    post_only_handle(world, jobs)?;
+    let var = world.history().handles[0].var;
+    transact(world, 1, [claim(&[jobs])])?;
+    world.inflict(Fault::PauseWorker(1));
+    world.run_for(5 * MINUTE);
+    assert_eq!(world.residence(var), reclaim::Residence::Dormant, "it has not left memory");
+    world.inflict(Fault::ResumeWorker(1));
+    transact(world, 1, [Visit(0)])?;
+    world.judge(Fences::MayStay)
+}
+
+#[test]
+fn a_paused_workers_result_leaves_memory() -> Verdict {
+    pause_with_a_result(Hardware::plain(3, 3))
+}
+
+#[test]
+fn a_paused_sponsored_workers_result_leaves_memory() {
+    pause_with_a_result(Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) }).unwrap();
+}
+
+/// Host 1 has passed on a handle of host 2. Whichever node crashes during the sweep, host 1 drops its list.
+#[test]
+fn a_passed_on_list_goes_with_its_variable_through_a_failover() {
+    for node in [1, 2, 3].map(NodeId) {
+        holds(|world| {
+            let [jobs] = queues(world, [1])?;
+            transact(world, 0, [Make(HostId(2))])?;
+            let var = world.history().handles[0].var;
+            transact(world, 0, [Post(0, jobs), Discard(0)])?;
+            transact(world, 1, [claim_into(&[jobs], Store::Cell(C))])?;
+            transact(world, 1, [Discard(0)])?;
+            world.run_for(2 * MINUTE);
+            let has_list = |world: &World| {
+                let state = world.node(NodeId(1)).unwrap().state(A.host()).unwrap().state();
+                state.heap().references().referrers(var).next().is_some()
+            };
+            assert!(has_list(world));
+            world.hold(|it| {
+                it.to == NodeId(1) && matches!(it.collecting(), Some(reclaim::Request::Sweep(_)))
+            });
+            transact(world, 1, [Set(C)])?;
+            world
+                .run_until("the sweep", |world| world.residence(var) == reclaim::Residence::Gone)?;
+            world.run_for(ms(100));
+            assert!(!world.held().is_empty());
+            world.held().clear();
+            world.release();
+            world.inflict(Fault::Kill(node));
+            world.run_for(MINUTE);
+            world.settle()?;
+            world.run_for(2 * MINUTE);
+            assert_eq!((world.residence(var), has_list(world)), (reclaim::Residence::Gone, false));
+            Ok(())
+        });
+    }
+}
+
 /// In the end only another host's cell refers to the item's variable.
 #[test]
 fn results_are_listed() {

@@ -153,6 +153,8 @@ tessel_base::rules! {
     ImagesKeepDeletedParts,
     /// While an earlier leader's image may be read, a collection keeps whatever that could refer to.
     LaterLeadersKeepForImages,
+    /// The horizon that later leaders go by is that of a term's last image.
+    CutsRaiseTheirHorizon,
 
     // Reclaiming.
 

@@ -23,7 +23,7 @@ use super::exchange::{Exchange, Urgency};
 use super::graph::Mark;
 use super::outcomes::Orphans;
 use super::roots::{Absentee, RootSet, Turn};
-use super::{Outbox, Pace, Retention, Site};
+use super::{Outbox, Pace, Retention, Site, results};
 use crate::timing;
 
 /// The most variables that a collection takes in, unless the last one needed more or was interrupted.
@@ -49,6 +49,9 @@ enum Stage {
     AskingEveryHost,
 }
 
+/// The enrolled connections that are neither heard nor known to have ended.
+pub type Unheard = BTreeMap<SessionId, Holder>;
+
 /// What step 1 has found in this period.
 #[derive(Default)]
 struct Survey {
@@ -58,11 +61,11 @@ struct Survey {
     gateways: BTreeSet<NodeId>,
     chosen: BTreeSet<NodeId>,
     roots: RootSet,
-    unheard: BTreeMap<SessionId, Holder>,
+    unheard: Unheard,
 }
 
 pub struct Collector {
-    host: HostId,
+    pub host: HostId,
     retention: Retention,
     pub exchange: Exchange,
     stage: Stage,
@@ -95,7 +98,7 @@ pub struct Collector {
     /// For each absentee, when it was first missed, and the period in which it was last missed.
     absentees: BTreeMap<Absentee, (Time, u64)>,
     orphans: Orphans,
-    unheard: BTreeMap<SessionId, Holder>,
+    pub unheard: Unheard,
     was_interrupted: bool,
     progress: Option<Progress>,
 }
@@ -278,7 +281,13 @@ impl Collector {
                     let is_doubtful = !live.contains(var) || heap.is_dormant(var);
                     is_doubtful.then(|| (var, heap.references().is_cycle_suspect(var)))
                 };
-                let frontier = self.frontier.clone().into_iter().map(|var| Some((var, true)));
+                let results = results::of_sessions(&self.unheard, step.speculative.state());
+                let frontier = self
+                    .frontier
+                    .clone()
+                    .into_iter()
+                    .chain(results.into_keys())
+                    .map(|var| Some((var, true)));
                 let seeds = Box::new(frontier.chain(suspects.clone().into_vars().map(seed)));
                 // The number differs from that of any collection under an earlier leader.
                 let id =
@@ -417,10 +426,11 @@ impl Collector {
 
 fn expired_exports(state: &State) -> impl Iterator<Item = Mutation> + use<> {
     let (exports, led_ms) = (state.exports().clone(), state.led_ms());
-    exports
-        .into_iter()
-        .filter(move |(_, until)| *until < led_ms)
-        .map(|it| Mutation::Export(it.0, None))
+    let horizons = state.cover_horizons().clone();
+    exports.into_iter().filter(move |(_, until)| *until < led_ms).flat_map(move |(var, _)| {
+        let horizon = horizons.contains_key(&var).then_some(Mutation::CoverHorizon(var, None));
+        horizon.into_iter().chain([Mutation::Export(var, None)])
+    })
 }
 
 #[test]

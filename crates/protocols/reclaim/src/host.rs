@@ -24,7 +24,8 @@ use tessel_wire::{
 };
 
 use super::blocked::TimerSnapshot;
-use super::{Outbox, Site, goodbyes, outcomes, sentences};
+use super::collector::{Collector, Unheard};
+use super::{Outbox, Site, goodbyes, outcomes, results, sentences};
 use crate::rules;
 
 /// A reply takes no more descriptions once it has this many references.
@@ -42,8 +43,6 @@ pub struct Caller {
 
 #[derive(Default)]
 pub struct Server {
-    /// The collection that this host's own collector is running.
-    pub running: Option<CollectionId>,
     /// At most one for each host's collector.
     snapshots: BTreeMap<HostId, Snapshot>,
     /// The same, for the collections that have been validated and so may doom variables.
@@ -67,6 +66,7 @@ struct Snapshot {
     collection: CollectionId,
     heap: Heap,
     exports: OrdMap<VarId, u64>,
+    unheard_results: BTreeMap<VarId, u64>,
     timers: TimerSnapshot,
     /// The horizon of the firm registrations that the collection does not know of, so far.
     horizon: Timestamp,
@@ -74,15 +74,16 @@ struct Snapshot {
 }
 
 impl Server {
+    /// `collector` is the host's own.
     pub fn handle(
         &mut self,
-        host: HostId,
+        collector: &Collector,
         caller: Caller,
         request: Request,
         site: &mut Site,
         out: &mut Outbox,
     ) {
-        let expires = site.now + site.pace().expiry();
+        let (host, expires) = (collector.host, site.now + site.pace().expiry());
         let sponsored = match &request {
             Request::Sponsored(sponsors, hosts, first) => {
                 account_for((*sponsors, *first), host, hosts, out.me, site)
@@ -95,7 +96,8 @@ impl Server {
                 return self.postponed.push((caller, request));
             }
             Request::Examine(collection, questions) => {
-                let snapshot = self.snapshot(collection, caller.id, leader, step, out);
+                let snapshot =
+                    self.snapshot(collection, caller.id, &collector.unheard, leader, step, out);
                 snapshot.expires = expires;
                 let enrolled =
                     questions.enrolled_from.map(|it| leader.participant().enrolled(it, step));
@@ -138,7 +140,7 @@ impl Server {
                 leader.participant().reprieve(collection, vars, step);
                 Some(Reply::Done)
             }
-            Request::Sentence(collection, ..) if self.running != Some(collection) => None,
+            Request::Sentence(collection, ..) if collector.running() != Some(collection) => None,
             Request::Sentence(collection, hosts, clock) => {
                 for host in hosts {
                     step.speculative.mutation(Mutation::Sentence(collection, host, Some(clock)));
@@ -148,7 +150,7 @@ impl Server {
             Request::Fate(collection, of) => {
                 leader.participant().log_time(step);
                 let fate = sentences::fate(collection, of, step.speculative.state().dooms());
-                Some(Reply::Fate((self.running != Some(collection)).then_some(fate)))
+                Some(Reply::Fate((collector.running() != Some(collection)).then_some(fate)))
             }
             Request::HasDooms(collection) => {
                 leader.participant().log_time(step);
@@ -208,18 +210,18 @@ impl Server {
         }
     }
 
-    pub fn poll(&mut self, host: HostId, site: &mut Site, out: &mut Outbox) {
+    pub fn poll(&mut self, collector: &Collector, site: &mut Site, out: &mut Outbox) {
         for (caller, request) in
             std::mem::take(&mut self.postponed).into_iter().chain(self.adopting.pop_front())
         {
-            self.handle(host, caller, request, site, out);
+            self.handle(collector, caller, request, site, out);
         }
         let now = site.now;
         if self.replies.is_empty() && now < self.next_timer() {
             return;
         }
         let pace = site.pace();
-        let Some((leader, step)) = site.leader(host) else {
+        let Some((leader, step)) = site.leader(collector.host) else {
             self.snapshots.values_mut().for_each(|it| it.expires = now + pace.retry());
             self.validated.values_mut().for_each(|it| it.expires = now + pace.retry());
             return self.refuse_all(out);
@@ -272,6 +274,7 @@ impl Server {
         &mut self,
         collection: CollectionId,
         id: RequestId,
+        unheard: &Unheard,
         leader: &mut Leader,
         step: &Step,
         out: &mut Outbox,
@@ -288,6 +291,7 @@ impl Server {
                 collection,
                 heap,
                 exports,
+                unheard_results: results::of_sessions(unheard, state),
                 timers: TimerSnapshot::new(state.timers().clone(), leader.clocks().readings()),
                 horizon: Timestamp::NEVER,
                 expires: Time::NEVER,
@@ -381,6 +385,8 @@ impl Snapshot {
 
     fn counts(&self, var: VarId) -> Counts {
         let mut counts = self.heap.references().counts(var);
+        let unheard = self.unheard_results.get(&var).map_or(0, |&it| counts.named.min(it));
+        (counts.named, counts.spilled) = (counts.named - unheard, counts.spilled + unheard);
         counts.named += u64::from(var.is_inborn() || self.exports.contains_key(&var));
         self.timers.count(var, &self.heap, &mut counts);
         counts
@@ -413,6 +419,7 @@ fn account_for(
 /// Ends whatever is unsafe if an override has lost the end of the host's log.
 pub fn follow_override(leader: &mut Leader, step: &mut Step) {
     leader.participant().void_horizons(step);
+    leader.participant().void_cover_horizons(step);
     leader.participant().reprieve_all(step);
     leader.participant().raise_override_mark(step);
     leader.lapse_consumers(step);

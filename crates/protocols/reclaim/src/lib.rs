@@ -126,6 +126,7 @@ mod host;
 mod machines;
 mod outcomes;
 mod overrides;
+mod results;
 mod roots;
 pub mod rules;
 mod sentences;
@@ -314,7 +315,7 @@ impl Reclaimer {
                 self.deliver(from, message, site);
             }
             for (&host, Led { server, collector, sentences, .. }) in &mut self.led {
-                server.poll(host, site, &mut self.out);
+                server.poll(collector, site, &mut self.out);
                 if let Some(was_interrupted) = collector.poll(site, &mut self.out) {
                     self.ended = (self.ended.0 + 1, self.ended.1 + u64::from(was_interrupted));
                     sentences.review(host, site);
@@ -459,8 +460,7 @@ impl Reclaimer {
             Body::Request(Party::Host(host), request) if self.led.contains_key(&host) => {
                 let Led { server, collector, .. } =
                     self.led.get_mut(&host).expect("it is led here");
-                server.running = collector.running();
-                server.handle(host, caller, *request, site, &mut self.out);
+                server.handle(collector, caller, *request, site, &mut self.out);
             }
             Body::Request(Party::Gateway(node), request) if node == me => {
                 let reply = match *request {

@@ -42,6 +42,7 @@ impl State {
             inherited,
             unborn,
             dooms,
+            cover_horizons,
             configuration,
             time,
             backlog,
@@ -74,6 +75,8 @@ impl State {
         let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(inherited.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(dooms.into_mutations().map(|it| hash(frame::encode(&it))));
+        let outcomes =
+            outcomes.chain(cover_horizons.into_iter().map(|it| hash(frame::encode(&it))));
         let purged_keys = purged_keys.versions.into_iter();
         let outcomes = outcomes.chain(purged_keys.map(|it| hash(frame::encode(&it))));
         let time = (time != Default::default()).then(|| hash(frame::encode(&time)));

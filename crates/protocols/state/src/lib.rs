@@ -82,6 +82,7 @@ pub struct State {
     horizons: OrdMap<SessionId, Timestamp>,
     goodbyes: OrdSet<SessionId>,
     exports: OrdMap<VarId, u64>,
+    cover_horizons: OrdMap<VarId, Timestamp>,
     pins: OrdMap<(Key, Priority), Timestamp>,
     purged_keys: PurgedKeys,
     inherited: OrdMap<Key, InheritedChange>,
@@ -281,6 +282,11 @@ impl State {
         &self.exports
     }
 
+    /// See [`Mutation::CoverHorizon`].
+    pub fn cover_horizons(&self) -> &OrdMap<VarId, Timestamp> {
+        &self.cover_horizons
+    }
+
     /// See [`Mutation::Unborn`].
     pub fn unborn(&self) -> &Unborn {
         &self.unborn
@@ -395,6 +401,7 @@ impl State {
             self.purged_keys.versions.into_iter().map(|it| Mutation::PurgedKey(it.0, Some(it.1))),
         )
         .chain(self.unborn.into_entries().map(|(var, it)| Mutation::Unborn(var, Some(it))))
+        .chain(self.cover_horizons.into_iter().map(|it| Mutation::CoverHorizon(it.0, Some(it.1))))
         .chain(self.dooms.into_mutations())
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(self.born.map(|born| Mutation::Born(Some(born))))
@@ -521,6 +528,12 @@ impl State {
                 Some(Mutation::Export(var, self.exports.remove(&var)))
             }
             Mutation::Unborn(var, new) => Some(Mutation::Unborn(var, self.unborn.set(var, new))),
+            Mutation::CoverHorizon(cover, Some(new)) => {
+                Some(Mutation::CoverHorizon(cover, self.cover_horizons.insert(cover, new)))
+            }
+            Mutation::CoverHorizon(cover, None) => {
+                Some(Mutation::CoverHorizon(cover, self.cover_horizons.remove(&cover)))
+            }
             Mutation::Doom(id, vars, is) => {
                 Some(Mutation::Doom(id, self.dooms.set_doomed(id, vars, is), !is))
             }

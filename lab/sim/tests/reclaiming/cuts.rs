@@ -198,6 +198,39 @@ fn a_snapshot_keeps_what_it_refers_to_under_another_leader() {
     assert_eq!(rules::LaterLeadersKeepForImages.broken_in(story), (Residence::Gone, true));
 }
 
+/// Two snapshots are open when the leader changes. One variable was made between them, and one after both.
+#[test]
+fn another_leader_keeps_only_what_is_older_than_the_last_snapshot() {
+    let story = || {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        world.snapshot(2, [Read(B), Sleep(2 * PROMISED)]);
+        world.run_for(ms(100));
+        let seen = plant(world, 0, 1, A).unwrap();
+        world.snapshot(2, [Read(B), Sleep(2 * PROMISED)]);
+        world.run_for(ms(100));
+        let unseen = make(world, 1, 1).unwrap();
+        transact(world, 1, [Set(A), Discard(0)]).unwrap();
+        depose_first_leader(world);
+        world.run_for(MINUTE * 3 / 2);
+        [seen, unseen].map(|var| world.residence(var) == Residence::Gone)
+    };
+    assert_eq!(story(), [false, true]);
+    assert_eq!(rules::CutsRaiseTheirHorizon.broken_in(story), [true, true]);
+}
+
+#[test]
+#[should_panic(expected = "no image refers to it")]
+fn known_issue_another_leader_keeps_no_older_garbage_for_a_snapshot() {
+    let world = &mut World::ready(3, 3, 0).unwrap();
+    let unseen = make(world, 1, 1).unwrap();
+    world.snapshot(2, [Read(B), Sleep(2 * PROMISED)]);
+    world.run_for(ms(100));
+    transact(world, 1, [Discard(0)]).unwrap();
+    depose_first_leader(world);
+    world.run_for(PROMISED);
+    assert_eq!(world.residence(unseen), Residence::Gone, "no image refers to it");
+}
+
 #[test]
 fn one_whose_nodes_cannot_reach_that_leader_fails_instead_of_giving_a_dead_handle() {
     let story = || snapshot_under_another_leader(0, Read(A), |it| it.inflict(Fault::Isolate(ONE)));

@@ -230,6 +230,20 @@ fn gone_spares_later_sessions() {
     });
 }
 
+/// Until an upgrade is finalised, `tessel gone` repeats its order for a whole machine while it waits.
+#[test]
+#[should_panic(expected = "a later worker's variable was deleted")]
+fn known_issue_a_repeated_order_for_a_machine_spares_later_sessions() {
+    let world = &mut World::ready(3, 3, 0).unwrap();
+    world.condemn("machine3");
+    world.run_for(ms(100));
+    let held = make(world, 2, 1).unwrap();
+    cut_off(world, THREE);
+    world.condemn("machine3");
+    world.run_for(PROMISED);
+    assert_ne!(world.residence(held), Residence::Gone, "a later worker's variable was deleted");
+}
+
 #[test]
 fn only_an_operator_ends_the_holds_of_a_machine_that_never_returns() {
     holds(3, |world| {

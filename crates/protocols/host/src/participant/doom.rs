@@ -47,7 +47,9 @@ impl Participant {
         if !self.dooms.adoptions.is_open(snapshot) {
             return None;
         }
-        vars.retain(|&var| step.state().heap().residence(var) != Residence::Gone);
+        // For another host's variable, what is doomed is this host's list of its referrers.
+        let heap = step.state().heap();
+        vars.retain(|&var| var.host != self.host || heap.residence(var) != Residence::Gone);
         let is_revived = |var: &mut VarId| {
             self.dooms.adoptions.has(snapshot, *var) && rules::RevivedGarbageStays.kept()
         };

@@ -142,6 +142,7 @@ impl Participant {
         self.barrier.record([var]);
         self.dooms.adoptions.record([var]);
         self.log_export(var, life_ms, step);
+        self.on_renewal(var, step);
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use smallvec::{SmallVec, smallvec};
 use tessel_wire::reclaim::{Missing, Party, Request, Residence};
 use tessel_wire::{HostId, Timestamp};
 
@@ -38,17 +39,26 @@ impl Collection {
 
     /// Has a variable doomed if it is garbage, or reprieved if it no longer is.
     fn accuse(&mut self, index: Index) {
-        let vertex = &mut self.graph[index];
+        let (hosts, vertex) = (self.keepers(index), &mut self.graph[index]);
         let is_garbage = vertex.mark == Mark::Garbage;
-        let peer = self.peers.entry(vertex.var.host).or_default();
-        match (std::mem::replace(&mut vertex.is_doomed, is_garbage), is_garbage) {
-            (_, true) if peer.is_lost && rules::LostDoomsAreRevivals.kept() => self.revive(index),
-            (false, true) => {
-                peer.doom.push_back(vertex.var);
-                peer.has_dooms = true;
+        let is_lost = |host| self.peers.get(host).is_some_and(|peer| peer.is_lost);
+        if vertex.is_doomed != is_garbage {
+            vertex.is_doomed = is_garbage;
+            for host in hosts {
+                let peer = self.peers.entry(host).or_default();
+                peer.has_dooms |= is_garbage;
+                if is_garbage { &mut peer.doom } else { &mut peer.reprieve }.push_back(vertex.var);
             }
-            (true, false) => peer.reprieve.push_back(vertex.var),
-            _ => {}
+        } else if is_garbage && hosts.iter().any(is_lost) && rules::LostDoomsAreRevivals.kept() {
+            self.revive(index);
+        }
+    }
+
+    /// The hosts that have something of a variable to delete: its own, and any that may have a list for it.
+    fn keepers(&self, index: Index) -> SmallVec<[HostId; 4]> {
+        match self.graph[index].was_passed_on {
+            true => self.graph.hosts(index).into(),
+            false => smallvec![self.graph[index].var.host],
         }
     }
 
@@ -216,9 +226,11 @@ impl Collection {
                 let targets = vertex.edges.iter().map(|&to| &self.graph[to]);
                 let garbage = targets.filter(|it| it.is_candidate() && it.mark == Mark::Garbage);
                 peer.forget.extend(garbage.map(|it| it.var));
-                peer.free.push_back(vertex.var);
-                for &host in self.graph.hosts(index).iter().filter(|_| vertex.was_passed_on) {
-                    self.peers.entry(host).or_default().forget.push_back(vertex.var);
+                for host in self.keepers(index) {
+                    let peer = self.peers.entry(host).or_default();
+                    // Before format 0.4 nothing is doomed, so a fault can leave a list behind.
+                    let is_freed = vertex.is_doomed || host == vertex.var.host;
+                    if is_freed { &mut peer.free } else { &mut peer.forget }.push_back(vertex.var);
                 }
             }
             (Residence::Live, Mark::PossiblyLive) => peer.spill.push_back(vertex.var),

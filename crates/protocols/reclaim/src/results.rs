@@ -1,0 +1,25 @@
+//! The references in the results of deferred operations. A commit's record keeps those variables until its worker
+//! releases it. They count as names, unless that worker is unheard: what only it can reach belongs on disk.
+
+use std::collections::BTreeMap;
+
+use tessel_state::State;
+use tessel_wire::VarId;
+use tessel_wire::log::Outcome;
+
+use super::collector::Unheard;
+
+/// How many references to each variable the results of these sessions have.
+pub fn of_sessions(sessions: &Unheard, state: &State) -> BTreeMap<VarId, u64> {
+    let mut counts = BTreeMap::new();
+    for (id, outcome) in state.outcomes().take_while(|_| !sessions.is_empty()) {
+        if let Outcome::Returned(returns) = outcome
+            && sessions.contains_key(&id.session)
+        {
+            for &var in returns.results.iter().flat_map(|it| it.value.refs()) {
+                *counts.entry(var).or_default() += 1;
+            }
+        }
+    }
+    counts
+}
