@@ -23,5 +23,8 @@ older disks, which have the reference again. Today its variable is then still th
 Unlisting would delete it, and so trade garbage that waits for the host against a variable that is in use. Nor can it be complete,
 since the other hosts cannot learn of a reference that was removed just before the host went away.
 
+Only that last point shows that no fix is possible, and only for a reference that has just been removed. The point about old disks is a trade, since
+those also bring back references to variables that were deleted before the outage.
+
 **The tests.** `known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to` in
 `lab/sim/tests/reclaiming/leaks.rs`, and after it `an_absent_host_that_is_forced_back_finds_what_it_once_referred_to`.
