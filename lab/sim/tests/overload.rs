@@ -31,6 +31,8 @@ struct Warehouse {
     world: World,
     /// An array of counters on each host.
     bins: Vec<VarId>,
+    /// Whether four bins get a third of all the use.
+    is_skewed: bool,
     random: fastrand::Rng,
 }
 
@@ -46,10 +48,13 @@ impl Warehouse {
         let create = |host| Create(HostId(host), shape.clone());
         let bins = world.create(0, Vec::from_iter((1..=NODES as u32).map(create)))?;
         world.set_costs(costs);
-        Ok(Self { world, bins, random: fastrand::Rng::with_seed(0) })
+        Ok(Self { world, bins, is_skewed: false, random: fastrand::Rng::with_seed(0) })
     }
 
     fn bin_on(&mut self, host: usize) -> Key {
+        if self.is_skewed && self.random.u32(..3) == 0 {
+            return self.bins[self.random.usize(..4).min(self.random.usize(..4))].at(1);
+        }
         self.bins[host % NODES].at(self.random.u64(..BINS))
     }
 
@@ -235,6 +240,34 @@ fn the_rate_comes_back_after_a_kill_under_overload() -> Verdict {
         assert_keeps_up(&warehouse.offer(2 * capacity, 8)[2..], capacity);
     }
     Ok(())
+}
+
+/// The commits in each of five seconds, which begin five seconds after the hottest bin's node has come back.
+/// Also returns the rate from before it was killed.
+fn rates_around_a_kill_at_a_hot_bin(seed: u64) -> (Vec<usize>, usize) {
+    const RATE: usize = 2600;
+    let mut warehouse = Warehouse { is_skewed: true, ..Warehouse::new(SLOW_CORES).unwrap() };
+    warehouse.random.seed(seed);
+    let before = warehouse.offer(RATE, 3)[2];
+    warehouse.world.inflict(Fault::Kill(NodeId(1)));
+    warehouse.offer(RATE, 3);
+    warehouse.world.inflict(Fault::Restart(NodeId(1), Comeback::Intact));
+    (warehouse.offer(RATE, 10).split_off(5), before)
+}
+
+#[test]
+fn so_does_it_if_the_node_had_a_hot_bin() {
+    for seed in [0, 3] {
+        let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
+        assert_keeps_up(&after, before);
+    }
+}
+
+#[test]
+fn it_stays_low_at_a_hot_bin_unless_gateways_share_the_least_window() {
+    let story = || rates_around_a_kill_at_a_hot_bin(0);
+    let (after, before) = rules::GatewaysShareTheLeastWindow.broken_in(story);
+    assert!(after.iter().any(|&commits| commits < before * 8 / 10), "{before}, and then {after:?}");
 }
 
 #[test]

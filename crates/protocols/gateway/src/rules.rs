@@ -30,6 +30,8 @@ tessel_base::rules! {
     VainCommitsDoNotWait,
     /// A worker is told of a park that is due and has been put off, so that it can wake the call by itself.
     WorkersHearOfDueParks,
+    /// The more gateways there are, the smaller each one's window at an overloaded node may become.
+    GatewaysShareTheLeastWindow,
     /// A commit is remembered until its worker has released it.
     RememberForWorker,
     /// A commit is remembered until every participant has durably decided it.

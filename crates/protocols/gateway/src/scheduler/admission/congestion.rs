@@ -14,8 +14,8 @@ use tessel_base::Time;
 use tessel_wire::NodeId;
 
 use super::window::{Policy, Window};
-use crate::timing;
 use crate::transport::Transport;
+use crate::{rules, timing};
 
 pub const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, initial: 32.0 };
 /// The gateways of a small cluster have at least this budget in total. That many requests are too
@@ -23,6 +23,10 @@ pub const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, in
 /// reason.
 const MIN_FOR_A_CLUSTER: f64 = 128.0;
 const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8.0, initial: 32.0 };
+/// All the gateways' smallest windows at one node come to about this. Were it more, a large cluster could not
+/// relieve a node that has a hot key. Each gateway's share is kept within `LEAST_SHARE`.
+const LEAST_AT_A_NODE: f64 = 48.0;
+const LEAST_SHARE: RangeInclusive<f64> = 2.0..=NODE_WINDOW.least;
 /// A node is **crowded** once this many reruns from the whole cluster wait there. A gateway sees
 /// only its own reruns, so it divides this number by the number of gateways, and keeps the result
 /// within `CROWDED_SHARE`. For its own node, a gateway uses the top of that range.
@@ -105,5 +109,10 @@ impl Congestion {
         let share = (CROWDED_RERUNS / gateways).clamp(*CROWDED_SHARE.start(), *CROWDED_SHARE.end());
         let others = self.nodes.iter_mut().filter(|&(&node, _)| node != transport.node);
         others.for_each(|(_, other)| other.max_reruns = share);
+        if rules::GatewaysShareTheLeastWindow.kept() {
+            let least =
+                (LEAST_AT_A_NODE / gateways as f64).clamp(*LEAST_SHARE.start(), *LEAST_SHARE.end());
+            self.nodes.values_mut().for_each(|node| node.window.set_least(least));
+        }
     }
 }
