@@ -56,6 +56,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [full nodes](full-nodes.md) | refusing growth before a disk or memory fills, and how much to keep back | current |
 | [wire](wire.md) | the encoding, the links between nodes, the event loop, and founding | partly: timed repeats were replaced by [overload](overload.md) |
 | [pieces](pieces.md) | large messages on slow links, logs that stop, and a log that one replica pinned | current |
+| [preloading](preloading.md) | sending a large commit's values ahead of its log entry | current |
 | [worker](worker.md) | one retry loop for the library, Python and the simulator | current |
 | [guesses](guesses.md) | answering a body's first reads from memory, and what a wrong guess may not do | current |
 | [idioms](idioms.md) | the rates of sixteen ordinary idioms, and why five are slow | current |

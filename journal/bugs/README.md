@@ -352,6 +352,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 - [A deferred take across hosts stayed undecided for good](repeated-await-dropped-a-commit.md).
 - [Deferred moves to another host's queue stalled each other](deciders-awaited-locks.md).
+- [After a kill under overload, the rate stayed at half](rate-stays-low-at-a-hot-bin.md). **Open** in part.
 - [After one outage, a worker never used that host's copy again](copies-forgotten-for-good.md).
 - [Waiting requests woke each other for ever](retries-in-a-cycle.md), and hung their leader.
 - [The releases that a worker repeated flooded the hosts](repeated-releases-flood-the-hosts.md).
@@ -412,8 +413,9 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Four pieces of code disagreed with what they use](four-wrong-assumptions.md).
 - [`/ready` passed before a replica had caught up](ready-before-caught-up.md).
 - [Some wakeups still waited for a large entry](wakeups-behind-a-large-entry.md). **Open** after a failover.
-- [A wakeup waits behind a large answer on its worker's connection](wakeup-behind-a-large-answer.md). **Open.**
-- [Some wakes were late under overload](late-wakes-under-overload.md). **Open.**
+- [A wakeup waits behind a large answer on its worker's connection](wakeup-behind-a-large-answer.md). **Open** behind a large request.
+- [Some wakes were late under overload](late-wakes-under-overload.md).
+- [Deferred takes woke up to 4 s late](deferred-takes-wake-late.md). **Open** on starved cores.
 - [`expire`, and a key that came and went, woke calls for nothing](expiry-woke-its-readers.md). **Open** in part.
 - [A delay did not count an outage in which a disk was lost](lost-disk-stopped-a-delay.md). **Open** if only one is left.
 - [Four timers fired 2 or 3 ms early](timers-a-little-early.md). Patched for a clock that is up to a second ahead, and then fixed by [elapsed time](../elapsed-time.md).
@@ -732,7 +734,7 @@ What was seen on 80 machines or on 1,000 nodes cannot be tried on one machine, a
 | In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. That does not fit here: the check's workers share its process group, so the signal would have ended the running ones and the check too. The same seed then passed, and again at `d87681b3`, with 50 s of faults, and at `7c23c766`. The signal need not have come as they were resumed: a stopped worker that was sent SIGTERM lived until it was resumed, and then ended without a word. Only those ten have `sleep` on their command lines, so another user's `pkill -f sleep` would fit, but that cannot be shown now. The check now gives the exit code. |
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](../exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. At `d87681b3` it was watched on 12 busy cores, at 12,000 and 20,000 a second, which was 1.2 and 1.8 times what they carried. Commits never stopped, no call took over 11 attempts, and the backlogs drained in 4 and 18 s. A run at five times their capacity was cut off before it could drain. At `7c23c766`, on two cores that carried about 8,900 a second, every call of three runs ended, and none took over 10 attempts in a row. The backlog drained in 1 and 7 s at 15,000 a second, and in 47 s at 45,000. The full rate needs a whole machine, and was not tried again. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](../parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](../cold-start.md) and [a storm of recoveries](../scale.md#a-storm-of-recoveries). |
-| On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. [One cause](late-wakes-under-overload.md) of such wakes is now known, and is a known issue. |
+| On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. [One cause](late-wakes-under-overload.md) of such wakes is now known, and fixed. |
 | `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](../fault-runs.md#lines-for-locks-under-overload), and collectors [no longer give way for long](../reclaiming.md#under-overload). One run after that still failed P5, and a second cause was then removed. Three runs since have passed, which is too few to close this. [A third cause](late-eviction-under-overload.md) was torture's own limit. The standstills had two more causes, [in admission](light-worker-behind-a-flood.md) and [in the budget's queue](light-worker-behind-the-budgets-queue.md). Seeds 1 to 3 passed once those were fixed, but standstills remain [on starved cores](standstills-on-starved-cores.md). |
 | 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](../overload.md) are removed, and [1,000 nodes kept up with 100,000 a second](../tail.md#1000-nodes-on-250-machines) for 71 s. **Open** until they have been overloaded, and a run has reached its checks. |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. At `7ec88c0` they took up to 1.75 s. |

@@ -14,7 +14,12 @@ Python treats a body's own `sys.exit` as it does any other exception.
 **Cost.** A true error of such an attempt takes one more attempt, so `Unreachable` can come twice as late. A Rust program
 with `panic = "abort"` uses no cached copied values.
 
-**What remains.** A call whose limit passes before its first attempt has ended is not rerun. It fails with `Timeout`, even if that
-attempt was waiting for a host only because of a `deduct`.
+**Short limits.** A call whose limit passes before its first attempt has ended is not rerun. So it failed with `Timeout` if its commit waited for
+a lost host only because of a `deduct`. The gateway now asks the other hosts about such a commit's bounds, and refuses it if one is false
+(`gateway/src/bounds.rs`). That costs up to 1,000 reads a second in an outage. A first try did this in the coordinator, which
+such a commit never reaches, since it waits for admission.
+
+**What remains.** A read or an enrolment that follows the `deduct` still waits, since the gateway has not seen the bounds. The worker would need a timer for
+each presuming attempt, which was not tried. Both cases are stories in `lab/sim/tests/stories/outages.rs`.
 
 **Tests.** `crates/tessel/tests/library/unchecked.rs`.

@@ -12,11 +12,14 @@ park. A node that is starved of its core does that. Those runs were not traced, 
 Overload alone did not do it. In the simulator, 8 nodes at 3 to 15 times their capacity woke every park within 880 ms,
 through a kill and a restart, with flushes of 100 ms, or with half their CPU in slices of 100 ms.
 
-**Open.** One fix was tried: `MAX_WAKE_DELAY` of 160 ms, with `CONSUMER_WATCH_DELAY` of 50 ms. The expected failure then
+**A first try** was `MAX_WAKE_DELAY` of 160 ms, with `CONSUMER_WATCH_DELAY` of 50 ms. The expected failure then
 passed. But 2,400 simulated consumers reran 2.6 times as often, and `a_write_that_suits_none_wakes_one_a_node_at_first_and_each_once`
 failed, since a crowd was no longer spread out. It was not kept, because more reruns may overload a large cluster, and that
 could not be measured. To leave a silent node after 300 ms instead would have workers flee every busy one.
 
-**The tests.** `known_issue_a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off` is expected to fail, with a
-wakeup of about 1.1 s. `a_wakeup_is_in_time_though_its_node_stalls_briefly_or_early` passes. Both are in
-`lab/sim/tests/overload.rs`.
+**The fix.** A gateway tells the worker of a park that is still put off 120 ms after its change (`WorkersHearOfDueParks`). If no wakeup
+has come 800 ms after the change, the worker reruns the call by itself. A node that stalls before it has told is left in time.
+
+**The cost.** Such a park costs one more message. A consumer's watch is set after 120 ms, and not 250. A worker of 0.3 is not told.
+
+**The tests.** `a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off` fails without that rule. It is in `lab/sim/tests/overload.rs`.

@@ -4,11 +4,14 @@
 commit changes what the parked call read, and it reruns almost 6 s later (P4). At 50 Mbit/s, an answer of 7 MB would
 be enough to make it late.
 
-**The cause.** A node writes a worker's responses to one stream, whole and in order. Between nodes, large messages
-travel in [pieces](../pieces.md) that small ones overtake, but a worker's connection has nothing like that.
+**The cause.** A node wrote a worker's responses to one stream, whole and in order. Between nodes, large messages
+travel in [pieces](../pieces.md) that small ones overtake, but a worker's connection had nothing like that.
 
-**Open.** No fix was tried. Large responses would have to go in pieces too, with only a few in the socket's buffer at
-once. That changes the protocol between workers and nodes.
+**The fix.** Over TCP, a worker of 0.4 asks for large answers in pieces, and acknowledges them (`base/src/pieces/responses.rs`).
+The window is that of the links between nodes. A wakeup whose prefetched answers are large goes without them.
 
-**The test.** `known_issue_a_wakeup_overtakes_a_large_answer_on_a_slow_link`, in `crates/tessel/tests/library/faults.rs`,
-is expected to fail.
+**The cost.** An answer of over 32 KiB is copied twice more, and its first 128 KiB wait for an acknowledgement. That was not measured.
+
+**Open.** Requests still go whole, so a call that parks just after a large commit has left waits for that commit to cross.
+
+**The tests.** `a_wakeup_overtakes_a_large_answer_on_a_slow_link`, in `crates/tessel/tests/library/faults.rs`, and the one in that module.

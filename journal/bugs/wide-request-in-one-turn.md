@@ -28,6 +28,9 @@ of 20 s, in release builds on eight cores of a busy machine. The parts were not 
 turn in those runs took 267 ms and moved a lead. A leader would have to validate in slices, holding intents on what it
 has checked so far. That changes the commit kernel, and was not tried.
 
+A later run of the nine programs, with a release build, had no late wake in 1,518 and lost no lead. Its profile was flat: no function had over 7% of the
+nodes' time. A wakeup that is put off [no longer waits for a stalled gateway](late-wakes-under-overload.md).
+
 Two rules that would instead excuse a busy leader were rejected. A leader could warn its followers before a long
 turn, but a pause just then would slow its failover. A second thread could vouch for a loop that is using CPU,
 but it would need connections of its own, and wakeups would be as late as before.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join_all, try_join_all};
 use tessel::{DoubtId, Error, Failure, HostId, NodeId, Outcome, Reason, TVar, Tessel, Tx};
 use tokio::join;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -96,6 +97,44 @@ async fn a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
     let took = rerun.unwrap().saturating_duration_since(committed);
     let limit = Duration::from_secs(1).max(committed.elapsed() / 5);
     assert!(took < limit, "the wakeup waited behind the large answer, for {took:?}");
+}
+
+/// The call has read the flag, and parks just after a large commit has left.
+#[tokio::test]
+#[should_panic(expected = "the park waited behind the large commit")]
+async fn known_issue_a_park_overtakes_a_large_commit_on_a_slow_link() {
+    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
+    let node =
+        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
+    let cable = Cable::to(port[0].address()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (flag, bag) = (behind.var(false).await.unwrap(), behind.bag::<String>().await.unwrap());
+    let (has_read, has_sent) = (Notify::new(), Notify::new());
+    let wait = behind.atomically(async |tx| {
+        let began = Instant::now();
+        if tx.reason() == tessel::Reason::First && !flag.read(tx).await? {
+            has_read.notify_one();
+            has_sent.notified().await;
+            return tx.retry();
+        }
+        Ok(began)
+    });
+    let send = async {
+        has_read.notified().await;
+        cable.allow(Flow::Slow);
+        let fill = behind
+            .atomically(async |tx| (0..4).try_for_each(|_| bag.put(tx, "x".repeat(1_000_000))));
+        let raise = async {
+            sleep(2 * A_WHILE).await;
+            has_sent.notify_one();
+            set(&node, &flag, true).await;
+            Instant::now()
+        };
+        join!(fill, raise).1
+    };
+    let (rerun, committed) = in_time(async { join!(wait, send) }).await;
+    let took = rerun.unwrap().saturating_duration_since(committed);
+    assert!(took.as_secs() < 1, "the park waited behind the large commit, for {took:?}");
 }
 
 /// There is no other node for the worker to move to.

@@ -1,0 +1,38 @@
+# Deferred takes woke up to 4 s late
+
+**Found by** `tessel torture --nodes 3`, with seeds 95102, 5151 and 5152.
+
+**How it showed.** A take neither ended nor reran for seconds after one of its sources had changed (P4). In three
+new runs of those seeds, all 28 late wakeups that were printed fell within the fault of slow links.
+
+| cause | fix | rule |
+| --- | --- | --- |
+| The take was not asleep. Its commit waited behind a large entry, at any of its hosts. | Large values are [preloaded](../preloading.md). | `LargeValuesArePreloaded` |
+| After losing its item, one attempt could send seven more commits, and then wait for locks in place. It could also park, and so sleep through the change. | Such an attempt sends nothing new after 250 ms, and the body reruns before the take runs in place. | `LosersRerun` |
+| A take over two hosts did not notice an item that came and went at the first. | Its host asks for the guard's version after each arrival and each change. | `GuardsWake` |
+
+The simulator had excused the last two. It stopped its clock when a worker took the operations over, and
+it counted parking as waking. It now does neither.
+
+**Cost.** Contended takes rerun their bodies more often. A host sends each guard up to one more look in a millisecond.
+Neither was measured. The first and last fixes wait for the upgrade to be finalised.
+
+**What is left.** A take over two hosts that stores its result on a third needs about ten messages in a row. On a full link each
+waits up to 50 ms, so starved cores can still take it past the second. No host looks at a source while a take is on its
+way there, or its refusal on the way back. An item that comes and goes in just that time wakes nothing.
+
+**Tests.** `lab/sim/tests/stories/preloading.rs`, and the three stories of the last two rules in `lab/sim/tests/deferred.rs`.
+
+## Every run
+
+The first row is a release build, and the others are debug builds. The load average on 32 cores was between 20 and 140.
+
+| code | seed, and its slowest wakeup in ms |
+| --- | --- |
+| before | 95102: 1,941, **failed**. 5151: 3,888, **failed**. 5152: 3,797, **failed** |
+| preloading | 5151: 848. 95102: 1,185, **failed** |
+| and the first forms of the other two | 95102: 1,277, **failed**. 5152: 689. 73101: 1,586, **failed**, once for [a stalled node](late-wakes-under-overload.md) |
+| all, and the fix for that | 95102: 664. 5151: 1,011, of which the worker lacked a core for some. 5152: 921. 73102: 892. 73101: 668, 73103: 1,294 (likewise) and 73105: 673 **failed P6**. 73104: 1,380, **failed P4** once on slow links, and P6 |
+
+Every miss of P6 in the last row was at the dock. Three were traced. One line moved slowly beside large commits. In the other two, a body had worked with its locks for about a second,
+and younger calls then passed it. That fits [the hold limit](../checking-deferred-operations.md#what-they-found).
