@@ -287,7 +287,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The feed gave jobs other ids](feed-gives-jobs-other-ids.md).
 - [Each step of a lease logged its job again, and a dead job was kept twice](extensions-log-their-jobs.md). **Open** for failures in the feed's backlog.
 - [A failover reversed two jobs of a strict group](failover-reorders-a-group.md). **Open** for jobs that have no group, until finalising.
-- [A leap of another host's clock reordered two jobs](leap-reorders-jobs.md). **Open** for two failovers in a row.
+- [A leap of another host's clock reordered two jobs](leap-reorders-jobs.md). **Open** for two faults in a row.
 - [A restore could reverse two jobs](restore-reverses-jobs.md).
 - [A job got a new id when it left its timer](job-leaves-its-timer.md).
 - [Some runs of claims take quadratic time](claims-ask-a-question-each.md). **Open** in part.

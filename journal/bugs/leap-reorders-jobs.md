@@ -16,7 +16,7 @@ reached the timestamp (`gateway/src/coordinator/commit_wait.rs`). To ask a laggi
 **What it cost.** Usually nothing, since a vote's flush outlasts the difference between two clocks. Otherwise the caller waits for that difference, or for the host to
 acknowledge the decision, and at most a second. A gateway cannot tell a work queue's `put` from a bag's, so both wait.
 
-**Still open.** Two leaps in a row can outlast that second, and the queue's own next leader may start behind the clock that the gateway has counted on. Both also need the
+**Still open.** Two leaps in a row can outlast that second, and the queue's own next leader may start behind the clock that the gateway has counted on. A gateway that takes the commit over does not wait for a host that it has never heard. All these also need the
 decision to be held up. To wait for its durable record would add a flush to every such commit. Groups are not affected.
 
 **The test** is `jobs_keep_their_order_though_another_hosts_clock_leaps`.

@@ -72,7 +72,7 @@ pub struct History {
     /// The nodes that have ever been short of disk or memory.
     pub filled: BTreeSet<NodeId>,
     /// When a node last ran in a format that cannot log votes.
-    pub(crate) unlogged_votes_until: Time,
+    pub unlogged_votes_until: Time,
     /// Whether collections are spread anew.
     pub has_spreads: bool,
     /// What stands behind each copied variable.

@@ -354,8 +354,8 @@ impl Transport {
 impl Transport {
     /// When the clock of `host` will have reached `timestamp`, as far as its answers show.
     pub fn clock_reaches(&self, host: HostId, timestamp: Timestamp, now: Time) -> Time {
-        let clock = self.routes.get(&host).map_or(Timestamp::NEVER, |route| route.clock.read(now));
-        now + std::time::Duration::from_micros(timestamp.0.saturating_sub(clock.0))
+        let Some(clock) = self.routes.get(&host).and_then(|route| route.clock) else { return now };
+        now + std::time::Duration::from_micros(timestamp.0.saturating_sub(clock.read(now).0))
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -370,8 +370,8 @@ impl Transport {
         let (old_leader, old_term) = (route.leader, route.term);
         let is_denial = matches!(reply, Reply::NotLeader | Reply::Unknown);
         let is_current = !is_denial && route.believes(term, now);
-        if is_current {
-            route.clock = Clock::showing(clock, now);
+        if is_current && clock != Timestamp::NEVER {
+            route.clock = Some(Clock::showing(clock, now));
         }
         // An unprompted message does not show that the leader gets this gateway's requests.
         let is_prompted = !matches!(

@@ -22,8 +22,8 @@ use crate::timing;
 pub struct Route {
     pub leader: Option<NodeId>,
     pub term: Term,
-    /// The host's clock, as its last answer showed it.
-    pub clock: Clock,
+    /// The host's clock, as its last answer showed it, if any has.
+    pub clock: Option<Clock>,
     /// How many unanswered requests a caller is waiting for, and how many only need an
     /// acknowledgement.
     awaited: u32,
