@@ -95,6 +95,7 @@ impl Driver {
         let started = self.started;
         let time = |now: Instant| Time(0) + (now - started);
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
+        self.core.note_headroom(&self.capacity.latest());
         loop {
             let now = Instant::now();
             if let Some(stall) = stalls.check(now, wake_at) {

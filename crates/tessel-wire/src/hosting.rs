@@ -29,6 +29,9 @@ pub struct Hosting {
     pub pinned: BTreeSet<HostId>,
     /// The members that have too little memory left to be given a replica, except by a repair.
     pub full: BTreeSet<NodeId>,
+    /// The hosts that would move, each with the members that have no room for it. Since format 0.4.
+    #[serde(skip)]
+    pub no_room: BTreeSet<(HostId, NodeId)>,
 }
 
 /// The numbers that have been given out. None is ever given out again.
@@ -76,6 +79,11 @@ impl ClusterMap {
         heir.copied().or_else(|| self.owner(host))
     }
 
+    /// Whether `node` may be given a replica of `host`, as far as its disk and memory go.
+    pub fn has_room(&self, host: HostId, node: NodeId) -> bool {
+        !self.hosting.no_room.contains(&(host, node))
+    }
+
     /// Where the replicas of `host` last stopped moving, or where they are being founded.
     pub fn settled(&self, host: HostId) -> Option<&[NodeId]> {
         self.hosts.get(&host).or_else(|| self.hosting.unborn.get(&host)).map(Vec::as_slice)
@@ -84,6 +92,7 @@ impl ClusterMap {
 
 /// Encodes a [`Hosting`] as format 0.2 does its `heirs`, since clients of 0.2 must still read the map.
 /// The other fields follow as further entries, four bytes in each, under numbers that no host has.
+/// `no_room` comes last, unless it is empty, where a client of 0.3 ignores it.
 pub(crate) mod as_heirs {
     use serde::de::Error;
     use serde::{Deserializer, Serializer};
@@ -94,6 +103,9 @@ pub(crate) mod as_heirs {
 
     pub fn serialize<S: Serializer>(hosting: &Hosting, to: S) -> Result<S::Ok, S::Error> {
         let (mut entries, mut bytes) = (hosting.heirs.clone(), crate::frame::encode(hosting));
+        if !hosting.no_room.is_empty() {
+            crate::frame::encode_into(&hosting.no_room, &mut bytes);
+        }
         let is_used = bytes != crate::frame::encode(&Hosting::default());
         bytes.resize(if is_used { bytes.len().next_multiple_of(4) } else { 0 }, 0);
         let words = bytes.as_chunks().0.iter().map(|&word| NodeId(u32::from_le_bytes(word)));
@@ -104,11 +116,16 @@ pub(crate) mod as_heirs {
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Hosting, D::Error> {
         let mut heirs = BTreeMap::<HostId, NodeId>::deserialize(from)?;
         let words = heirs.split_off(&FIRST_WORD).into_values();
-        let rest = match &Vec::from_iter(words.flat_map(|word| word.0.to_le_bytes()))[..] {
-            [] => Hosting::default(),
+        let bytes = Vec::from_iter(words.flat_map(|word| word.0.to_le_bytes()));
+        let (rest, tail): (Hosting, &[u8]) = match &bytes[..] {
+            [] => Default::default(),
+            bytes => postcard::take_from_bytes(bytes).map_err(D::Error::custom)?,
+        };
+        let no_room = match tail {
+            [] => BTreeSet::new(),
             bytes => postcard::from_bytes(bytes).map_err(D::Error::custom)?,
         };
-        Ok(Hosting { heirs, ..rest })
+        Ok(Hosting { heirs, no_room, ..rest })
     }
 }
 
@@ -123,6 +140,8 @@ fn a_client_of_0_2_reads_the_heirs_and_keeps_the_rest() {
     let mut field = Field(Hosting { heirs: heirs.clone(), ..Hosting::default() });
     assert_eq!(encode(&field), encode(&heirs));
     field.0.requested.insert(HostId(4), u64::MAX);
+    assert_eq!(decode::<Field>(&encode(&field)).unwrap(), field);
+    field.0.no_room.insert((HostId(4), NodeId(3)));
     let old: BTreeMap<HostId, NodeId> = decode(&encode(&field)).unwrap();
     assert_eq!(old[&HostId(4)], NodeId(2));
     assert_eq!(decode::<Field>(&encode(&old)).unwrap(), field);

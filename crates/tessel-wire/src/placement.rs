@@ -1,7 +1,10 @@
 //! What nodes tell the placement controller, and each other, about failures and load. Since format 0.3.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+use crate::capacity::Headroom;
 use crate::{HostId, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +19,22 @@ pub enum Message {
     NewHost(Wish),
     /// Goes with an answer to a roll call. The sender's replicas of these unborn hosts take part.
     Founded(Vec<HostId>),
+    /// Goes with each answer to a roll call. Since format 0.4.
+    Room(Room),
+}
+
+/// What a node had left when it last measured that, and what its replicas took then.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub headroom: Vec<Headroom>,
+    pub replicas: BTreeMap<HostId, Size>,
+}
+
+/// An estimate of what a replica takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
 }
 
 /// The hosts that a worker asks for.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use tessel_base::Time;
 use tessel_placement::balance::{self, Reports};
+use tessel_placement::room::{Budget, Rooms};
 use tessel_wire::placement::NodeLoad;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
@@ -34,7 +35,7 @@ impl Balancer {
     }
 
     /// Gives its orders in `next`, whose epoch has been raised.
-    pub fn review(&mut self, next: &mut ClusterMap, now: Time) {
+    pub fn review(&mut self, next: &mut ClusterMap, rooms: &Rooms, now: Time) {
         self.next_review = now + timing::ROLL_CALL_INTERVAL;
         self.reports.retain(|&node, _| next.is_active(node));
         self.reported_at.retain(|&node, _| next.is_active(node));
@@ -49,9 +50,11 @@ impl Balancer {
         if sources.is_empty() {
             return;
         }
-        for shift in
-            balance::shifts(next, &self.reports, &sources, |it| !self.resting.contains_key(&it))
-        {
+        let mut shifts =
+            balance::shifts(next, &self.reports, &sources, |it| !self.resting.contains_key(&it));
+        let budget = Budget::of(next, rooms);
+        shifts.retain(|it| next.hosts[&it.host].contains(&it.to) || budget.fits(it.host, it.to));
+        for shift in shifts {
             tracing::info!(?shift, "relieving a node");
             self.resting.insert(shift.host, now + timing::REST_AFTER_MOVE);
             self.overloaded_since.remove(&shift.from);

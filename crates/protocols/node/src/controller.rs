@@ -22,6 +22,7 @@ use tessel_wire::*;
 
 use crate::balancer::Balancer;
 use crate::reports::Reports;
+use crate::rooms::KnownRooms;
 use crate::rules;
 use crate::timing;
 
@@ -66,6 +67,7 @@ pub struct PlacementController {
     last_roll: Option<Time>,
     next_change: Time,
     balancer: Balancer,
+    rooms: KnownRooms,
     /// The requests for new hosts, and the replicas of unborn hosts that take part.
     wishes: BTreeSet<Wish>,
     founded: BTreeSet<(HostId, NodeId)>,
@@ -90,6 +92,7 @@ impl PlacementController {
     pub fn take_report(&mut self, from: NodeId, report: Message, now: Time) {
         match report {
             Message::Load(load) => self.balancer.hear(from, load, now),
+            Message::Room(room) => _ = self.rooms.measured.insert(from, room),
             Message::Founded(hosts) => self.founded.extend(hosts.iter().map(|&host| (host, from))),
             Message::NewHost(wish) if self.wishes.len() < NEW_HOSTS_AT_ONCE => {
                 self.wishes.insert(wish);
@@ -116,7 +119,7 @@ impl PlacementController {
     }
 
     /// Returns the nodes to call now. Between roll calls, these are only the nodes that may have
-    /// finished a move, or saved the map that lets a leaving node go.
+    /// finished a move, or saved the map that lets a leaving node go, and those whose room is unknown.
     pub fn call_roll(
         &mut self,
         map: &ClusterMap,
@@ -133,7 +136,8 @@ impl PlacementController {
             let has_spent = !map.spent().is_empty();
             let savers = map.holders(HostId::DIRECTORY).filter(|_| has_spent);
             let founders = map.hosting.unborn.values().flatten().copied();
-            return map.moves.values().map(|it| it.to[0]).chain(savers).chain(founders).collect();
+            let movers = map.moves.values().map(|it| it.to[0]);
+            return movers.chain(savers).chain(founders).chain(self.rooms.awaited(now)).collect();
         }
         let interval =
             (now - self.last_roll.replace(now).unwrap_or(now)).min(timing::ROLL_CALL_INTERVAL);
@@ -202,14 +206,15 @@ impl PlacementController {
             self.founded.contains(&(host, node))
         });
         placement::hosts::conceive(&mut next, std::mem::take(&mut self.wishes), away);
+        self.rooms.review(&next, now);
         if self.balancer.is_due(now) {
-            self.balancer.review(&mut next, now);
+            self.balancer.review(&mut next, &self.rooms.measured, now);
         }
         // A dropped node stops for good, and a replica that restarts with an older map would wait for it.
         let may_go = if self.is_saved(map) { map.spent() } else { BTreeSet::new() };
-        let is_early = !next.spent().is_subset(&may_go);
+        let is_early = !next.spent().is_subset(&may_go) || self.rooms.awaited(now).next().is_some();
         if !is_early {
-            placement::plan(&mut next);
+            placement::room::plan_within(&mut next, &self.rooms.measured);
         }
         next.generations.retain(|node, _| next.members.contains_key(node));
         let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;

@@ -22,6 +22,7 @@ mod overrides;
 mod repeats;
 mod reports;
 mod retirement;
+mod rooms;
 pub mod rules;
 mod shortages;
 mod snapshots;

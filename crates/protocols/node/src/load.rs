@@ -9,9 +9,10 @@ use std::time::Duration;
 use tessel_base::Time;
 use tessel_hosted::Work;
 use tessel_io::Fullness;
-use tessel_wire::HostId;
+use tessel_state::State;
 use tessel_wire::capacity::{Headroom, Resource};
-use tessel_wire::placement::{HostLoad, NodeLoad};
+use tessel_wire::placement::{HostLoad, Message, NodeLoad, Room, Size};
+use tessel_wire::{Format, HostId};
 
 use super::Node;
 use crate::timing;
@@ -28,6 +29,12 @@ pub struct LoadMeter {
     busy: f32,
     rates: BTreeMap<HostId, (f32, f32)>,
     room_bytes: Option<i64>,
+    room: Option<Room>,
+}
+
+fn size_of_replica(state: &State) -> Size {
+    let memory_bytes = state.heap().weight() as u64 + state.backlog().bytes();
+    Size { memory_bytes, disk_bytes: memory_bytes }
 }
 
 impl Node {
@@ -41,11 +48,21 @@ impl Node {
         now >= self.load_meter.began + timing::LOAD_WINDOW
     }
 
-    /// Notes how much memory the node has left.
+    /// Notes how much disk and memory the node has left.
     pub fn note_headroom(&mut self, headroom: &[Headroom]) {
         let memory = headroom.iter().find(|it| it.resource == Resource::Memory);
         self.load_meter.room_bytes =
             memory.map(|it| it.spare_bytes() as i64 - it.reserve_bytes as i64);
+        let states =
+            self.replicas.iter().map(|(&host, it)| (host, it.replica.speculative().state()));
+        let replicas = states.map(|(host, state)| (host, size_of_replica(state))).collect();
+        self.load_meter.room = Some(Room { headroom: headroom.to_vec(), replicas });
+    }
+
+    /// This node's report of its room, if it has measured that.
+    pub(super) fn room(&self) -> Option<Message> {
+        let is_understood = self.map().formats.in_use >= Format::V0_4;
+        self.load_meter.room.clone().filter(|_| is_understood).map(Message::Room)
     }
 
     /// About how much memory the replicas' variables have given up, and not taken again.

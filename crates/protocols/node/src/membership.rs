@@ -121,7 +121,8 @@ impl Node {
 
     /// What goes with an answer to a roll call.
     fn placement_reports(&self) -> Vec<placement::Message> {
-        self.founded().into_iter().chain([placement::Message::Load(self.load())]).collect()
+        let load = placement::Message::Load(self.load());
+        self.founded().into_iter().chain([load]).chain(self.room()).collect()
     }
 
     pub(super) fn handle_present(

@@ -59,6 +59,8 @@ pub const RERUN_PATIENCE: Duration = part(WAKE_DEADLINE, 1, 2);
 pub const PAGE_DELAY_LIMIT: Duration = part(WAKE_DEADLINE, 1, 4);
 /// Reads of a snapshot fail once the node that has their image has been silent for this long.
 pub const IMAGE_LOST_AFTER: Duration = UNREACHABLE_AFTER;
+/// How long the controller puts off its plan for a node that has not yet said how much room it has.
+pub const ROOM_PATIENCE: Duration = LOST_AFTER;
 /// The time over which a node measures its load.
 pub const LOAD_WINDOW: Duration = ROLL_CALL_INTERVAL;
 /// A node is relieved once it has been overloaded for this long.

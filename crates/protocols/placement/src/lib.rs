@@ -6,6 +6,7 @@ pub mod enrolment;
 pub mod hosts;
 mod loads;
 mod plan;
+pub mod room;
 #[cfg(test)]
 mod tests;
 mod whereabouts;

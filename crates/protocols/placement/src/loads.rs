@@ -87,9 +87,9 @@ impl<'a> Loads<'a> {
         }
     }
 
-    /// The node that shares least with `replicas`, and of those the one with the fewest replicas.
-    pub fn least_crowded(&self, replicas: &[NodeId]) -> Option<NodeId> {
-        let best = self.groups.iter().filter_map(|group| self.best_of(group, replicas)).min();
+    /// Of the nodes with room for `host`, the one that shares least with `replicas`, and then has the fewest replicas.
+    pub fn least_crowded(&self, host: HostId, replicas: &[NodeId]) -> Option<NodeId> {
+        let best = self.groups.iter().filter_map(|group| self.best_of(group, host, replicas)).min();
         best.map(|(_, _, node)| node)
     }
 
@@ -97,6 +97,7 @@ impl<'a> Loads<'a> {
     fn best_of(
         &self,
         group: &Group,
+        host: HostId,
         replicas: &[NodeId],
     ) -> Option<((usize, usize), usize, NodeId)> {
         let members = Vec::from_iter(replicas.iter().map(|node| &self.map.members[node]));
@@ -104,7 +105,8 @@ impl<'a> Loads<'a> {
         let machines = members.iter().map(|it| &*it.machine);
         let floor = (least_used(&group.machines, machines), least_used(&group.zones, zones));
         let mut best = None;
-        for &(load, node) in group.by_replicas.iter().filter(|(_, it)| !replicas.contains(it)) {
+        let can_take = |node: &NodeId| !replicas.contains(node) && self.map.has_room(host, *node);
+        for &(load, node) in group.by_replicas.iter().filter(|(_, it)| can_take(it)) {
             let cost = (crowding(self.map, node, replicas), load, node);
             best = Some(best.map_or(cost, |best| cost.min(best)));
             if cost.0 == floor {

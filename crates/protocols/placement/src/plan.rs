@@ -4,6 +4,7 @@
 //!   node until there is a better place for it.
 //! - A host that is on two machines goes onto one only by an operator's order, and never because the
 //!   other is silent.
+//! - No node is given a replica that it has no [room](super::room) for.
 //! - Only repairs are urgent. Any other move that copies data waits until its source and its
 //!   destination have no copy under way. Followers are evened out only when nothing else is moving.
 //! - A plan takes time in proportion to the number of hosts, since it runs on a node's event loop.
@@ -67,6 +68,7 @@ pub fn can_replace(map: &ClusterMap, host: HostId, node: NodeId) -> bool {
     let is_crowded = holders.iter().any(|&it| crowding(map, it, &holders).0 > 0);
     map.members.iter().any(|(&spare, member)| {
         (member.permanent && map.is_active(spare) && !holders.contains(&spare))
+            && map.has_room(host, spare)
             && (is_crowded || crowding(map, spare, &others).0 == 0)
     })
 }
@@ -161,7 +163,8 @@ impl<'a> Planner<'a> {
         let (map, before, count) = (self.map, self.map.wanted(host), self.map.wanted_count(host));
         // A host with no active home, such as the directory, belongs where it last settled. So a
         // move away from that node is called off if the node is back in service before it ends.
-        let mut firsts = map.home(host).into_iter().chain([map.hosts[&host][0]]);
+        let home = map.home(host).filter(|&home| map.has_room(host, home));
+        let mut firsts = home.into_iter().chain([map.hosts[&host][0]]);
         let mut replicas = Vec::from_iter(firsts.find(|&node| map.is_active(node)));
         let needs_leader = replicas.is_empty() && !map.is_active(before[0]);
         let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
@@ -272,7 +275,7 @@ impl<'a> Planner<'a> {
                 replicas.push(node);
             }
         }
-        for node in self.spares() {
+        for node in self.spares(host) {
             let is_apart = crowding(map, node, replicas).0 == 0 || self.must_share(host);
             if is_apart && !replicas.contains(&node) {
                 replicas.push(node);
@@ -288,20 +291,22 @@ impl<'a> Planner<'a> {
     /// A shared machine is better than waiting for another machine to come back into service.
     fn grow_anyway(&self, host: HostId, replicas: &mut Vec<NodeId>) {
         if self.map.hosts[&host].len() < REPLICAS && self.loads.len() >= REPLICAS {
-            replicas.retain(|&node| is_there(self.map, node));
-            while replicas.len() < REPLICAS
-                && let Some(node) = self.loads.least_crowded(replicas)
-            {
-                replicas.push(node);
+            let mut grown = replicas.clone();
+            grown.retain(|&node| is_there(self.map, node));
+            while grown.len() < REPLICAS {
+                let Some(node) = self.loads.least_crowded(host, &grown) else { return };
+                grown.push(node);
             }
+            *replicas = grown;
         }
     }
 
     /// The drained nodes that could hold a replica which has no other machine to go to.
-    fn spares(&self) -> impl Iterator<Item = NodeId> {
+    fn spares(&self, host: HostId) -> impl Iterator<Item = NodeId> {
         let map = self.map;
         let drained = map.standings.iter().filter(|(_, it)| **it == Standing::Drained);
-        drained.map(|(&node, _)| node).filter(|&it| map.members[&it].permanent && is_there(map, it))
+        let roomy = drained.map(|(&node, _)| node).filter(move |&it| map.has_room(host, it));
+        roomy.filter(|&it| map.members[&it].permanent && is_there(map, it))
     }
 
     /// Whether `home` stays the home, rather than `other`.
@@ -322,7 +327,7 @@ impl<'a> Planner<'a> {
             let others = [&replicas[..at], &replicas[at + 1..]].concat();
             let is_apart =
                 |it: &NodeId| !others.contains(it) && crowding(self.map, *it, &others).0 == 0;
-            let spare = || self.spares().find(is_apart).filter(|_| here.0 > 0 && has_grown);
+            let spare = || self.spares(host).find(is_apart).filter(|_| here.0 > 0 && has_grown);
             if here != (0, 0)
                 && let Some(best) = self.best_beside(host, &others).or_else(spare)
                 && crowding(self.map, best, &others) < here
@@ -377,6 +382,8 @@ impl<'a> Planner<'a> {
     /// The best node on which to add a replica to `replicas`.
     fn best_beside(&self, host: HostId, replicas: &[NodeId]) -> Option<NodeId> {
         let is_apart = |node: &NodeId| crowding(self.map, *node, replicas).0 == 0;
-        self.loads.least_crowded(replicas).filter(|node| is_apart(node) || self.must_share(host))
+        self.loads
+            .least_crowded(host, replicas)
+            .filter(|node| is_apart(node) || self.must_share(host))
     }
 }

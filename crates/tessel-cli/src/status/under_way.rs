@@ -1,5 +1,7 @@
 //! What the cluster is doing about its members, and what it is waiting for.
 
+use std::collections::BTreeSet;
+
 use tessel_launch::Survey;
 use tessel_wire::status::Hindrance;
 use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
@@ -12,7 +14,25 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let map = &survey.map;
     let nodes = map.standings.iter().map(|(&node, &standing)| describe_node(map, node, standing));
     let moves = map.moves.iter().map(|(&host, order)| describe_move(survey, host, order));
-    nodes.chain(moves).chain(upgrade::under_way(survey)).collect()
+    let waits = map.hosts.keys().filter_map(|&host| describe_wait_for_room(map, host));
+    nodes.chain(moves).chain(waits).chain(upgrade::under_way(survey)).collect()
+}
+
+/// Says which nodes have no room for `host`, unless its move would only have evened out the replicas.
+fn describe_wait_for_room(map: &ClusterMap, host: HostId) -> Option<String> {
+    let refusals = map.hosting.no_room.range((host, NodeId(0))..=(host, NodeId(u32::MAX)));
+    let (nodes, wanted) = (Vec::from_iter(refusals.map(|&(_, node)| node)), map.wanted(host));
+    let sound = wanted.iter().filter(|&&node| map.is_active(node));
+    let machines = BTreeSet::from_iter(sound.map(|node| &map.members[node].machine));
+    let waits = machines.len() < map.wanted_count(host)
+        || map.home(host).is_some_and(|home| nodes.contains(&home));
+    (waits && !nodes.is_empty()).then(|| {
+        format!(
+            "Host {host} waits for room, since a replica of it would leave {} short of disk or \
+             memory. Delete data, give a node more, or add one with `tessel node --join`.",
+            listed("node", nodes)
+        )
+    })
 }
 
 pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> String {
@@ -30,7 +50,7 @@ pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> Stri
     let staying = (!staying.is_empty()).then(|| {
         format!(
             " It keeps {} for now: a host can move only while it is served, and to a machine that \
-             has no replica of it. `tessel node --join` adds one.",
+             has no replica of it and has room for one. `tessel node --join` adds one.",
             listed("host", staying)
         )
     });

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tessel_io::disk::DiskEvent;
 use tessel_io::{Fullness, Input};
+use tessel_wire::capacity::Headroom;
 use tessel_wire::{HostId, NodeId};
 
 use super::{Event, World};
@@ -24,6 +25,13 @@ impl World {
         if std::mem::replace(&mut self.machine(node).fullness, fullness) != fullness {
             self.history.borrow_mut().filled.insert(node);
             self.feed(node, Input::Fullness(fullness));
+        }
+    }
+
+    /// Tells a node how much room it has, if it is up.
+    pub fn measure(&mut self, node: NodeId, headroom: Headroom) {
+        if let Some(process) = &mut self.machine(node).process {
+            process.node.note_headroom(&[headroom]);
         }
     }
 

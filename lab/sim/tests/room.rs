@@ -1,0 +1,46 @@
+//! Stories of moves for which some nodes have no room.
+
+use tessel_sim::Step::*;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::{Fault, Order, World, ms};
+use tessel_wire::capacity::{Headroom, Resource};
+use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
+
+const HOST: HostId = HostId(1);
+const A: Key = VarId::root(HOST).at(0);
+const ONE: NodeId = NodeId(1);
+const HOST_BYTES: u64 = 3 << 19;
+
+/// Runs for 30 seconds, during which only the `roomy` node has room for another replica of the host.
+/// Returns the nodes that were given one.
+fn run(world: &mut World, resource: Resource, roomy: Option<u32>) -> Vec<u32> {
+    let mut given = std::collections::BTreeSet::new();
+    for _ in 0..300 {
+        for node in world.nodes() {
+            let spare_bytes = if Some(node.0) == roomy { 4 * HOST_BYTES } else { HOST_BYTES };
+            let (free_bytes, reserve_bytes) = (spare_bytes + (64 << 20), 64 << 20);
+            world.measure(node, Headroom { resource, free_bytes, reserve_bytes });
+        }
+        world.run_for(ms(100));
+        given.extend(world.map().holders(HOST).map(|node| node.0).filter(|&node| node > 3));
+    }
+    Vec::from_iter(given)
+}
+
+/// The host is on nodes 1 to 3. Node 1 also leads the directory, so a new controller has to decide.
+#[test]
+fn a_repair_or_a_drain_waits_until_some_node_has_room() {
+    let faults = [Fault::PowerOff(ONE), Fault::Order(Order::Stand(ONE, Standing::Drained))];
+    for (fault, resource) in faults.into_iter().zip([Resource::Disk, Resource::Memory]) {
+        let world = &mut World::ready(6, 4, 1).unwrap();
+        world.complete(3, [Fill(A, HOST_BYTES as usize)]).unwrap();
+        run(world, resource, None);
+        world.inflict(fault);
+        assert_eq!(run(world, resource, None), [0; 0]);
+        assert_eq!(Vec::from_iter(world.map().replicas_on(ONE)), [HOST], "small hosts move");
+        world.complete(3, [Fill(A, HOST_BYTES as usize)]).unwrap();
+        assert_eq!(run(world, resource, Some(6)), [6]);
+        assert_eq!(world.map().replicas_on(ONE).count(), 0);
+        world.judge(Fences::MayStay).unwrap();
+    }
+}
