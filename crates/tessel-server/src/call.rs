@@ -87,7 +87,17 @@ impl Call {
         Ok(verdict?)
     }
 
-    pub fn send(&mut self, bytes: &[u8], timeout: Duration) -> Result<(), CallError> {
+    /// Sends a part of a restore. A candidate that refuses it says why, and hangs up.
+    pub fn stock(&mut self, bytes: &[u8], timeout: Duration) -> Result<(), CallError> {
+        self.send(bytes, timeout).map_err(|broken| {
+            match self.exchange::<Result<(), Rejection>>(&[], Duration::from_secs(1), frame::take) {
+                Ok(Err(rejection)) => rejection.into(),
+                _ => broken,
+            }
+        })
+    }
+
+    fn send(&mut self, bytes: &[u8], timeout: Duration) -> Result<(), CallError> {
         self.stream.socket().set_write_timeout(Some(timeout))?;
         Ok(self.stream.write_all(bytes)?)
     }

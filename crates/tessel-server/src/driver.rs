@@ -95,7 +95,7 @@ impl Driver {
         let started = self.started;
         let time = |now: Instant| Time(0) + (now - started);
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
-        self.core.note_headroom(&self.capacity.latest());
+        self.core.note_headroom(&self.capacity.latest(), |it| self.store.stored_bytes(it));
         loop {
             let now = Instant::now();
             if let Some(stall) = stalls.check(now, wake_at) {
@@ -106,7 +106,7 @@ impl Driver {
                 }
             }
             if self.core.is_load_due(time(now)) {
-                self.core.note_headroom(&self.capacity.latest());
+                self.core.note_headroom(&self.capacity.latest(), |it| self.store.stored_bytes(it));
                 self.capacity.set_vacated(self.core.vacated_bytes());
             }
             if let Some(took) = self.store.take_flush_time() {

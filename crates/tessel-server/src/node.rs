@@ -173,7 +173,7 @@ fn run(
             permanent: true,
             token: folder.token()?,
         };
-        UnjoinedNode::new(&mut folder, &mut acceptor, candidate).run(&mut reactor)?;
+        UnjoinedNode::new(&mut folder, &mut acceptor, candidate, memory).run(&mut reactor)?;
     }
     Tenure::prepare(&mut folder, &address, &seeds, !witnesses.siblings.is_empty())?;
     // A new member cannot be an old disk. One that is back with an empty folder may have its map from one.

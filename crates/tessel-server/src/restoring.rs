@@ -61,7 +61,7 @@ impl Restoring {
         frame::put(&Founding::Stock(host, mutations), &mut bytes);
         self.map.hosts[&host].iter().try_for_each(|node| {
             let (address, call) = self.calls.get_mut(node).expect("every member is held");
-            call.send(&bytes, TIMEOUT).map_err(|why| FoundError::Unavailable(address.clone(), why))
+            call.stock(&bytes, TIMEOUT).map_err(|why| FoundError::Unavailable(address.clone(), why))
         })
     }
 

@@ -9,6 +9,7 @@
 //! [`enrolment`] says which of its replicas start founded. The others start blank, and are rebuilt.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -22,11 +23,14 @@ use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame, limits};
 
 use crate::NodeError;
 use crate::acceptor::{Acceptor, Caller};
-use crate::connection::{Broken, Connection};
+use crate::capacity::{Memory, MemoryGauge};
+use crate::connection::Connection;
 use crate::mailbox::Mail;
 use crate::reactor::{Owner, Reactor};
 
 const READ_BYTES: usize = 64 << 10;
+/// A restore looks at the memory once in this many reads.
+const READS_PER_LOOK: u32 = 8;
 
 type Stock = BTreeMap<HostId, State>;
 
@@ -39,11 +43,17 @@ pub struct UnjoinedNode<'a> {
     founder: Option<Connection>,
     /// What that founder has sent for the hosts to start with.
     stock: Stock,
+    memory: Memory,
 }
 
 impl<'a> UnjoinedNode<'a> {
-    pub fn new(folder: &'a mut Folder, acceptor: &'a mut Acceptor, candidate: Member) -> Self {
-        Self { folder, acceptor, candidate, founder: None, stock: Stock::new() }
+    pub fn new(
+        folder: &'a mut Folder,
+        acceptor: &'a mut Acceptor,
+        candidate: Member,
+        memory: Memory,
+    ) -> Self {
+        Self { folder, acceptor, candidate, founder: None, stock: Stock::new(), memory }
     }
 
     /// Returns once the folder is a member's.
@@ -97,7 +107,7 @@ impl<'a> UnjoinedNode<'a> {
 
     fn hear_founder(&mut self) -> Result<(), NodeError> {
         let Some(mut founder) = self.founder.take() else { return Ok(()) };
-        let verdict = match receive_charter(&mut founder, &mut self.stock) {
+        let verdict = match receive_charter(&mut founder, &mut self.stock, self.memory) {
             Ok(None) => {
                 self.founder = Some(founder);
                 return Ok(());
@@ -116,9 +126,10 @@ impl<'a> UnjoinedNode<'a> {
                 Ok(self.restore(node, &map)?)
             }
             Ok(Some(_)) => Err(Rejection::Invalid("the charter is not this node's".into())),
-            Err(why) => Err(Rejection::Invalid(why.to_string())),
+            Err(why) => Err(Rejection::Invalid(why)),
         };
         self.stock.clear();
+        (self.memory.give_back)();
         frame::put(&verdict, founder.outbox());
         _ = founder.flush();
         Ok(())
@@ -161,16 +172,24 @@ impl<'a> UnjoinedNode<'a> {
 fn receive_charter(
     founder: &mut Connection,
     stock: &mut Stock,
-) -> Result<Option<Founding>, Broken> {
-    let mut charter = None;
+    memory: Memory,
+) -> Result<Option<Founding>, String> {
+    let (mut charter, mut reads) = (None, 0_u32);
+    let is_used_up = || MemoryGauge::new(Path::new("/"), memory.limit_bytes).is_used_up();
     while charter.is_none() && founder.can_receive() {
-        founder.receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |message| match message {
-            Founding::Charter(_) | Founding::Restore(_) => charter = Some(message),
-            Founding::Stock(host, mutations) => {
-                let state = stock.entry(host).or_insert_with(|| State::founding(host));
-                mutations.into_iter().for_each(|mutation| state.apply(mutation));
-            }
-        })?;
+        if reads.is_multiple_of(READS_PER_LOOK) && !stock.is_empty() && is_used_up() {
+            return Err("the node has too little memory for its share of the backup".into());
+        }
+        reads += 1;
+        founder
+            .receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |message| match message {
+                Founding::Charter(_) | Founding::Restore(_) => charter = Some(message),
+                Founding::Stock(host, mutations) => {
+                    let state = stock.entry(host).or_insert_with(|| State::founding(host));
+                    mutations.into_iter().for_each(|mutation| state.apply(mutation));
+                }
+            })
+            .map_err(|why| why.to_string())?;
     }
     Ok(charter)
 }

@@ -8,6 +8,7 @@
 //! whatever each had been given. The maintainer saves the map, the log drops the entries, and the
 //! maintainer then deletes the snapshot.
 
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -149,6 +150,11 @@ impl Store {
     /// A gauge of the room that is left on the disk.
     pub fn gauge(&self) -> DiskGauge {
         DiskGauge::new(self.dir.path.clone(), self.ledger.clone(), self.limit)
+    }
+
+    /// Bounds on how much of the disk the data of `host` takes.
+    pub fn stored_bytes(&self, host: HostId) -> RangeInclusive<u64> {
+        self.ledger.lock().stored_bytes(host)
     }
 
     /// How long the last append to the log took with its flush. Each measurement is returned only

@@ -4,6 +4,7 @@
 //! for every request, so that time is shared out by the number of messages that each part has handled.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessel_base::Time;
@@ -32,9 +33,9 @@ pub struct LoadMeter {
     room: Option<Room>,
 }
 
-fn size_of_replica(state: &State) -> Size {
+fn size_of_replica(state: &State, stored: RangeInclusive<u64>) -> Size {
     let memory_bytes = state.heap().weight() as u64 + state.backlog().bytes();
-    Size { memory_bytes, disk_bytes: memory_bytes }
+    Size { memory_bytes, disk_bytes: memory_bytes.clamp(*stored.start(), *stored.end()) }
 }
 
 impl Node {
@@ -48,14 +49,19 @@ impl Node {
         now >= self.load_meter.began + timing::LOAD_WINDOW
     }
 
-    /// Notes how much disk and memory the node has left.
-    pub fn note_headroom(&mut self, headroom: &[Headroom]) {
+    /// Notes how much disk and memory the node has left. `stored` bounds the size of a host's next snapshot.
+    pub fn note_headroom(
+        &mut self,
+        headroom: &[Headroom],
+        stored: impl Fn(HostId) -> RangeInclusive<u64>,
+    ) {
         let memory = headroom.iter().find(|it| it.resource == Resource::Memory);
         self.load_meter.room_bytes =
             memory.map(|it| it.spare_bytes() as i64 - it.reserve_bytes as i64);
         let states =
             self.replicas.iter().map(|(&host, it)| (host, it.replica.speculative().state()));
-        let replicas = states.map(|(host, state)| (host, size_of_replica(state))).collect();
+        let replicas =
+            states.map(|(host, state)| (host, size_of_replica(state, stored(host)))).collect();
         self.load_meter.room = Some(Room { headroom: headroom.to_vec(), replicas });
     }
 

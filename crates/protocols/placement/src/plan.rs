@@ -95,7 +95,7 @@ fn can_move(map: &ClusterMap, host: HostId) -> bool {
     map.moves.contains_key(&host) || 2 * running > replicas.len()
 }
 
-fn is_there(map: &ClusterMap, node: NodeId) -> bool {
+pub(crate) fn is_there(map: &ClusterMap, node: NodeId) -> bool {
     !map.absent.contains(&node) && !map.has_dismissed(node)
 }
 

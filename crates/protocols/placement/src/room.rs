@@ -12,10 +12,12 @@ use tessel_wire::capacity::{Headroom, Resource};
 use tessel_wire::placement::{Room, Size};
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
-use super::plan;
+use super::plan::{is_there, plan};
 
 /// Replicas up to this size may take a quarter of a node's reserve, so that a shortage leaves no small host unrepaired.
 const SMALL_BYTES: u64 = 1 << 20;
+/// A repair may take this much of a reserve, so that a node which was full can be replaced by one of its size.
+const REPAIR_SLACK_BYTES: u64 = 16 << 20;
 
 /// What each node last measured.
 pub type Rooms = BTreeMap<NodeId, Room>;
@@ -45,6 +47,8 @@ pub struct Budget<'a> {
     sizes: BTreeMap<HostId, Size>,
     promised: BTreeMap<NodeId, Promised>,
     refused_before: BTreeSet<(HostId, NodeId)>,
+    /// The hosts that have lost a replica.
+    damaged: BTreeSet<HostId>,
 }
 
 /// What a node is to hold, and did not when it measured its room.
@@ -65,7 +69,8 @@ impl Promised {
     fn needs(self, resource: Resource, room: &Room) -> u64 {
         let largest = || room.replicas.values().map(|it| it.disk_bytes).max().unwrap_or(0);
         match resource {
-            Resource::Memory => self.more.memory_bytes + self.more.memory_bytes / 2,
+            // Dormant variables are in memory until the copy is complete.
+            Resource::Memory => self.more.disk_bytes.max(self.more.memory_bytes / 2 * 3),
             Resource::Disk => {
                 self.more.disk_bytes + self.largest_disk_bytes.saturating_sub(largest())
             }
@@ -78,13 +83,16 @@ impl<'a> Budget<'a> {
     pub fn of(map: &ClusterMap, rooms: &'a Rooms) -> Self {
         let size = |&host: &HostId| {
             let sizes = map.holders(host).filter_map(|it| rooms.get(&it)?.replicas.get(&host));
-            Some((host, *sizes.max_by_key(|it| it.disk_bytes)?))
+            Some((host, *sizes.max_by_key(|it| (it.memory_bytes, it.disk_bytes))?))
         };
+        let is_lost = |node: &NodeId| !is_there(map, *node);
+        let damaged = map.hosts.iter().filter(|(_, replicas)| replicas.iter().any(is_lost));
         let mut budget = Self {
             rooms,
             sizes: map.hosts.keys().filter_map(size).collect(),
             promised: BTreeMap::new(),
             refused_before: map.hosting.no_room.clone(),
+            damaged: damaged.map(|(&host, _)| host).collect(),
         };
         for &host in map.hosts.keys() {
             map.wanted(host).iter().for_each(|&node| budget.promise(host, node));
@@ -97,9 +105,14 @@ impl<'a> Budget<'a> {
         let Some(promised) = self.with(host, node) else {
             return !self.refused_before.contains(&(host, node));
         };
-        let (room, is_small) = (&self.rooms[&node], self.sizes[&host].disk_bytes <= SMALL_BYTES);
+        let (room, size) = (&self.rooms[&node], self.sizes[&host]);
+        let slack = match size.memory_bytes.max(size.disk_bytes) {
+            ..=SMALL_BYTES => u64::MAX,
+            _ if self.damaged.contains(&host) => REPAIR_SLACK_BYTES,
+            _ => 0,
+        };
         let suffices = |it: &Headroom| {
-            let kept = if is_small { it.reserve_bytes / 4 * 3 } else { it.reserve_bytes };
+            let kept = it.reserve_bytes - slack.min(it.reserve_bytes / 4);
             kept + promised.needs(it.resource, room) < it.free_bytes
         };
         host == HostId::DIRECTORY || room.headroom.iter().all(suffices)
@@ -224,7 +237,9 @@ mod tests {
                 model.disturb(rng);
                 for node in model.plan() {
                     let room = model.room(node, |host| model.map.wanted(host).contains(&node));
-                    assert!(!room.headroom[0].is_short(), "seed {seed}: node {node}");
+                    let slack = if model.map.absent.is_empty() { 0 } else { REPAIR_SLACK_BYTES };
+                    let Headroom { free_bytes, reserve_bytes, .. } = room.headroom[0];
+                    assert!(free_bytes + slack > reserve_bytes, "seed {seed}: node {node}");
                     given += 1;
                 }
                 for (&host, order) in &model.map.moves {

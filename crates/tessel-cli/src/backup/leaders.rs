@@ -82,7 +82,9 @@ impl Cut {
                     drop(self.lines.remove(&host))
                 }
                 Report::Mutations(mutations) => parts.push((host, mutations)),
-                _ => bail!("the replica of host {host} that was being read has moved"),
+                _ => bail!(
+                    "the replica of host {host} that was being read has moved, or its node ran short of memory"
+                ),
             }
         }
         Ok(parts)

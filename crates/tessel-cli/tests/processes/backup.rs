@@ -262,3 +262,22 @@ async fn a_backup_raises_its_limit_on_files_and_leaves_none_when_it_is_stopped()
     back_up("second").ok();
     assert!(files().iter().all(|it| it.extension().is_none()), "{:?}", files());
 }
+
+#[test]
+fn a_restore_that_does_not_fit_in_memory_is_refused_and_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let args = vec!["--memory-limit".into(), "128MiB".into()];
+    let plan = Plan { args, ..Plan::new(BINARY, dir.path(), 1) };
+    let (mut cluster, file) = (plan.lay_out().unwrap(), dir.path().join("dump"));
+    cluster.node_mut(0).restart().unwrap();
+    let restore = |cells: usize| {
+        let value = "x".repeat(100_000);
+        let cell = |n| format!(r#"{{"create":"1.a.{n}","kind":"cell","value":"{value}"}}"#);
+        let cells = Vec::from_iter((1..=cells).map(cell)).join("\n");
+        let start = r#"{"tessel_dump":1,"cluster":"07","taken_at":0}"#;
+        fs::write(&file, format!("{start}\n{cells}\n{{\"end\":true}}")).unwrap();
+        tessel(&["restore", text(&file), cluster.node(0).address(), "--timeout", "90"])
+    };
+    restore(1600).fails_with("too little memory");
+    restore(10).ok();
+}

@@ -15,7 +15,7 @@ use tessel_io::{Fullness, Input};
 use tessel_store::{DiskGauge, LEAST_FREE_BYTES};
 use tessel_wire::capacity::{Headroom, Resource};
 
-use self::memory::MemoryGauge;
+pub use self::memory::MemoryGauge;
 use crate::mailbox::{Mail, Mailbox};
 use crate::system;
 
@@ -30,6 +30,18 @@ const WORKING_BYTES: u64 = 64 << 20;
 /// Data takes at most about this many times as much memory as disk. Any more of the process's
 /// memory is taken to belong to the program that the node is in.
 const MEMORY_PER_STORED_BYTE: u64 = 8;
+
+fn working_bytes(free_bytes: u64, rss_bytes: u64) -> u64 {
+    WORKING_BYTES.min(free_bytes.saturating_add(rss_bytes) / 4)
+}
+
+impl MemoryGauge {
+    /// Whether the process has too little memory left to work as a node at all.
+    pub fn is_used_up(&self) -> bool {
+        let rss = system::process_status().rss_bytes;
+        self.free_bytes(rss).is_some_and(|free| free < working_bytes(free, rss))
+    }
+}
 
 /// How a node's process gets its memory.
 #[derive(Clone, Copy, Debug)]
@@ -134,7 +146,7 @@ impl Watcher {
         let rss = system::process_status().rss_bytes;
         let free_bytes = self.memory.free_bytes(rss)?;
         let own = rss.min(MEMORY_PER_STORED_BYTE * self.disk.stored_bytes());
-        let reserve = own / 2 + WORKING_BYTES.min(free_bytes.saturating_add(rss) / 4);
+        let reserve = own / 2 + working_bytes(free_bytes, rss);
         // Scattered deletions leave holes that the system does not get back, and that new data may fill. It may
         // also be of other sizes, so the holes stand in for too little of the reserve to cause a strain.
         let holes = self.vacated_bytes.load(Ordering::Relaxed).min(reserve / 4);

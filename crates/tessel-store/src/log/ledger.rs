@@ -4,6 +4,7 @@
 //! from the old end. No thread does I/O while it holds the ledger's lock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tessel_wire::log::{Ballot, Point, Record};
@@ -107,6 +108,12 @@ impl Ledger {
             ballots: self.hosts.iter().map(|(&host, it)| (host, it.ballot)).collect(),
             floors: self.hosts.iter().map(|(&host, it)| (host, it.saved.point.index)).collect(),
         }
+    }
+
+    /// Bounds on the size of a snapshot of `host`, unless it has shrunk. All of the log may be its new data.
+    pub fn stored_bytes(&self, host: HostId) -> RangeInclusive<u64> {
+        let saved = self.hosts.get(&host).map_or(0, |it| it.saved.bytes);
+        saved..=saved + self.log_bytes()
     }
 
     pub fn next_batch(&self) -> u64 {

@@ -31,7 +31,7 @@ impl World {
     /// Tells a node how much room it has, if it is up.
     pub fn measure(&mut self, node: NodeId, headroom: Headroom) {
         if let Some(process) = &mut self.machine(node).process {
-            process.node.note_headroom(&[headroom]);
+            process.node.note_headroom(&[headroom], |_| 0..=u64::MAX);
         }
     }
 

@@ -1,10 +1,11 @@
 //! A replica's side of a cut. An image shares its memory with the live state. A backup's image lasts
-//! until it has been read or its connection ends, and a snapshot's [while it has readers](super::snapshots).
+//! until it has been read, its connection ends or it pins memory that the node cannot spare, and
+//! a snapshot's [while it has readers](super::snapshots).
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_base::Time;
+use tessel_base::{ConnId, Time};
 use tessel_host::{CutClocks, Leader, Owner, Step, TimerClocks};
 use tessel_io::disk::DiskJob;
 use tessel_state::{Image, State, whole};
@@ -13,6 +14,7 @@ use tessel_wire::jobs::Job;
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{Cell, Content, HostId, Key, Shape, TxId, frame};
 
+use super::pinned::Pinned;
 use super::snapshots::Snapshots;
 
 /// Small enough that commits hardly wait while a part is encoded.
@@ -31,6 +33,7 @@ pub(super) enum Stage {
 pub struct Images {
     pub(super) stages: BTreeMap<Owner, Stage>,
     pub(super) snapshots: Snapshots,
+    pub(super) backups: Pinned<ConnId>,
     /// Work for the disk, until the next poll.
     pub(super) jobs: Vec<DiskJob>,
 }
@@ -86,14 +89,20 @@ impl Images {
         if tessel_host::rules::ImagesCastVotes.kept() {
             leader.vote_for_cut(step);
         }
-        if let Owner::Snapshot(cut) = owner {
-            // What was displaced until now is no part of this image.
-            self.count_displaced(step.speculative);
-            let clock = leader.participant().last_timestamp();
-            self.snapshots.pinned.open(cut, step.speculative.state(), clock);
-            self.snapshots.leases.entry(cut).or_default();
-            self.count_displaced(step.speculative);
+        // What was displaced until now is no part of this image.
+        self.count_displaced(step.speculative);
+        let clock = leader.participant().last_timestamp();
+        match owner {
+            Owner::Backup(conn) => {
+                self.remove(owner);
+                self.backups.open(conn, step.speculative.state(), clock);
+            }
+            Owner::Snapshot(cut) => {
+                self.snapshots.pinned.open(cut, step.speculative.state(), clock);
+                self.snapshots.leases.entry(cut).or_default();
+            }
         }
+        self.count_displaced(step.speculative);
         let state = Box::new(step.speculative.state().clone());
         let clocks = leader.participant().cut_clocks(&state).into();
         self.stages.insert(owner, Stage::Held(state, clocks));

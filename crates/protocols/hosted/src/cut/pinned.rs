@@ -1,4 +1,4 @@
-//! What each snapshot's image **pins**: the memory and the references that it has, and that the live
+//! What each image **pins**: the memory and the references that it has, and that the live
 //! state has given up since the cut.
 //!
 //! A displaced cell belongs to the images whose clocks are at or above its version. So a busy key
@@ -12,7 +12,6 @@ use tessel_host::rules;
 use tessel_state::{Displaced, Heap, State, VarSet, Variable};
 use tessel_wire::deferred::Returns;
 use tessel_wire::log::Outcome;
-use tessel_wire::snapshot::CutId;
 use tessel_wire::{Cell, Timestamp, VarId};
 
 /// About the size of an array's page, or of a node in a tree.
@@ -20,15 +19,20 @@ const PAGE_BYTES: usize = 3 << 10;
 /// About what a single variable takes, besides its value.
 const SINGLE_BYTES: usize = 48;
 
-/// The accounts of a replica's images, oldest first.
-#[derive(Default)]
-pub struct Pinned {
-    accounts: Vec<Account>,
+/// The accounts of a replica's images, oldest first. A `Cut` names an image.
+pub struct Pinned<Cut> {
+    accounts: Vec<Account<Cut>>,
     last_number: u64,
 }
 
-pub struct Account {
-    cut: CutId,
+impl<Cut> Default for Pinned<Cut> {
+    fn default() -> Self {
+        Self { accounts: Vec::new(), last_number: 0 }
+    }
+}
+
+pub struct Account<Cut> {
+    cut: Cut,
     number: u64,
     clock: Timestamp,
     heap: Heap,
@@ -44,15 +48,15 @@ pub struct Account {
     own_bytes: usize,
 }
 
-impl Account {
+impl<Cut> Account<Cut> {
     fn bytes(&self) -> usize {
         self.value_bytes + self.collection_bytes.min(self.cells * PAGE_BYTES)
     }
 }
 
-impl Pinned {
+impl<Cut: Copy + Eq> Pinned<Cut> {
     /// Opens the account of an image of `state`, in which no version is above `clock`.
-    pub fn open(&mut self, cut: CutId, state: &State, clock: Timestamp) {
+    pub fn open(&mut self, cut: Cut, state: &State, clock: Timestamp) {
         // The image may come to include the undecided transactions, which get later versions here. Those
         // of other hosts may store the results that are recorded here.
         let mut refs = VarSet::default();
@@ -79,7 +83,7 @@ impl Pinned {
     }
 
     /// Closes an account, and returns it to be dropped elsewhere.
-    pub fn close(&mut self, cut: CutId) -> Option<Account> {
+    pub fn close(&mut self, cut: Cut) -> Option<Account<Cut>> {
         let at = self.accounts.iter().position(|it| it.cut == cut)?;
         let closed = self.accounts.remove(at);
         if let Some(older) = self.accounts[..at].last_mut() {
@@ -94,16 +98,16 @@ impl Pinned {
     }
 
     /// A number for a cut's image, which no other image of this replica has had.
-    pub fn number(&self, cut: CutId) -> Option<u64> {
+    pub fn number(&self, cut: Cut) -> Option<u64> {
         self.accounts.iter().find(|it| it.cut == cut).map(|it| it.number)
     }
 
-    pub fn cut(&self, number: u64) -> Option<CutId> {
+    pub fn cut(&self, number: u64) -> Option<Cut> {
         self.accounts.iter().find(|it| it.number == number).map(|it| it.cut)
     }
 
     /// The oldest image, if the images together pin more than `limit` bytes.
-    pub fn oldest_if_over(&self, limit: usize) -> Option<CutId> {
+    pub fn oldest_if_over(&self, limit: usize) -> Option<Cut> {
         let bytes: usize = self.accounts.iter().map(|it| it.own_bytes).sum();
         self.accounts.first().filter(|_| bytes > limit).map(|it| it.cut)
     }
@@ -115,24 +119,24 @@ impl Pinned {
     }
 
     /// Pins the results that an image stores as it is settled. The image that they came from may end first.
-    pub fn add_results(&mut self, cut: CutId, returns: &Returns) {
+    pub fn add_results(&mut self, cut: Cut, returns: &Returns) {
         for account in self.accounts.iter_mut().filter(|it| it.cut == cut) {
             account.refs.extend(refs_in(returns));
         }
     }
 
     /// Counts memory that one image has taken for itself.
-    pub fn add_own(&mut self, cut: CutId, bytes: usize) {
+    pub fn add_own(&mut self, cut: Cut, bytes: usize) {
         for account in self.accounts.iter_mut().filter(|it| it.cut == cut) {
             account.value_bytes += bytes;
             account.own_bytes += bytes;
         }
     }
 
-    pub fn add(&mut self, displaced: Displaced) {
+    pub fn add(&mut self, displaced: &Displaced) {
         let Some(before) = self.accounts.last().map(Account::bytes) else { return };
-        match displaced {
-            Displaced::Cell(var, cell) => self.add_cell(var, &cell),
+        match *displaced {
+            Displaced::Cell(var, ref cell) => self.add_cell(var, cell),
             Displaced::Part(var) => {
                 for Account { heap, refs, .. } in &mut self.accounts {
                     let mut next = Some(0);
@@ -158,7 +162,7 @@ impl Pinned {
             Some(Variable::One(_) | Variable::Timer(_)) | None => None,
             Some(_) => Some(var),
         };
-        let unaware = |it: &&mut Account| !it.written.contains(&collection);
+        let unaware = |it: &&mut Account<Cut>| !it.written.contains(&collection);
         for Account { heap, collection_bytes, .. } in
             self.accounts.iter_mut().rev().take_while(unaware)
         {

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tessel_base::Time;
+use tessel_base::{ConnId, Time};
 use tessel_host::{Leader, Owner, Step};
 use tessel_state::{SpeculativeState, State};
-use tessel_wire::backup::Order;
+use tessel_wire::backup::{Order, Report};
 use tessel_wire::log::Mutation;
 use tessel_wire::snapshot::{CutId, Failure, Read, Reply};
 use tessel_wire::*;
@@ -36,12 +36,20 @@ impl Host {
         Self { speculative, leader, images: Images::default(), now }
     }
 
+    fn obey(&mut self, owner: Owner, order: Order) -> Report {
+        let step = &mut Step { speculative: &mut self.speculative, now: self.now };
+        self.images.obey(owner, (HOST, order), Some(&mut self.leader), step)
+    }
+
+    fn take_image(&mut self, owner: Owner) {
+        for order in [Order::Remember, Order::Hold, Order::Release, Order::Settle(Vec::new())] {
+            self.obey(owner, order);
+        }
+    }
+
     fn cut(&mut self, number: u64, kept_until: Time) -> CutId {
         let cut = CutId(NodeId(1), number);
-        let step = &mut Step { speculative: &mut self.speculative, now: self.now };
-        for order in [Order::Remember, Order::Hold, Order::Release, Order::Settle(Vec::new())] {
-            self.images.obey(Owner::Snapshot(cut), (HOST, order), Some(&mut self.leader), step);
-        }
+        self.take_image(Owner::Snapshot(cut));
         self.images.keep(cut, &[Priority::default()], kept_until);
         cut
     }
@@ -81,6 +89,22 @@ fn an_image_ends_once_it_pins_too_much_and_a_busy_key_counts_once() {
     let next = host.cut(2, Time::NEVER);
     host.overwrite(2 * LIMIT..2 * LIMIT + 20);
     assert_eq!(host.failure(next), None);
+}
+
+#[test]
+fn a_strain_ends_the_backups_that_pin_memory_and_nothing_else_does() {
+    let mut host = Host::new(largest());
+    let [old, new] = [1, 2].map(|conn| Owner::Backup(ConnId(conn)));
+    host.take_image(old);
+    host.overwrite(0..2 * LIMIT);
+    host.take_image(new);
+    assert_eq!(host.images.stages.len(), 2);
+    host.images.save_memory();
+    assert!(matches!(host.obey(old, Order::Next), Report::Lapsed));
+    assert!(matches!(host.obey(new, Order::Next), Report::Mutations(_)));
+    host.images.abandon(new, None, host.now);
+    host.pass_a_second();
+    assert!(host.speculative.chores().displaced.is_none());
 }
 
 #[test]

@@ -29,7 +29,7 @@ const PINNED_UNDER_STRAIN_BYTES: usize = 4 << 20;
 /// What a replica knows of its snapshots, besides their images.
 #[derive(Default)]
 pub struct Snapshots {
-    pub pinned: Pinned,
+    pub pinned: Pinned<CutId>,
     pub leases: BTreeMap<CutId, Leases>,
     /// The last few that were ended for their memory, so that their readers can be told why.
     evicted: VecDeque<CutId>,
@@ -46,6 +46,7 @@ impl Images {
     pub fn detach(&mut self) -> Option<Self> {
         let mut images = std::mem::take(self);
         images.stages.retain(|_, stage| matches!(stage, Stage::Readable(_)));
+        images.backups = Pinned::default();
         images.jobs.clear();
         images.snapshots.is_detached = true;
         (!images.stages.is_empty()).then_some(images)
@@ -131,22 +132,27 @@ impl Images {
         }
     }
 
-    /// Also has the live state list what it displaces from now on, if there is any snapshot.
+    /// Also has the live state list what it displaces from now on, if there is any image.
     pub(super) fn count_displaced(&mut self, live: &mut SpeculativeState) {
         let (listed, pinned) = (&mut live.chores().displaced, &mut self.snapshots.pinned);
-        match pinned.len() {
+        match pinned.len() + self.backups.len() {
             0 => *listed = None,
-            _ => listed.get_or_insert_default().drain(..).for_each(|it| pinned.add(it)),
+            _ => listed.get_or_insert_default().drain(..).for_each(|it| {
+                self.backups.add(&it);
+                pinned.add(&it);
+            }),
         }
     }
 
     /// Drops an image, on another thread than the node's.
     pub(super) fn remove(&mut self, owner: Owner) {
-        let mut account = None;
-        if let Owner::Snapshot(cut) = owner {
-            self.snapshots.leases.remove(&cut);
-            account = self.snapshots.pinned.close(cut);
-        }
+        let account = match owner {
+            Owner::Backup(conn) => self.backups.close(conn).map(Litter::of),
+            Owner::Snapshot(cut) => {
+                self.snapshots.leases.remove(&cut);
+                self.snapshots.pinned.close(cut).map(Litter::of)
+            }
+        };
         if let litter @ ((Some(_), _) | (_, Some(_))) = (self.stages.remove(&owner), account) {
             self.jobs.push(DiskJob::Dispose(Litter::of(litter)));
         }
@@ -169,6 +175,9 @@ impl Images {
     /// Ends the images that pin any memory to speak of.
     pub(crate) fn save_memory(&mut self) {
         self.evict_down_to(PINNED_UNDER_STRAIN_BYTES);
+        while let Some(conn) = self.backups.oldest_if_over(PINNED_UNDER_STRAIN_BYTES) {
+            self.remove(Owner::Backup(conn));
+        }
     }
 
     fn evict_down_to(&mut self, bytes: usize) {
