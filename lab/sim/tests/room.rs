@@ -18,7 +18,7 @@ fn run(world: &mut World, resource: Resource, roomy: Option<u32>) -> Vec<u32> {
     for _ in 0..300 {
         for node in world.nodes() {
             let spare_bytes = if Some(node.0) == roomy { 4 * HOST_BYTES } else { HOST_BYTES };
-            let (free_bytes, reserve_bytes) = (spare_bytes + (64 << 20), 64 << 20);
+            let (free_bytes, reserve_bytes) = (spare_bytes + (1 << 20), 1 << 20);
             world.measure(node, Headroom { resource, free_bytes, reserve_bytes });
         }
         world.run_for(ms(100));
