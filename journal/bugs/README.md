@@ -76,6 +76,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A repair or a drain overfilled the node that took the replica](moves-overfill-nodes.md).
 - [An unread dump took a node past its memory limit](unread-dump-keeps-memory.md).
 - [A restore ignored the memory limit](restore-ignores-memory-limit.md).
+- [A full host refused a priority for a delayed job](priority-counted-as-growth.md).
 - [One full disk refused growth for a majority with room](one-full-disk-refuses-growth.md).
 - [A full host refused removals from an ordered map](full-host-refuses-removals.md).
 - [A full host stopped a continuous backup](full-host-stops-continuous-backup.md).

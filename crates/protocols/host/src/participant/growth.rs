@@ -118,6 +118,12 @@ fn size(key: Key, state: &State) -> Option<(usize, usize)> {
         (Variable::Items(_), Content::Value(record)) if let Some(job) = Job::of(record) => {
             data_of_job(job, key.var)
         }
+        (Variable::Timer(_), Content::Value(cell))
+            if let Some(delivery) = Delivery::of(cell)
+                && is_work_queue(delivery.target, state) =>
+        {
+            data_of_job(Job::of_item(0, &delivery.item), delivery.target)
+        }
         (Variable::Timer(_), content) => {
             data_of(content.weight().saturating_sub(Delivery::OVERHEAD_BYTES))
         }

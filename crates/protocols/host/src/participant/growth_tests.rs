@@ -259,6 +259,39 @@ fn a_dead_job_is_as_much_data_as_a_live_one() {
 }
 
 #[test]
+fn a_priority_adds_no_data_to_a_job_in_a_timer() {
+    let delay = |len, priority| {
+        let stage = Stage::Delayed { due: Schedule::At(WallTime(1)), is_out: false, dies: false };
+        let delivery = Job { stage, priority, ..Job::new(&bytes(len)) }.to_delivery(JOBS);
+        Write::Set(TIMER.head(), delivery.unwrap().to_cell())
+    };
+    let mut host = Host::new();
+    host.store([delay(500, 0)]);
+    assert!(!host.is_full_for(writing([delay(500, 3)])));
+    assert!(host.is_full_for(writing([delay(501, 3)])));
+}
+
+#[test]
+#[should_panic(expected = "the host still grows")]
+fn known_issue_jobs_that_are_never_finished_stop_growing() {
+    let mut host = Host::new();
+    let jobs = writing(vec![Write::Put(JOBS, with_tries(&bytes(1), 0)); 1000]);
+    (0..20).for_each(|_| _ = host.commit(firing::LEADER, jobs.clone()).unwrap());
+    let mut leases = 1..;
+    let [first, second] = [(); 2].map(|()| {
+        host.now = host.now + HOUR;
+        while let Some(lease) = leases.next()
+            && !host.is_full_for(host.claim(lease, 9).expect("a job is left"))
+        {
+            let put_off = Ending::PutOff(Schedule::Unstarted(Span::Delay, HOUR));
+            host.commit(WORKER, writing([end(lease, put_off)])).unwrap();
+        }
+        host.snapshot_bytes()
+    });
+    assert!(second <= first, "the host still grows");
+}
+
+#[test]
 fn jobs_that_are_only_put_off_stop_claims_until_one_is_finished() {
     let mut host = Host::new();
     let jobs = writing(vec![Write::Put(JOBS, with_tries(&bytes(1), 0)); 1000]);
