@@ -18,7 +18,7 @@ So hosts of up to 1 MiB may take a quarter of a reserve, and repairs 16 MiB of i
 **What it cost.** A host that fits nowhere stays on two live replicas until there is room. A new controller puts off its plan for up to a second if a node is silent.
 Format 0.4 has a new message, and the map a new field, which clients of 0.3 ignore. So the rule begins once an upgrade is finalised.
 
-**Its limits.** Sizes are estimates, and up to six seconds old. An order is not taken back if its host or its destination grows during the copy.
+**Its limits.** Sizes in memory are estimated from samples, with the last snapshot's size as a floor, and are up to six seconds old. An order is not taken back if its host or its destination grows during the copy.
 `tessel rebalance` compares a replica only with its destination's memory.
 
 **The tests.** `a_repair_or_a_drain_waits_until_some_node_has_room`, `no_order_makes_a_node_short_and_room_ends_every_refusal`.
