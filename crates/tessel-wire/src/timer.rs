@@ -167,6 +167,13 @@ impl Schedule {
         }
     }
 
+    /// What a backup holds of a delay that ended `overdue_us` before `now`. Such timers are waiting for room, and
+    /// fire in the order in which they came due. So it has no length, and starts at that moment.
+    pub fn overdue(now: WallTime, overdue_us: u64) -> Self {
+        let started = WallTime(now.0.saturating_sub(overdue_us));
+        Self::ByWallClock { length: Duration::ZERO, started }
+    }
+
     /// Whether it is known to be a lease. Format 0.2 did not tell leases from delays.
     pub fn is_lease(self) -> bool {
         matches!(self, Self::Unstarted(Span::Lease, _) | Self::Running { span: Span::Lease, .. })

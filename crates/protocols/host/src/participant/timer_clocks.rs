@@ -192,6 +192,11 @@ impl TimerClocks {
             Schedule::ByWallClock { length, started } => {
                 Schedule::Unstarted(Span::Delay, self.left_of_old(timer, length, started + length))
             }
+            Schedule::Running { span: Span::Delay, ends_us, .. }
+                if let Some(overdue_us) = self.time.delays_us.checked_sub(ends_us) =>
+            {
+                Schedule::overdue(self.machine.wall, overdue_us)
+            }
             other => self.rest_of(other),
         };
         Delivery { schedule, ..delivery }.to_cell()
