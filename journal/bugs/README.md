@@ -428,6 +428,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 - [After a spread, a worker found a key missing for good](stale-layout-was-believed.md).
 - [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
+- [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
 - [A node that moved renamed the neighbour that stayed](moved-node-renamed-its-neighbour.md).
 - [A node that had moved counted as a second machine](moved-node-counted-as-a-second-machine.md).

@@ -88,7 +88,7 @@ impl Leader {
         priority: Priority,
         step: &mut Step,
     ) -> Result<(), Obstacle> {
-        let part = self.participant.expiring_part(entries, step.state());
+        let part = self.participant.expiring_part(entries, step);
         if part.writes.is_empty() { Ok(()) } else { self.commit_own(part, priority, step) }
     }
 }

@@ -199,6 +199,8 @@ tessel_base::rules! {
     FreezesAwaitIntents,
     /// A frozen variable is not read while the commit that may delete it is undecided.
     ReadsAwaitDeletion,
+    /// When a freeze ends, the renewals that have waited for it get a while to commit before anything expires.
+    RenewalsOutlastFreezes,
 
     // Work queues.
 

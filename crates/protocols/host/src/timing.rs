@@ -15,6 +15,8 @@ pub const EXTREMES_MEMORY: Duration = WAKE_DEADLINE;
 
 /// A freeze ends by itself if it has not been renewed for this long.
 pub const FREEZE_LIFE: Duration = times(LOST_AFTER, 5);
+/// How long the renewals that have waited for a freeze get to commit. A worker may have set one aside.
+pub const EXPIRY_REPRIEVE: Duration = times(BLOCKED_QUERY_TIMEOUT, 2);
 
 // Waking parked calls.
 

@@ -15,7 +15,7 @@ use tessel_wire::{Content, Due, Freeze, HostId, Key, NodeId, Shape, Timestamp, V
 use tessel_worker::Tx;
 use tessel_worker::respread::{Cells, Parts, Plan};
 
-use super::jobs::transact;
+use super::jobs::{transact, transact_as};
 
 #[test]
 fn seeds_need_the_rules_of_spreading() {
@@ -200,6 +200,43 @@ fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
         is_there.get()
     };
     assert_eq!([survives(), rules::FreezesStopDelays.broken_in(survives)], [true, false]);
+}
+
+/// As above, but with a date for the expiry, or with a mover that is killed.
+#[test]
+fn a_renewal_outlasts_a_freeze_however_that_ends() {
+    let survives = |is_date: bool, is_killed: bool| {
+        let world = &mut World::ready(3, 2, 1).unwrap();
+        let map @ [whole, old, new] = map_of_one(world);
+        let due = |world: &mut World, length| match is_date {
+            true => Due::At(world.wall_time(NodeId(1)) + length),
+            false => Due::After(length),
+        };
+        let renew = |world: &mut World, length| {
+            let due = due(world, length);
+            transact_as(world, 1, async move |tx| {
+                let cell = tx.read(whole.head()).await?.refs()[0].at(ENTRY);
+                Ok(tx.read(cell).await?.weight() > 0 && tx.expire(cell, due).is_ok())
+            })
+        };
+        assert!(renew(world, ms(200)));
+        stall_in_freeze(world, map);
+        if is_killed {
+            world.inflict(Fault::KillWorker(0));
+        }
+        world.release();
+        let record = |world: &World| state(world, old.host).version(Freeze::key(old.host));
+        let frozen = record(world);
+        world.run_until("the freeze to end", |world| record(world) != frozen).unwrap();
+        world.run_for(ms(300));
+        let has_survived = renew(world, ms(200));
+        world.run_for(ms(2000));
+        let part = if is_killed { old } else { new };
+        assert_eq!(state(world, part.host).cell(part.at(ENTRY)).unwrap().content.weight(), 0);
+        has_survived
+    };
+    let all = || [(true, false), (true, true), (false, true)].map(|(a, b)| survives(a, b));
+    assert_eq!([all(), rules::RenewalsOutlastFreezes.broken_in(all)], [[true; 3], [false; 3]]);
 }
 
 /// Leaves arrays of one counter as a spread from host 1 to host 2 does. Returns the key that a handle on each

@@ -169,6 +169,7 @@ impl Participant {
         self.barrier.record(results.iter().flat_map(|it| it.value.refs()).copied());
         self.timer_clocks.log_for_starts(step);
         self.clock.note_unflushed(version, step);
+        self.follow_new_parts(&changed, version, step.now);
         changed.extend(proposal.part.creates.iter().map(|(var, _)| var.head()));
         changed
     }

@@ -10,16 +10,17 @@
 //! An entry that was restored is on none of the host's clocks. It is written again, which starts what is
 //! left of its delay.
 
-use tessel_state::{State, TimerClock};
+use tessel_state::TimerClock;
 use tessel_wire::pointers::pointers_in;
 use tessel_wire::{Content, Key, Part, ReadCondition, Shape, Value, Write, expiry};
 
 use super::Participant;
-use crate::rules;
+use crate::{Step, rules};
 
 impl Participant {
     /// The part that removes or starts these entries of one table, as far as they are due for that.
-    pub fn expiring_part(&self, entries: &[Key], state: &State) -> Part {
+    pub fn expiring_part(&self, entries: &[Key], step: &Step) -> Part {
+        let state = step.state();
         let (mut part, mut removed, now) = (Part::default(), 0, self.timer_clocks.readings());
         let mut counts = Vec::new();
         let content = |key| state.cell(key).map(|cell| &cell.content);
@@ -29,6 +30,7 @@ impl Participant {
                 Some((TimerClock::Unassigned, _)) => {
                     part.writes.push(Write::Set(key, cell.clone()))
                 }
+                Some((clock, _)) if self.frozen.has_reprieve(key.var, clock, step.now) => {}
                 Some((clock, at_us)) if at_us <= now.of(clock) => {
                     part.writes.push(Write::Set(key, Value::default()));
                     counts.extend(pointers_in(cell).map(|(_, index)| key.var.at(index)));

@@ -12,9 +12,10 @@
 //! - A freeze that lapses does so by a change of the record, so its mover can no longer commit.
 //! - A snapshot that has a deleted part keeps all that the part referred to.
 //! - A part that handles may name leaves a [forward](tessel_wire::forward), which only the collector deletes.
+//! - Renewals wait for a freeze. However it ends, they get a while to commit before their entries expire.
 
 use tessel_base::Time;
-use tessel_state::{Displaced, State};
+use tessel_state::{Displaced, State, TimerClock};
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
@@ -31,6 +32,8 @@ pub struct Frozen {
     /// No validity interval starts before this.
     pub floor: Timestamp,
     lapses: Option<Time>,
+    /// The tables whose freezes have just ended, each with a clock by which it expires nothing, and until when.
+    reprieves: Vec<(VarId, TimerClock, Time)>,
 }
 
 impl Frozen {
@@ -41,7 +44,7 @@ impl Frozen {
         };
         let Some(record) = Freeze::stored_in(value) else { return Self::default() };
         let lapses = (!record.frozen.is_empty()).then(|| now + timing::FREEZE_LIFE);
-        Self { record, version: *version, floor: *version, lapses }
+        Self { record, version: *version, floor: *version, lapses, ..Self::default() }
     }
 
     pub fn next_timer(&self) -> Time {
@@ -57,6 +60,18 @@ impl Frozen {
     pub fn possible_deletion_of(&self, missing: VarId) -> Option<Timestamp> {
         let has_forgotten = self.record.deleted.len() > Freeze::DELETIONS_KEPT;
         self.deletion_of(missing).or(has_forgotten.then_some(self.version))
+    }
+
+    /// Whether the entries of `table` that are due by `clock` are to stay for now.
+    pub(super) fn has_reprieve(&self, table: VarId, clock: TimerClock, now: Time) -> bool {
+        self.reprieves.iter().any(|&(var, by, until)| (var, by) == (table, clock) && now < until)
+    }
+
+    fn reprieve(&mut self, table: VarId, clock: TimerClock, now: Time) {
+        self.reprieves.retain(|&(.., until)| now < until);
+        if rules::RenewalsOutlastFreezes.kept() {
+            self.reprieves.push((table, clock, now + timing::EXPIRY_REPRIEVE));
+        }
     }
 
     fn has_any(&self, vars: impl IntoIterator<Item = VarId>) -> bool {
@@ -113,12 +128,22 @@ impl Participant {
 
     /// Follows a change of the record.
     pub(super) fn on_freeze_written(&mut self, step: &mut Step) {
-        let new = Frozen::of(self.host, step.state(), step.now);
+        let reprieves = std::mem::take(&mut self.frozen.reprieves);
+        let new = Frozen { reprieves, ..Frozen::of(self.host, step.state(), step.now) };
         let Freeze { mut frozen, forward, .. } = std::mem::replace(&mut self.frozen, new).record;
         frozen.retain(|&var| self.frozen.deletion_of(var).is_some() && !var.is_inborn());
         frozen
             .into_iter()
             .for_each(|part| delete_part(part, forward.clone(), self.frozen.version, step));
+    }
+
+    /// The commit that lists new parts writes the record and their lengths. Their dates get a reprieve then.
+    /// The mover has already extended their delays.
+    pub(super) fn follow_new_parts(&mut self, changed: &[Key], version: Timestamp, now: Time) {
+        if self.frozen.version == version && changed.contains(&Freeze::key(self.host)) {
+            let lengths = changed.iter().filter(|key| key.index == Shape::TURNOVER);
+            lengths.for_each(|key| self.frozen.reprieve(key.var, TimerClock::Wall, now));
+        }
     }
 
     /// Ends a freeze whose mover has fallen silent. Returns the record's key if it did.
@@ -130,6 +155,10 @@ impl Participant {
         *lapses = step.now + timing::SWEEP_INTERVAL;
         if self.intents.any_on(key) {
             return None;
+        }
+        for table in self.frozen.record.frozen.clone() {
+            self.frozen.reprieve(table, TimerClock::Wall, step.now);
+            self.frozen.reprieve(table, TimerClock::Delays, step.now);
         }
         let thawed =
             Freeze { frozen: Vec::new(), forward: None, ..self.frozen.record.clone() }.to_value();
