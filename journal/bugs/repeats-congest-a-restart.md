@@ -19,6 +19,12 @@ timeout should have grown, but it counts only delay beyond a link's shortest rou
 repeats (`node/src/repeats.rs`). The changes that had been withdrawn are back as well: gossip carries only a map's changes, and a node of a cluster of over 16 rations what it does about silent peers.
 With those alone, 36 nodes took 34 s to keep up again.
 
+**On real processes,** `dispatch` lost a zone, got it back, and then had every node restarted. It ran once for each case, with debug builds on 8 cores that other work shared. Before the fix, 240 nodes
+recovered. With 360, the rate fell from 600 a second to under 100 when the zone returned, and 1,083 calls never ended. With the fix, 360 kept their rate through the return, and every host was served 26 s after
+the restart. That run passed every check but one: 354 wakeups were late.
+
+**What is left.** In the simulator, 240 nodes commit nothing for 19 s, and end only two fifths of their calls promptly after 30. That expected failure takes minutes, so it runs only with `--ignored`.
+
 **The cost.** Where most round trips take over 200 ms, elections and repeats wait for two of them. In a cluster of over 16 nodes, a lost question or poll is repeated after a millisecond for each node.
 
 **The tests.** `lab/sim/tests/mass_recovery.rs`, which prints the messages by kind with `--nocapture`.
