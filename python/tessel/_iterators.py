@@ -76,7 +76,7 @@ class Drawn(dict[int, _Entry]):
         is_spent = is_operation or type(iterator).__module__ in _NEVER_REFILLED
         if is_spent and undone.items is not None:
             return fresh or undone.items
-        if not is_spent and (fresh or undone.items == []):
+        if undone.items is not None and (fresh or not undone.items):
             return fresh
         raise Misuse("an attempt or a branch that was undone has used this iterator; pass a list")
 

@@ -1,5 +1,6 @@
 """An iterator that an operation is given has the same items in every attempt and branch."""
 
+import csv
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -95,3 +96,15 @@ def test_a_wrapper_of_a_generator_is_not_taken_for_empty_in_a_rerun(t, twice):
     bar = Progress()
     with pytest.raises(tessel.Misuse, match="pass a list"):
         twice(lambda tx: lots.insert_many(tx, bar))
+
+
+def test_a_rerun_does_not_go_on_from_the_bad_row_of_an_iterator(t):
+    prices, quota, rows = t.map(), t.counter(5), csv.reader(["a,1", "", "c,3"])
+
+    def body(tx):
+        quota.deduct(tx, 1)  # It is presumed, so an error causes a rerun.
+        prices.insert_many(tx, rows)
+
+    with pytest.raises(tessel.Misuse):
+        t.atomically(body)
+    assert not t.atomically(prices.items)

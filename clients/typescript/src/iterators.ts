@@ -4,21 +4,27 @@ import { TesselError } from "./errors.js";
 import { snapshot } from "./msgpack.js";
 import type { Scope } from "./scope.js";
 
-/** What each iterator has given, and the call that it gave that to. */
-const used = new WeakMap<object, Pick<Scope, "connection" | "call"> & { items: unknown[] }>();
+/** What each iterator has given, and the call that it gave that to. It has no `items` if it failed. */
+const used = new WeakMap<object, Pick<Scope, "connection" | "call"> & { items?: unknown[] }>();
 
 /** @internal The items of `iterable`, even if an earlier attempt of this call has used it up. */
 export function itemsOf<T>({ connection, call }: Scope, iterable: Iterable<T>): T[] {
+  const draw = () => Array.from(iterable, (it) => snapshot(it)); // It may refill one row.
+  if ([Array, Map, Set].some((kind) => iterable instanceof kind)) return draw();
   const earlier = used.get(iterable);
-  const items = Array.from(iterable, (it) => snapshot(it)); // It may refill one row.
   const wasUsed = earlier?.connection === connection && earlier.call === call;
-  if (wasUsed && items.length === 0 && earlier.items.length > 0) {
+  used.set(iterable, { connection, call });
+  const items = draw();
+  if (wasUsed && !earlier.items) {
+    throw new TesselError("Misuse", "this iterator has already failed in this call; pass an array");
+  }
+  if (wasUsed && items.length === 0 && earlier.items?.length) {
+    used.set(iterable, earlier);
     // Only the language's own iterators are sure not to have been refilled, with nothing.
     const kind = Object.prototype.toString.call(iterable);
     if (/Generator|Iterator/.test(kind)) return earlier.items as T[];
     throw new TesselError("Misuse", "this call has already used up this iterator; pass an array");
   }
-  if (![Array, Map, Set].some((kind) => iterable instanceof kind))
-    used.set(iterable, { connection, call, items });
+  used.set(iterable, { connection, call, items });
   return items;
 }
