@@ -2,6 +2,7 @@
 
 pub(crate) mod dynamic;
 mod take;
+pub(crate) mod unresolved;
 mod update;
 
 use std::fmt;
@@ -231,9 +232,8 @@ impl Tessel {
         let resolving = Box::pin(worker.resolve_with_results(&id.commit, carried));
         let (resolution, results) = resolving.await.map_err(Error::from_core)?;
         let outcome = Outcome::of(resolution);
-        if outcome == Outcome::NotApplied {
-            self.forget_results(id);
-        }
+        self.note_outcome(id, outcome);
+        unresolved::let_go(id.commit.id);
         let untyped = |later: worker::Later| {
             Some(AnyResult {
                 result: later.get()?,
