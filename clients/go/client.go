@@ -151,6 +151,10 @@ func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, 
 			err = tx.do(next.fields(), "end", outcome)
 			return err == nil && next.number != 0
 		})
+		// A snapshot's function may have made calls, so its error may be a doubt.
+		if err != nil && !tx.mayRerun && failure != nil && !errors.Is(failure, ErrRetry) {
+			return contextError(ctx, failure)
+		}
 		if err == nil && next.number == 0 {
 			if failure == nil {
 				tx.slots.fill(next.results)

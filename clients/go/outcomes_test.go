@@ -27,3 +27,8 @@ func TestAPositionDoesNotPassAReplyThatIsOnItsWay(t *testing.T) {
 		t.Error("the position covers a transaction that has not been returned")
 	}
 }
+
+func TestASnapshotThatCannotEndCleanlyKeepsADoubt(t *testing.T) {
+	c, doubt := connect(t), &InDoubtError{"id"}
+	expectError(t, c.Snapshot(t.Context(), func(*Tx) error { c.Close(); return doubt }), doubt)
+}

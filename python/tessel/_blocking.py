@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
 from ._client import Addresses, Client, Folder, give_up, resolving, routes
-from ._errors import Misuse, TooLarge
+from ._errors import Misuse, Retry, TooLarge
 from ._feed import Feed, commit, listed, open_feed
 from ._handle import Handle
 from ._iterators import Drawn
@@ -342,9 +342,9 @@ class Tessel(Client):
             snapshot = Snapshot(_block(call.advance(None)))
             try:
                 yield snapshot
-            except Exception:
+            except Retry:  # Any other error stands, since it may be the doubt of a call.
                 snapshot._retries.end()
-                _block(call.advance(False))  # This turns a retry into an error.
+                _block(call.advance(False))  # This turns it into an error.
                 raise
             snapshot._retries.end()
             _block(call.advance(True))

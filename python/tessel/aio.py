@@ -41,7 +41,7 @@ from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import Addresses, Client, Folder, doubt_of, give_up, resolving, routes, transactional
 from ._deferred import Deferred
-from ._errors import Closed, InDoubt, TooLarge
+from ._errors import Closed, InDoubt, Retry, TooLarge
 from ._feed import AsyncFeed as Feed
 from ._feed import commit, listed, open_feed
 from ._handle import Handle
@@ -418,8 +418,8 @@ class Tessel(Client):
             snapshot = Snapshot(await complete(call.advance(None)))
             try:
                 yield snapshot
-            except Exception:
-                await complete(call.advance(False))  # This turns a retry into an error.
+            except Retry:  # Any other error stands, since it may be the doubt of a call.
+                await complete(call.advance(False))  # This turns it into an error.
                 raise
             await complete(call.advance(True))
         finally:

@@ -2,7 +2,7 @@
 
 import { AsyncResource } from "node:async_hooks";
 import { inspect } from "node:util";
-import { TesselError } from "./errors.js";
+import { Retry, TesselError } from "./errors.js";
 import { type Results, received } from "./later.js";
 import type { Connection, Waiter } from "./native.js";
 import { Run, runs } from "./run.js";
@@ -30,6 +30,8 @@ export class Call<T> implements Waiter {
   /** When its timeout ends, by `performance.now`. */
   readonly #deadline: number;
   #mayWait: boolean;
+  /** The error of a snapshot's function always stands, since it may be the doubt of a call. */
+  isSnapshot = false;
 
   constructor(
     private readonly connection: Connection,
@@ -59,7 +61,9 @@ export class Call<T> implements Waiter {
   }
 
   reject(error: unknown): void {
-    this.caller.reject(error);
+    const ending = this.isSnapshot ? this.#last?.ending : undefined;
+    const hasOwn = ending?.outcome === "failed" && !(ending.error instanceof Retry);
+    this.caller.reject(hasOwn ? ending.error : error);
   }
 
   #attempt(number: number, attempt: number, reason: Reason): void {

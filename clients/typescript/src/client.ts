@@ -108,6 +108,7 @@ export class Tessel {
         reject: (error: unknown) => (stopWatching?.(), reject(withCause(error, options))),
       };
       const call = new Call(this.#connection, token, body, caller, options);
+      call.isSnapshot = verb === "snapshot";
       this.#connection.start([verb, seconds(options), argument], call, token);
     });
   }

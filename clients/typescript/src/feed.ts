@@ -131,8 +131,9 @@ export class Feed {
     await this.#ask(undefined, "feed.close", this.#number);
   }
 
+  /** It never fails, since that would hide the block's own error, which may be a doubt. */
   [Symbol.asyncDispose](): Promise<void> {
-    return this.close();
+    return this.close().catch(() => {});
   }
 
   async *[Symbol.asyncIterator](): AsyncIterator<Transaction> {

@@ -7,7 +7,7 @@ import { stat } from "node:fs/promises";
 import { after, test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { Feed } from "../src/feed.js";
-import { type Body, Tessel, type Tx } from "../src/index.js";
+import { type Body, InDoubtError, Tessel, type Tx } from "../src/index.js";
 import { Over } from "../src/msgpack.js";
 
 const tessel = await Tessel.connect();
@@ -403,4 +403,22 @@ test("a feed's timeout does not start again when another reader has got the batc
   };
   await new Feed(ask, 0).next({ timeout: 1000 });
   assert.ok(timeouts[1]! < timeouts[0]!);
+});
+
+test("a rerun does not go on from the bad row of a generator", async () => {
+  const rows = (function* (): Generator<[number, unknown]> {
+    yield [0, new Date()];
+  })();
+  await appliesNothing(async (tx) => {
+    await source.deduct(tx, 1); // It is presumed, so an error causes a rerun.
+    await tx.map<number, unknown>().insertMany(tx, rows);
+  });
+});
+
+test("a snapshot or a feed that cannot end cleanly keeps a doubt", async () => {
+  const [other, doubt] = [await Tessel.connect(), new InDoubtError("id")];
+  const feed = await other.feed(null, [source]);
+  const read = () => other.close().then(() => Promise.reject(doubt));
+  await assert.rejects(other.snapshot(read), doubt);
+  await feed[Symbol.asyncDispose]();
 });

@@ -59,8 +59,11 @@ impl Tessel {
         let snapshot = self.link().worker.snapshot(lifetime).await.map_err(Error::from_core)?;
         let tx = self.tx(snapshot.tx(), (1, Reason::First), None);
         let result = holding::running(&tx, pin!(read(&tx))).await;
-        snapshot.finish().map_err(Error::from_core)?;
-        let result = result.map_err(|abort| abort.into_error())?;
+        let result = match (result.map_err(|abort| abort.into_error()), snapshot.finish()) {
+            // The snapshot's own error would say that a call in `read` had applied nothing.
+            (Err(Error::Aborted(own)), _) if own.is::<crate::Failure>() => Err(Error::Aborted(own)),
+            (result, finished) => finished.map_err(Error::from_core).and(result),
+        }?;
         crate::client::run_actions(&tx.notes);
         Ok(result)
     }

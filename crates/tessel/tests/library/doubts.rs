@@ -93,3 +93,11 @@ async fn an_item_that_the_worker_took_outlasts_its_connection() {
         assert!(matches!(results, Err(Error::Invalid(_))), "{results:?}");
     }
 }
+
+#[tokio::test]
+async fn a_snapshot_that_cannot_end_cleanly_keeps_a_doubt() {
+    let (tessel, _folder) = alone().await;
+    let doubt = Failure::InDoubt(tessel::binding::id_of_committed(tessel.cluster(), []));
+    let ended = tessel.snapshot(async |tx| tx.check(false).map_err(|_| doubt.into())).await;
+    assert!(matches!(&ended, Err(Error::Aborted(own)) if own.is::<Failure>()), "{ended:?}");
+}

@@ -147,7 +147,14 @@ public final class Tessel implements AutoCloseable {
     try {
       result = read.run(new Tx(attempt, null));
     } catch (Throwable failure) {
-      attempt.end("failed");
+      try {
+        attempt.end("failed");
+      } catch (TesselException e) {
+        if (failure instanceof Retry) {
+          throw e;
+        }
+        failure.addSuppressed(e); // It may be the doubt of a call.
+      }
       throw failure;
     }
     attempt.end("returned");
