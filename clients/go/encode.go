@@ -360,7 +360,8 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		e.request.Write(it.bytes)
 		e.written = append(e.written, it.records...)
 		e.suspects = append(e.suspects, it.suspects...)
-		return nil
+		e.handles = append(e.handles, it.handles...)
+		return it.err
 	}
 	if isHandle(v.Type()) {
 		return e.encodeHandle(v.Interface().(Variable).Untyped())

@@ -15,8 +15,14 @@ To have a host log them was rejected on paper. The worker runs a take exactly wh
 operations, or a call that keeps losing. Each such commit would have needed a decider, and could have joined no batch.
 
 **What it cost.** Such an id is twice as long as its items, and a client of 0.3 refuses it. Messages show it only as far as its `+`,
-so that no log gets an item. That much still gives the outcome, and a request for its results is an error. After the close, the results no
-longer keep the variables that they refer to, and nor do those that a host has logged.
+so that no log gets an item. That much still gives the outcome, and a request for its results is an error.
+
+**A later find.** Another outside test asked some collections after the close, for an item with a handle. If a host had taken it, the result had been dropped with the
+session. If the worker had, its variable had been deleted. Now a session lingers until its process has asked for such results, or exits (`later/unresolved.rs`).
+A program that never asks therefore keeps one connection for each that it has closed with such a doubt.
+
+**What is left.** Once the process has gone, a host still drops results that have handles, since a record outlasts its session by minutes or days, and must not keep
+variables for that long. It could keep their bytes without their references. That was not tried.
 
 **The tests.** `test_interrupted.py` has a program in another language resolve each doubt. There are also
-`an_item_that_the_worker_took_outlasts_its_connection` and `test_an_interruption_just_after_the_commit_loses_no_item`.
+`an_item_that_the_worker_took_outlasts_its_connection` and `test_an_interruption_just_after_the_commit_loses_no_item`. The later find and what is left are in `test_outcomes.py`.

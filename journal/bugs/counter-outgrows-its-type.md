@@ -12,6 +12,8 @@ for a bounded bag.
 Rust at first missed a field in an enum or a flattened struct, which `serde` decodes from a buffer. Its type may also differ between
 variants. So `add` now reads such a record, and tries to decode it with the count at the end of each type of integer.
 
+An outside test found that Java missed a generic field, and the `Optional` of an `addLater`. One function now gives both limits.
+
 A program with a wider type can still store a count that a narrower one cannot read. So it can by any write of any field. Nothing stored names
 a type, and the narrower program gets `WrongType` and no wrong number, so that is not counted as a bug.
 

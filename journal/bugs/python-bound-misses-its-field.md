@@ -21,6 +21,7 @@ rounds also moved the bound. Another outside test found both.
 - Listed keys lost their nanoseconds in a dataclass, a set or a pickle. The rule was written for tuples, and is now in the encoder of times.
 - A bound on a union of pydantic models ignored their serializers.
 - Reading that code showed one more. Before finalising, a time from a value made a key with nanoseconds, which 0.3 could not find.
+- An outside test found that an index on a field of `Decimal | float` sorted as text.
 
 **What it cost.** A typed bound reads two spans of the tree for each UUID in it, and at most 64. Once a process has read a time with
 nanoseconds, it looks through each key that it lists or converts.

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import time
 from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import AbstractContextManager, nullcontext, suppress
 
 from ._attempt import Attempt, Then
 from ._client import Client
-from ._errors import InDoubt
+from ._errors import Error, InDoubt
 from ._handle import Handle
 from ._kinds import TMap
 from ._native import decode_job
@@ -40,7 +41,9 @@ class Change:
 
     def key_as(self, hint: Any) -> Any:
         """The key as this type. `key` has the type of the map's handle that the feed was given."""
-        return None if (key := decode_job(self._key)) is None else listed_key(revive(key, hint))
+        return (
+            None if (key := decode_job(self._key)) is None else listed_key(revive(key, hint), key)
+        )
 
     @property
     def value(self) -> Any:
@@ -223,8 +226,9 @@ class Feed(_Open):
     def __enter__(self) -> Feed:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, failure: object, *_: object) -> None:
+        with _leaving(failure):
+            self.close()
 
 
 class AsyncFeed(_Open):
@@ -272,5 +276,11 @@ class AsyncFeed(_Open):
     async def __aenter__(self) -> AsyncFeed:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, failure: object, *_: object) -> None:
+        with _leaving(failure):
+            await self.close()
+
+
+def _leaving(failure: object) -> AbstractContextManager[None]:
+    """Keeps a failure to close from hiding the block's own, which may be the doubt of a call."""
+    return suppress(Error) if failure else nullcontext()

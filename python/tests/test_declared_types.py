@@ -140,6 +140,42 @@ def test_an_index_compares_fields_and_bounds_as_their_declared_types(t):
     assert keys(through=(str(ID), Decimal("9.5"))) == [1]
 
 
+def test_an_index_on_decimals_or_floats_sorts_by_value(t):
+    @dataclass
+    class Offer:
+        price: Decimal | float
+
+    offers = t.ordered_map(indexes={"price": ["price"]}, of=(int, Offer))
+    t.load(offers, enumerate(map(Offer, [Decimal(9), 9.5, Decimal(10)])))
+    assert [key for key, _ in t.atomically(offers.range, index="price")] == [0, 1, 2]
+
+
+@dataclass(frozen=True)
+class Shelf:
+    aisle: int
+    site: str | None = None
+
+
+@pytest.mark.parametrize(
+    ("kind", "stored"),
+    [
+        (Shelf, frozen_aisle := make_dataclass("Aisle", ["aisle"], frozen=True)(1)),
+        (tuple[int, Shelf], (0, frozen_aisle)),
+        (UUID, str(ID)),
+        (Decimal, 5),
+        (datetime, "2031-05-01T10:00:00.000Z"),
+    ],
+)
+def test_a_listed_key_finds_its_own_entry_however_that_is_spelled(t, kind, stored):
+    stock, other = t.map(of=(kind, int)), t.map(of=(kind, int))
+    t.atomically(stock.of().insert, stored, 10)
+    [(key, _)] = t.atomically(stock.items)
+    assert t.atomically(stock.insert, key, 9) == 10
+    assert t.atomically(stock.items) == [(key, 9)]
+    t.atomically(other.insert, key, 1)
+    assert t.atomically(other.get, pickle.loads(pickle.dumps(key))) == 1
+
+
 def test_a_load_replaces_an_entry_of_another_type(t):
     refunds = t.map(of=(int, Refund))
     t.load(refunds.of(), {0: {}, 1: "text"})

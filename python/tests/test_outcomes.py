@@ -2,14 +2,19 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
+import multiprocessing
 import random
 import sys
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
+from conftest import PATIENCE, cluster_of, eventually
 from test_aio import asynchronous
 
 import tessel
+import tessel.aio
 
 
 @pytest.mark.parametrize("verb", ["save", "seek"])
@@ -161,3 +166,76 @@ def test_a_seek_that_has_applied_nothing_leaves_its_feed_usable(lone):
         with lone.paused(), pytest.raises(tessel.Timeout):
             feed.seek(position, timeout=0.1)
         assert next(feed).changes[0].value == 1
+
+
+@pytest.mark.parametrize("block", ["feed", "snapshot"])
+def test_a_block_that_cannot_be_left_cleanly_keeps_a_doubt(t, cluster, block):
+    def enter(client):
+        return client.feed(None, t.var(0)) if block == "feed" else client.snapshot()
+
+    async def in_asyncio():
+        async with (
+            await tessel.aio.connect(cluster.address) as client,
+            contextlib.AsyncExitStack() as blocks,
+        ):
+            await blocks.enter_async_context(
+                await enter(client) if block == "feed" else enter(client)
+            )
+            await client.close()
+            raise tessel.InDoubt("id")
+
+    with pytest.raises(tessel.InDoubt), enter(client := tessel.connect(cluster.address)):
+        client.close()
+        raise tessel.InDoubt("id")
+    with pytest.raises(tessel.InDoubt):
+        asyncio.run(in_asyncio())
+
+
+def take_in_doubt(address, in_worker):
+    """Leaves the take of an item with a handle in doubt, though applied, and closes."""
+    with tessel.connect(address) as t:
+        orders, limit = t.queue(), 0.002
+
+        def take(tx):
+            if in_worker:
+                orders.len(tx)
+            tx.take_later(orders)
+
+        while True:
+            t.atomically(lambda tx: orders.push(tx, tx.var("tea")))
+            try:
+                t.atomically(take, timeout=limit)
+                limit *= 0.8
+            except tessel.Timeout:
+                limit *= 1.1
+            except tessel.InDoubt as doubt:
+                if t.resolve(doubt.id):
+                    return doubt.id
+
+
+@pytest.mark.parametrize("in_worker", [False, True])
+def test_a_doubts_item_keeps_its_variables_after_a_close_until_it_is_asked_for(lone, in_worker):
+    id = take_in_doubt(lone.address, in_worker)
+    gc.collect()
+    lone.outlast_garbage()
+    with tessel.connect(lone.address) as t:
+        items = [it.get() for it in t.resolve_with_results(id)]
+        assert [t.atomically(it.read) for it in items] == ["tea"]
+        garbage = items.pop().id
+        gc.collect()
+        eventually(lambda: lone.is_collected(garbage))
+
+
+class ItemLost(Exception):
+    """A take was applied, and its doubt gave no item."""
+
+
+@pytest.mark.xfail(strict=True, raises=ItemLost)
+def test_known_issue_a_doubts_item_with_a_handle_outlasts_its_process(tmp_path):
+    settings = {"TESSEL_RECLAIM_EVERY": "0.1", "TESSEL_KEEP_OUTCOMES": "100000"}
+    with cluster_of(1, tmp_path, **settings) as cluster:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            id = pool.submit(take_in_doubt, cluster.address, False).result(PATIENCE)
+        with tessel.connect(cluster.address) as t, contextlib.suppress(AssertionError):
+            eventually(lambda: t.resolve_with_results(id) == [])
+            raise ItemLost

@@ -8,10 +8,12 @@ from collections.abc import Iterator
 from types import UnionType
 
 from .. import _native
+from .._handle import Handle
 from .._typing import Any
 from .bounds import serialized
 from .codecs import codec_for, mark_of_codec
 from .hints import (
+    SCALARS,
     hints_of,
     is_dataclass,
     is_plain_type,
@@ -20,11 +22,15 @@ from .hints import (
     item_hints,
     split,
 )
+from .notes import Notes
 from .overwriting import read_aside
 from .parts import attributes_of, frozen, walk
 from .simple import is_simple
 from .storing import Spellings
 from .unchanged import note_in_key, precise_form, precise_times, was_in_key
+
+#: How each part of a listed key is stored. It may be text for a UUID, or lack a newer field.
+_spellings = Notes()
 
 
 def converted(value: Any, hint: Any) -> Any:
@@ -38,19 +44,38 @@ def converted(value: Any, hint: Any) -> Any:
 def spelled(key: Any, hint: Any) -> Any:
     """What to look a key up by. A new entry gets the converted key.
 
-    An entry is also found if an earlier release has stored its key as it was given, or if another
-    language has stored the nanoseconds that the key was read with.
+    An entry is also found if the key was listed from it, if an earlier release has stored the key
+    as it was given, or if another language has stored the nanoseconds that it was read with.
     """
-    precise, own = _precise(key), _unrounded(key, converted(key, hint))
+    precise, own = _precise(_as_listed(key)), _unrounded(key, converted(key, hint))
     if precise is not key:
         return Spellings(precise, key, own)
     return key if key is own else Spellings(key, own)
 
 
-def listed_key(key: Any) -> Any:
-    """A key that was read from a map, in a hashable form that finds only its own entry."""
+def listed_key(key: Any, stored: Any) -> Any:
+    """A key that was read from a map, in a hashable form that finds its own entry."""
     note_in_key(key := frozen(key))
+    _note_spelling(key, stored)
     return key
+
+
+def _note_spelling(key: Any, stored: Any) -> None:
+    if key is stored or type(key) in SCALARS:
+        return
+    if _is_tuple(key) and _is_tuple(stored):
+        for pair in zip(key, stored, strict=False):
+            _note_spelling(*pair)
+    elif not any(isinstance(it, Handle) for it in walk(stored)):  # A note would keep those.
+        _spellings.put(key, stored)
+
+
+def _as_listed(key: Any) -> Any:
+    """`key`, with the stored form of each part that was listed."""
+    if entry := _spellings.get(id(key)):
+        return entry[1]
+    items = list(map(_as_listed, key)) if _spellings and _is_tuple(key) else []
+    return items if items and not all(map(operator.is_, items, key)) else key
 
 
 def _unrounded(given: Any, own: Any) -> Any:
@@ -141,11 +166,12 @@ def _is_tuple(value: Any) -> bool:
 
 
 def decimal_fields(hint: Any) -> list[str]:
-    """The fields of a record that hold decimals, or else integers or None."""
+    """The fields of a record that hold decimals, or else other numbers or None."""
 
     def is_decimal(field: Any) -> bool:
         kind, parts = split(field)
-        kinds = {split(it)[0] for it in parts} - {int, type(None)} if kind is UnionType else {kind}
+        kinds = {split(it)[0] for it in parts} if kind is UnionType else {kind}
+        kinds -= {int, float, type(None)}
         return {isinstance(it, type) and mark_of_codec(it) for it in kinds} == {"decimal"}
 
     return [name for _, name, field in _fields(hint) if is_decimal(field)]

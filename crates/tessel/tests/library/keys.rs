@@ -183,3 +183,21 @@ async fn a_key_with_one_spelling_is_that_spelling() {
     };
     assert_eq!(tessel.atomically(body).await.unwrap(), Some(1));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the key missed its own entry")]
+async fn known_issue_a_listed_key_that_has_gained_a_field_finds_its_entry() {
+    #[derive(Serialize, serde::Deserialize)]
+    struct Bin {
+        aisle: u8,
+        site: Option<String>,
+    }
+    let (tessel, _folder) = alone().await;
+    let body = async |tx: &Tx| {
+        let older = tx.tmap::<Dynamic, u8>()?;
+        older.insert(tx, Dynamic::Map(vec![("aisle".into(), 1.into())]), 10).await?;
+        let stock: TMap<Bin, u8> = older.erase().cast()?;
+        stock.get(tx, &stock.entries(tx).await?[0].0).await
+    };
+    assert_eq!(tessel.atomically(body).await.unwrap(), Some(10), "the key missed its own entry");
+}

@@ -83,6 +83,17 @@ final class Decoder {
     };
   }
 
+  /** The largest whole number that a type holds. */
+  static long mostIn(Type type) {
+    return switch (raw(type).getSimpleName()) {
+      case "Optional" -> mostIn(argument(type, 0));
+      case "byte", "Byte" -> Byte.MAX_VALUE;
+      case "short", "Short" -> Short.MAX_VALUE;
+      case "int", "Integer" -> Integer.MAX_VALUE;
+      default -> Long.MAX_VALUE;
+    };
+  }
+
   private Object value(Type type) {
     if (raw(type) != IfItFits.class) {
       return convert(unpacker.next(), type);
@@ -206,6 +217,7 @@ final class Decoder {
     Map<Object, Object> unknown = new LinkedHashMap<>();
     found.put(Field.UNKNOWN, unknown);
     String skipped = null;
+    int start = unpacker.position();
     for (int i = 0; i < count; i++) {
       Object name = value(String.class);
       int index = name == null || name.equals(Field.UNKNOWN) ? -1 : shape.names().indexOf(name);
@@ -235,6 +247,12 @@ final class Decoder {
       if (skipped != null) {
         losses.add(new UnknownFields.Loss(record, skipped));
       }
+      if (skipped != null || !found.keySet().containsAll(shape.names())) {
+        Packer stored = new Packer();
+        stored.map(count);
+        stored.item(unpacker.since(start));
+        StoredForms.note(record, stored.toBytes());
+      }
       return record;
     } catch (ReflectiveOperationException | IllegalArgumentException e) {
       throw (TesselException) mismatch(found.toString(), type).initCause(e);
@@ -242,7 +260,7 @@ final class Decoder {
   }
 
   /** The type of a component, with the type variables of its record replaced. */
-  private static Type within(Type owner, Type type) {
+  static Type within(Type owner, Type type) {
     return switch (type) {
       case TypeVariable<?> variable ->
           argument(owner, Arrays.asList(raw(owner).getTypeParameters()).indexOf(variable));

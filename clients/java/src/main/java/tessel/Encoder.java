@@ -30,6 +30,11 @@ final class Encoder {
   /** A map's key. It is encoded with marks on its sets, times and decimals. See docs/abi.md. */
   record Key(Object value) {}
 
+  /** Several keys. */
+  static List<Key> keys(Collection<?> keys) {
+    return keys.stream().map(Key::new).toList();
+  }
+
   /** A value as it was at one moment. Its handles keep their variables until it is stored. */
   record Encoded(byte[] bytes, List<Record> records, List<Handle> handles) {
     static Encoded of(Object value) {
@@ -44,6 +49,7 @@ final class Encoder {
   private final Packer packer = new Packer();
   private final List<Handle> handles = new ArrayList<>();
   private boolean isInKey;
+  private boolean usesStoredForms;
 
   /** Gets each record that is not part of a key. It may be null. */
   private final List<Record> records;
@@ -86,11 +92,7 @@ final class Encoder {
         }
       }
       case Packed(byte[] bytes) -> packer.handle(bytes);
-      case Key(Object key) -> {
-        isInKey = true;
-        value(key, depth);
-        isInKey = false;
-      }
+      case Key(Object key) -> key(key, depth);
       case Boolean truth -> packer.bool(truth);
       case Integer _, Short _, Byte _ -> packer.signed(((Number) value).longValue());
       case Double _, Float _ -> packer.real(((Number) value).doubleValue());
@@ -123,6 +125,31 @@ final class Encoder {
                       + " enum, Optional, collection, map, record, handle, time, BigDecimal or UUID")
                   .formatted(value.getClass().getName()));
     }
+  }
+
+  /** If its records were read from other bytes, the map is given both spellings. */
+  private void key(Object key, int depth) {
+    if (StoredForms.hasAny()) {
+      byte[] stored = spelling(key, depth, true);
+      byte[] given = spelling(key, depth, false);
+      if (!Arrays.equals(stored, given)) {
+        packer.array(4);
+        packer.mark('o');
+        packer.item(stored);
+        packer.item(given); // A new entry gets this until an upgrade is finalised.
+      }
+    }
+    isInKey = true;
+    value(key, depth);
+    isInKey = false;
+  }
+
+  private static byte[] spelling(Object key, int depth, boolean usesStoredForms) {
+    Encoder encoder = new Encoder(null);
+    encoder.isInKey = true;
+    encoder.usesStoredForms = usesStoredForms;
+    encoder.value(key, depth);
+    return encoder.packer.toBytes();
   }
 
   private void string(String text) {
@@ -160,6 +187,10 @@ final class Encoder {
   }
 
   private void fields(Record fields, int depth) {
+    if (usesStoredForms && StoredForms.of(fields) instanceof byte[] stored) {
+      packer.item(stored);
+      return;
+    }
     if (records != null && !isInKey) {
       records.add(fields);
     }

@@ -34,7 +34,7 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   /** As {@link #get}, for each of {@code keys}, in one round trip. */
   public List<Optional<V>> getMany(Tx tx, List<? extends K> keys) {
     List<Map.Entry<Integer, V>> found =
-        tx.ask(foundList(content(1)), "map.get_many", this, new Encoder.Key(keys));
+        tx.ask(foundList(content(1)), "map.get_many", this, Encoder.keys(keys));
     List<Optional<V>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
     found.forEach(it -> values.set(it.getKey(), Optional.ofNullable(it.getValue())));
     return values;
@@ -107,8 +107,8 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
     return Optional.ofNullable(found.isEmpty() ? null : found.getFirst());
   }
 
-  static Encoder.Key keysOf(Collection<? extends Map.Entry<?, ?>> entries) {
-    return new Encoder.Key(entries.stream().map(Map.Entry::getKey).toList());
+  static List<Encoder.Key> keysOf(Collection<? extends Map.Entry<?, ?>> entries) {
+    return Encoder.keys(entries.stream().map(Map.Entry::getKey).toList());
   }
 
   static List<?> valuesOf(Collection<? extends Map.Entry<?, ?>> entries) {

@@ -3,7 +3,6 @@ package tessel;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * A map of records in which some fields are counters. Those are plain integers in the record, and
@@ -14,15 +13,6 @@ import java.util.Optional;
  * there is no such record or field.
  */
 public sealed class TRecordMap<K, V> extends TMap<K, V> permits TOrderedMap {
-  private static final Map<Type, Number> NARROW =
-      Map.of(
-          byte.class, Byte.MAX_VALUE,
-          Byte.class, Byte.MAX_VALUE,
-          short.class, Short.MAX_VALUE,
-          Short.class, Short.MAX_VALUE,
-          int.class, Integer.MAX_VALUE,
-          Integer.class, Integer.MAX_VALUE);
-
   TRecordMap(byte[] bytes, Type type) {
     super(bytes, type);
   }
@@ -42,10 +32,10 @@ public sealed class TRecordMap<K, V> extends TMap<K, V> permits TOrderedMap {
     if (Decoder.raw(record).isRecord()) {
       RecordShape shape = RecordShape.of(Decoder.raw(record));
       int at = shape.names().indexOf(field);
-      type = at < 0 ? type : shape.accessors().get(at).getGenericReturnType();
+      type =
+          at < 0 ? type : Decoder.within(record, shape.accessors().get(at).getGenericReturnType());
     }
-    Type number = Decoder.raw(type) == Optional.class ? Decoder.argument(type, 0) : type;
-    return NARROW.containsKey(number) ? NARROW.get(number).longValue() : Long.MAX_VALUE;
+    return Decoder.mostIn(type);
   }
 
   /** Lowers a counter field, or retries if it is less than {@code amount}. */
@@ -75,6 +65,6 @@ public sealed class TRecordMap<K, V> extends TMap<K, V> permits TOrderedMap {
   /** The same field of several records, in one request. */
   public <T> List<T> fieldMany(Tx tx, List<K> keys, String field, Class<T> type) {
     Type list = TypeOf.generic(List.class, type);
-    return tx.ask(list, "map.field_many", this, new Encoder.Key(keys), field);
+    return tx.ask(list, "map.field_many", this, Encoder.keys(keys), field);
   }
 }

@@ -53,13 +53,7 @@ public final class TVar<T> extends Handle {
   }
 
   private <N> Later<N> add(Tx tx, List<String> path, Type type, long amount, Guard guard) {
-    long most =
-        switch (Decoder.raw(type).getSimpleName()) {
-          case "byte", "Byte" -> Byte.MAX_VALUE;
-          case "short", "Short" -> Short.MAX_VALUE;
-          case "int", "Integer" -> Integer.MAX_VALUE;
-          default -> Long.MAX_VALUE;
-        };
+    long most = Decoder.mostIn(type);
     return tx.later(
         type, "var.add_later", this, amount, path, guard.min(), guard.max(), -most - 1, most);
   }

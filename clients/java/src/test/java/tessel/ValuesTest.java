@@ -3,6 +3,7 @@ package tessel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessel.TesselException.Kind.MISUSE;
+import static tessel.TesselException.Kind.OVERFLOW;
 import static tessel.TesselException.Kind.WRONG_TYPE;
 
 import java.math.BigDecimal;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +42,48 @@ class ValuesTest {
     tessel.run(tx -> bins.add(tx, "tea", "count", 1));
     assertFails(
         TesselException.Kind.OVERFLOW, () -> tessel.run(tx -> bins.add(tx, "tea", "count", 1)));
+  }
+
+  @Test
+  void soDoesAGenericFieldAndAnOptionalSum() {
+    record Bin<N>(N count) {}
+    var bins =
+        tessel
+            .atomically(tx -> tx.recordMap(String.class, Object.class, List.of("count")))
+            .as(new TypeOf<TRecordMap<String, Bin<Integer>>>() {});
+    tessel.run(tx -> bins.insert(tx, "tea", new Bin<>(Integer.MAX_VALUE)));
+    assertFails(OVERFLOW, () -> tessel.run(tx -> bins.add(tx, "tea", "count", 1)));
+    var sum =
+        tessel
+            .atomically(tx -> tx.var(Integer.MAX_VALUE))
+            .as(new TypeOf<TVar<Optional<Integer>>>() {});
+    assertFails(
+        OVERFLOW, () -> tessel.run(tx -> sum.addLater(tx, 1, new Guard(0, Long.MAX_VALUE))));
+  }
+
+  @Test
+  void aSnapshotThatCannotEndCleanlyKeepsADoubt() {
+    Body<Object, InDoubtException> read =
+        _ -> {
+          tessel.close();
+          throw new InDoubtException("id");
+        };
+    assertThrows(InDoubtException.class, () -> tessel.snapshot(read));
+  }
+
+  @Test
+  void aListedKeyFindsItsOwnEntry() {
+    record Bin(int aisle, Optional<String> site) {}
+    TMap<Object, Integer> stored = tessel.atomically(tx -> tx.map(Object.class, Integer.class));
+    for (Object key : List.of(Map.of("aisle", 1), Map.of("aisle", 1, "shelf", 2))) {
+      tessel.run(tx -> stored.insert(tx, key, 10));
+    }
+    var stock = stored.as(new TypeOf<TMap<Bin, Integer>>() {});
+    tessel.run(tx -> stock.entries(tx).forEach(it -> stock.insert(tx, it.getKey(), 9)));
+    assertEquals(0, tessel.atomically(tx -> stock.insertMany(tx, stock.entries(tx))).intValue());
+    assertEquals(
+        List.of(9, 9),
+        tessel.atomically(stock::entries).stream().map(Map.Entry::getValue).toList());
   }
 
   @Test
