@@ -22,8 +22,8 @@ def values(t, *cells):
 
 
 def test_threads_move_stock_between_hosts_and_no_body_sees_half_a_move(t):
-    bins = [t.var(100, host=host) for host in t.hosts()]
-    assert [bin.host for bin in bins] == t.hosts()
+    bins = [t.var(100, host=host) for host in t.hosts()[:3]]  # Other tests may have added hosts.
+    assert [bin.host for bin in bins] == t.hosts()[:3]
     totals = set()
 
     def work(seat):
