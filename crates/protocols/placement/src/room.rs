@@ -212,7 +212,7 @@ mod tests {
             }
         }
 
-        /// Returns the nodes that were given replicas.
+        /// Returns the nodes that were given replicas. The directory is exempt from the rule.
         fn plan(&mut self) -> Vec<NodeId> {
             let before = self.map.clone();
             let room = |&node| (node, self.room(node, |host| before.hosts[&host].contains(&node)));
@@ -221,7 +221,7 @@ mod tests {
             plan_within(&mut self.map, &rooms);
             let had =
                 |host, it| before.hosts[host].contains(it) || before.wanted(*host).contains(it);
-            let moves = self.map.moves.iter();
+            let moves = self.map.moves.iter().filter(|(host, _)| **host != HostId::DIRECTORY);
             let given = moves.flat_map(|(host, it)| it.to.iter().filter(|node| !had(host, node)));
             given.copied().collect()
         }
@@ -242,7 +242,8 @@ mod tests {
                     assert!(free_bytes + slack > reserve_bytes, "seed {seed}: node {node}");
                     given += 1;
                 }
-                for (&host, order) in &model.map.moves {
+                // The directory may still be under an earlier order to shrink.
+                for (&host, order) in model.map.moves.range(HostId(1)..) {
                     let fewest = model.map.hosts[&host].len().min(model.map.wanted_count(host));
                     assert!(order.to.len() >= fewest && order.to.len() % 2 == 1, "seed {seed}");
                 }

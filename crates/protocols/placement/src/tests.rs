@@ -499,7 +499,7 @@ fn the_index_finds_the_node_that_a_search_of_all_would() {
         let load = |node| map.replicas_on(node).filter(|&it| it != HostId::DIRECTORY).count();
         let others = map.members.keys().copied().filter(|it| !replicas.contains(it));
         let best = others.min_by_key(|&it| (crowding(&map, it, &replicas), load(it)));
-        assert_eq!(loads::Loads::of(&map).least_crowded(&replicas), best, "seed {seed}");
+        assert_eq!(loads::Loads::of(&map).least_crowded(HostId(1), &replicas), best, "seed {seed}");
     }
 }
 
