@@ -18,6 +18,7 @@ gets short. But no gateway's window at a node went below 8, so 24 gateways alway
 | A window never raises its base delay. | 2,100 with one seed, and 700 with another |
 
 **Cost.** In a large cluster, a node that is slow for another reason is sent less, until the windows have raised their base delay.
+Among over twelve nodes, a flood of one host can now fill that node's window before the budget. A light session then alternates with it, and spends no saved turns.
 
 **What is left.** The cycle of reruns is still there. Four seeds of four now recover, but a prototype of this fix stayed slow in one of three.
 Nothing was run on real nodes, where the bug was seen with eight.
