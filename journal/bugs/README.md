@@ -433,6 +433,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
+- [The stored folders of 0.4 were served only under the boot that made them](sample-needed-its-boot.md).
 - [A node that moved renamed the neighbour that stayed](moved-node-renamed-its-neighbour.md).
 - [A node that had moved counted as a second machine](moved-node-counted-as-a-second-machine.md).
 - [A call stayed parked on a part whose deletion had been forgotten](parked-on-a-forgotten-part.md).

@@ -25,11 +25,13 @@ impl StreamId {
         match (Content::of(message), message) {
             (Content::Request(_), _) => Self::REQUESTS,
             (Content::Reply(_), _) => Self::REPLIES,
-            (_, PeerMessage::Replica(host, Message::Linked { body, .. }))
-                if matches!(body, Body::Preload(preload::Message::Slice { .. })) =>
-            {
-                Self(Self::SLICES + u64::from(host.0))
-            }
+            (
+                _,
+                PeerMessage::Replica(
+                    host,
+                    Message::Linked { body: Body::Preload(preload::Message::Slice { .. }), .. },
+                ),
+            ) => Self(Self::SLICES + u64::from(host.0)),
             (Content::Other, PeerMessage::Replica(host, _)) => Self(host.0.into()),
             (Content::Other, _) => Self::OTHERS,
         }

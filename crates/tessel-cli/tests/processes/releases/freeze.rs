@@ -76,6 +76,8 @@ async fn write_this_release() {
         "--owner=0",
         "--group=0",
         "--exclude=boots",
+        // Under any other boot, copies that have this file wait for the word that their originals have stopped.
+        "--exclude=running",
         "--file",
         text(&archive),
         ".",
