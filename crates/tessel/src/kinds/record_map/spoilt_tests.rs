@@ -31,7 +31,7 @@ async fn spoilt_records_stop_no_scan_and_can_be_replaced_or_removed() {
             tx.core.take(count, tx.core.count(count).await?).await?;
             let cell = Slot::of(tx, &map.any, &WITHOUT_RECORD).await?.cells()?[1];
             tx.core.write(cell, Value::default())?;
-            tx.core.note_turnover(cell, true)
+            Ok(tx.core.note_turnover(cell, true)?)
         };
         tessel.atomically(spoil).await.unwrap();
         let entries = async || tessel.atomically(async |tx| map.entries(tx).await).await.unwrap();
