@@ -117,7 +117,7 @@ impl<'a> QueueView<'a> {
     /// The answer, if no other transaction is claiming any job.
     pub fn answer(&self, around: Surroundings) -> Found {
         let report = match self.about {
-            About::Next(_) => match self.bag.candidates(&[]).next() {
+            About::Next(_) | About::First(_) => match self.bag.candidates(&[]).next() {
                 Some(job) if self.is_own(job.index) => Report::Own(job.index),
                 Some(job) => Report::Next(vec![self.offer(job.index)]),
                 None if self.own.is_empty() => return Found::Count(0),

@@ -66,6 +66,8 @@ pub struct Attempt {
     /// Whether it splits as few of a tree's pages as it can, because a host had no room for the last attempt.
     pub is_frugal: bool,
     pub job_use: JobUse,
+    /// The bags that it has asked for an item.
+    pub bags: SmallMap<VarId, ()>,
 }
 
 impl Attempt {
@@ -355,6 +357,9 @@ impl Attempt {
     }
 
     fn front(&mut self, items: Items) -> Result<(Front, Value), Halt> {
+        if let Items::Bag(bag) = items {
+            self.bags.insert(bag, ());
+        }
         let (head, seen) = (items.var().head(), self.stored_items(items));
         let left = &seen[self.changes.traffic(items).stored_taken..];
         if let Some(passed) = left.iter().position(|it| !self.has_removed(items.var().at(it.0))) {

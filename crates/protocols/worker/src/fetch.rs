@@ -25,7 +25,7 @@ const ASKS_PER_ROUND: usize = 100_000;
 pub struct Asks {
     /// Sorted by their hosts.
     all: Vec<Ask>,
-    /// Whether the one host that is asked is to confirm its answer as well.
+    /// Whether each host that is asked is to confirm its answer as well.
     is_confirmed: bool,
 }
 
@@ -35,6 +35,11 @@ impl Asks {
             rarely(|| all.sort_by_key(|ask| ask.key.host()));
         }
         Self { all, is_confirmed: false }
+    }
+
+    /// Asks whose hosts are to confirm their answers.
+    pub fn confirmed(all: Vec<Ask>) -> Self {
+        Self { is_confirmed: true, ..Self::new(all) }
     }
 
     fn by_host(&self) -> impl Iterator<Item = &[Ask]> {

@@ -31,6 +31,8 @@ tessel_base::rules! {
     DoubtsGetASecondLook,
     /// A call is parked while it waits for the enrolment that its pins need.
     ParksAwaitNoEnrolment,
+    /// A call that retried after passing over a reserved item or job reruns with it, once that is free.
+    ParksPassOverNothing,
 
     // Batches.
 

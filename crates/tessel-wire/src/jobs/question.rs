@@ -68,6 +68,9 @@ pub enum About {
     Page(State, Cursor, u16),
     /// At the head: the counts as an [inspection](crate::inspect), which is no part of any transaction.
     Glance,
+    /// At the head: the jobs or items that `Next` would give if no other transaction were using any, without
+    /// their values. An ask with a lock waits for them, and reserves them. Since format 0.4.
+    First(Run),
 }
 
 /// The claims that an attempt expects to make after the one that it is asking for.

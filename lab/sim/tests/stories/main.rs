@@ -18,6 +18,7 @@ mod locks;
 mod machines;
 mod old_copies;
 mod outages;
+mod passed_over;
 mod preloading;
 mod runs_of_claims;
 mod slow_machines;

@@ -44,7 +44,7 @@ impl Sessions {
         check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
         check_format(&message.request, transport.map.formats.in_use).map_err(Response::Invalid)?;
         // The worker has learnt that the upgrade is finalised from another node, which heard of it first.
-        if transport.map.formats.in_use < Format::V0_3 && uses_job_records(&message.request) {
+        if Some(transport.map.formats.in_use) < format_for_jobs(&message.request) {
             return Err(Response::Again);
         }
 
@@ -131,14 +131,21 @@ fn check_format(request: &Request, format: Format) -> Verdict {
     require(format < Format::V0_4 || !writes.any(is_old_freeze), complaint)
 }
 
-fn uses_job_records(request: &Request) -> bool {
+/// The format that a request's use of work queues needs.
+fn format_for_jobs(request: &Request) -> Option<Format> {
     let queries = match request {
         Request::Query { queries, .. } => &queries[..],
         Request::Park(park) => &park.prefetch,
         _ => &[],
     };
-    queries.iter().flat_map(|(_, query)| query.asks()).any(|ask| matches!(ask.want, Want::Jobs(_)))
-        || request.parts().flat_map(|part| &part.writes).any(|it| matches!(it, Write::Job(..)))
+    let asks = queries.iter().flat_map(|(_, query)| query.asks()).map(|ask| match &ask.want {
+        Want::Jobs(it) if matches!(it.about, jobs::About::First(_)) => Some(Format::V0_4),
+        Want::Jobs(_) => Some(Format::V0_3),
+        _ => None,
+    });
+    let mut writes = request.parts().flat_map(|part| &part.writes);
+    let has_job = writes.any(|it| matches!(it, Write::Job(..)));
+    asks.fold(has_job.then_some(Format::V0_3), Option::max)
 }
 
 /// Every node reads the cluster's map from the directory, so a commit may write nothing else there.

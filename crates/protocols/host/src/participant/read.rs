@@ -316,6 +316,9 @@ impl Participant {
             (Want::Jobs(question), _) if question.about == jobs::About::Glance => {
                 Ok(Some((self.answer_question(ask.key.var, question, view), Timestamp::NEVER)))
             }
+            (Want::Jobs(question), _) if let jobs::About::First(run) = question.about => {
+                Ok(Some((first_jobs(ask, (question, run), policy, view)?, Timestamp::NEVER)))
+            }
             (Want::Jobs(question), _) => offer_jobs(ask, question, policy, view),
             (&Want::Within(bounds), _) => {
                 let Some(since) = self.within_since(ask.key, bounds, view) else { return Ok(None) };
@@ -434,6 +437,35 @@ fn offer_jobs(
         }
     }
     Ok(Some((Found::Jobs(jobs::Report::Next(offers).into()), since)))
+}
+
+/// Answers [`jobs::About::First`].
+fn first_jobs(
+    ask: &Ask,
+    (question, run): (&jobs::Question, jobs::Run),
+    policy: &mut impl ReadPolicy,
+    view: View,
+) -> Result<Found, Wait> {
+    /// It bounds the work for one answer. Consumers reserve items from the front.
+    const MAX_JOBS: usize = 1024;
+    let var = ask.key.var;
+    let queue = view.state.variable(var).and_then(|it| QueueView::new(var, it, question));
+    let Some(mut queue) = queue else { return Ok(Found::WrongKind) };
+    let mut offers = Vec::new();
+    for left in (0..=run.more).rev().take(MAX_JOBS) {
+        let Some(job) = queue.bag.candidates(&[]).next().map(|it| var.at(it.index)) else { break };
+        if ask.lock != Lock::None && !queue.is_own(job.index) {
+            block_if(awaits_earlier_job(job, &queue.bag, view.intents), ask.key)?;
+            policy.lock(job, Access::WRITE, view)?;
+        }
+        let offer = queue.offer(job.index);
+        offers.push(jobs::Offer { value: Value::default(), ..offer });
+        if left == 0 || queue.is_own(job.index) {
+            break;
+        }
+        queue.pass(&offer, run);
+    }
+    Ok(Found::Jobs(jobs::Report::Next(offers).into()))
 }
 
 /// Returns an item and the start of its validity interval, or `None` if the attempt has taken them all.

@@ -10,6 +10,7 @@ mod compare;
 mod copies;
 mod deferring;
 mod park;
+mod passed_over;
 mod protect;
 mod ranges;
 mod slow;
@@ -313,10 +314,7 @@ impl Call {
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 (self.cuts, self.reads_layouts) = (Cuts::Possible, false);
-                if let Some(notes) = attempt.trees.take() {
-                    return Box::pin(self.park_with_ranges(&mut attempt, &notes)).await;
-                }
-                return boxed(|| self.park(&attempt)).await;
+                return boxed(|| self.await_rerun(&mut attempt)).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
             None if succeeded => self.commit(&attempt).await?,

@@ -176,7 +176,7 @@ impl WorkQueue {
             let stage = Job::of(&found.record).map(|job| job.stage);
             if !matches!(stage, Some(Stage::Delayed { dies: false, .. })) {
                 return Ok(false);
-            } else if !tx.has_format(Format::V0_4).await? {
+            } else if !tx.worker().has_format(Format::V0_4).await? {
                 let why = "a job from `put_later` can be given a priority only in format 0.4; upgrade \
                            every node, and run `tessel upgrade finalise`";
                 return Err(Error::Invalid(why.into()).into());

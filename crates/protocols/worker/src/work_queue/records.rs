@@ -16,7 +16,7 @@ use tessel_wire::{
 use super::runs::Claims;
 use crate::attempt::{Attempt, Halt, each};
 use crate::small_map::SmallMap;
-use crate::{Error, Items, Stop, Tx, rules};
+use crate::{Error, Items, Stop, Tx, Worker, rules};
 
 /// The counts that a lease's key has while the lease is held.
 pub const HELD: Bounds = Bounds { min: 1, ..Bounds::ANY };
@@ -196,19 +196,21 @@ impl Attempt {
     }
 }
 
-impl Tx {
+impl Worker {
     /// Whether the cluster's format is at least `format`.
-    pub(super) async fn has_format(&self, format: Format) -> Result<bool, Error> {
-        let is_known = || self.worker().session().format >= Some(format);
+    pub(crate) async fn has_format(&self, format: Format) -> Result<bool, Error> {
+        let is_known = || self.session().format >= Some(format);
         if !is_known()
-            && let Response::Map(map) = Box::pin(self.worker().request(Request::Map)).await?
+            && let Response::Map(map) = Box::pin(self.request(Request::Map)).await?
         {
-            let known = &mut self.worker().session().format;
+            let known = &mut self.session().format;
             *known = Some(map.formats.in_use).max(*known);
         }
         Ok(is_known())
     }
+}
 
+impl Tx {
     /// The first of `count` numbers in a row, for new jobs or leases.
     pub(super) fn draw_job_numbers(&self, count: u64) -> u64 {
         self.worker().session().names.job_numbers(count)
