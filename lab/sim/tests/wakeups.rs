@@ -700,9 +700,9 @@ fn the_end_of_a_slow_enrolment_does_not_put_off_a_wakeup() {
     assert!(has_rerun(world, call), "the parked call was not woken within a second");
 }
 
-/// Another call has reserved the first item, and never commits.
+/// Another call has reserved the first item, and never commits. The failover itself causes no rerun.
 #[test]
-fn nor_does_it_wake_a_call_that_saw_an_item_behind_the_front_of_a_bag() {
+fn a_call_that_saw_an_item_behind_the_front_of_a_bag_reruns_only_with_the_front() {
     let world = &mut ready(3);
     let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
     commit(world, 0, [Put(bag)]);
@@ -719,16 +719,23 @@ fn nor_does_it_wake_a_call_that_saw_an_item_behind_the_front_of_a_bag() {
     let call = world.call(0, [Pop(bag), Retry]);
     world.run_for(ms(10));
     world.inflict(Fault::KillWorker(2));
-    assert_sleeps_through_a_failover(world, call);
+    fail_over_under(world, call);
+    let history = world.history();
+    let [first, second] = &history.calls[call].attempts[..] else { panic!("it reruns once") };
+    assert_ne!(first.ops, second.ops, "the parked call was rerun with the same item");
 }
 
 fn assert_sleeps_through_a_failover(world: &mut World, call: usize) {
+    fail_over_under(world, call);
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+fn fail_over_under(world: &mut World, call: usize) {
     assert!(world.history().calls[call].is_parked());
     world.inflict(Fault::Kill(TWO));
     world.held().clear();
     world.release();
     world.run_for(ms(3000));
-    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 
 #[test]
