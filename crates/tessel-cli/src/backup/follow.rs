@@ -169,18 +169,7 @@ impl<'a> Follower<'a> {
         };
         while stop.unless(self.step(&mut run)).await.transpose()?.is_some() {}
         self.finish_base().await?;
-        let patience = self.client.timeout;
-        let catch_up = async {
-            // The hosts may have been asked for the first of these two moments before the signal.
-            for _ in 0..2 {
-                let known = Some(run.end.time.into());
-                while [known, None, Some(UNIX_EPOCH)].contains(&run.feed.complete_until().await) {
-                    self.read(&mut run).await?;
-                }
-            }
-            self.flush(&mut run).await
-        };
-        let caught_up = timeout(patience, catch_up).await;
+        let caught_up = timeout(self.client.timeout, self.catch_up(&mut run)).await;
         ensure!(
             self.since_base.is_some(),
             "no base was taken, so the latest changes cannot be restored"
@@ -188,6 +177,20 @@ impl<'a> Follower<'a> {
         self.report("until", self.head.end.unwrap_or_default().time)?;
         caught_up
             .context("the cluster did not answer, so its last changes are not in the backup")?
+    }
+
+    /// Makes durable every transaction that was confirmed before this call, wherever a step was dropped.
+    async fn catch_up(&mut self, run: &mut Run) -> Result<()> {
+        // The hosts may have been asked for the first of these two moments before the signal.
+        for _ in 0..2 {
+            let known = Some(run.end.time.into());
+            // The feed may be ahead of the file, so only a read that has ended counts.
+            self.read(run).await?;
+            while [known, None, Some(UNIX_EPOCH)].contains(&run.feed.complete_until().await) {
+                self.read(run).await?;
+            }
+        }
+        self.flush(run).await
     }
 
     async fn open(&mut self) -> Result<Run> {
@@ -399,4 +402,34 @@ fn bytes_since_base(folder: &ChangeFolder, numbers: &[u32]) -> Option<u64> {
         }
     }
     None
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_follower_that_is_stopped_just_after_a_poll_catches_up() -> Result<()> {
+    use clap::{Args, FromArgMatches};
+
+    let dir = tempfile::tempdir()?;
+    let tessel =
+        tessel::NodeOptions::new(dir.path().join("node")).listen("127.0.0.1:0").open().await?;
+    let address = tessel.map().await?.members.values().next().unwrap().address.clone();
+    let command = Client::augment_args(clap::Command::new("backup"));
+    let flags = command.get_matches_from(["backup", "-a", &address, "--timeout", "50"]);
+    let (client, path) = (Client::from_arg_matches(&flags)?, dir.path().join("folder"));
+    std::fs::create_dir(&path)?;
+    let limits = Limits { keep_bytes: None, base_every_bytes: u64::MAX };
+    let mut follower = Follower::new(&tessel, &client, limits, ChangeFolder(path.clone()))?;
+    let mut run = follower.open().await?;
+    follower.finish_base().await?;
+    while run.feed.complete_until().await <= Some(run.end.time.into()) {
+        run.append().await?;
+        run.polled = Some(run.feed.poll_stored().await?);
+    }
+
+    let last = tessel.var(7).await?;
+    follower.catch_up(&mut run).await?;
+    let mut restored = super::replay::Replayed::open(&path, None)?;
+    let mut mutations = std::iter::from_fn(|| restored.next_part()).flatten();
+    assert!(mutations.any(|it| it.variable() == Some(last.id().variable())));
+    Ok(())
 }
