@@ -4,7 +4,8 @@
 //! readings of those clocks. Between two readings a clock keeps pace with the wall clock, until it stops.
 //!
 //! Release 0.3 recorded no readings. Its leases are not charged for a time in which nothing shows that
-//! their host was up.
+//! their host was up. A leader of that release may follow one that has recorded a reading, and may go on
+//! from an earlier one. So a reading does not count for a later delay or lease whose start belies it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use tessel_wire::{
 
 /// A follower that is running notes a checkpoint well within this time, unless some host is down.
 const SILENCE_US: u64 = 1_500_000;
+/// A leader that records readings lets its clocks fall less than this far behind the last one.
+const BEHIND_US: u64 = 100_000;
 
 /// What the feed has shown of the hosts' clocks since a base.
 pub struct HostClocks {
@@ -28,7 +31,7 @@ pub struct HostClocks {
 
 #[derive(Default)]
 struct History {
-    readings: Vec<(WallTime, HostTime)>,
+    readings: Vec<(WallTime, HostTime, Timestamp)>,
     heard: WallTime,
     /// The times in which the host may have been down, each with the stamp at its end.
     silences: Vec<([WallTime; 2], Timestamp)>,
@@ -44,7 +47,7 @@ impl HostClocks {
         for change in changes {
             let history = self.hosts.entry(change.var().host).or_default();
             history.hear(self.checkpoint, *time, position.stamp);
-            history.readings.extend(change.time().map(|reading| (*time, reading)));
+            history.readings.extend(change.time().map(|reading| (*time, reading, position.stamp)));
         }
     }
 
@@ -73,7 +76,8 @@ impl HostClocks {
         let (span, left_us) = match schedule {
             Schedule::Running { span, ends_us, .. } => (
                 span,
-                match history.clock(span, at) {
+                match history.clock(span, at).filter(|_| !history.is_belied(schedule, version, at))
+                {
                     // A lease that has only just started may have no reading yet.
                     Some(now) if span == Span::Lease => ends_us.saturating_sub(now).max(by_wall(0)),
                     Some(now) => ends_us.saturating_sub(now),
@@ -109,15 +113,24 @@ impl History {
     /// What a clock showed at a moment, if there is a reading from before then.
     fn clock(&self, span: Span, at: WallTime) -> Option<u64> {
         let last = self.readings.iter().rposition(|it| it.0 <= at)?;
-        let (time, reading) = self.readings[last];
+        let (time, reading, _) = self.readings[last];
         let next = self.readings.get(last + 1).map_or(u64::MAX, |it| shown(it.1, span));
         Some(shown(reading, span).saturating_add(at.0 - time.0).min(next))
+    }
+
+    /// Whether a cell of this version shows that its clock had fallen behind the last reading before a moment.
+    fn is_belied(&self, schedule: Schedule, version: Timestamp, at: WallTime) -> bool {
+        let Schedule::Running { span, ends_us, expected } = schedule else { return false };
+        self.readings.iter().rfind(|it| it.0 <= at).is_some_and(|&(time, reading, stamp)| {
+            let by_reading = shown(reading, span).saturating_add(expected.0.saturating_sub(time.0));
+            stamp < version && by_reading.saturating_sub(ends_us) > BEHIND_US
+        })
     }
 
     /// How far a clock has advanced between the base and a moment.
     fn counted_us(&self, span: Span, began: WallTime, at: WallTime) -> u64 {
         let (unread_until, since) = match (self.readings.first(), self.clock(span, at)) {
-            (Some(&(time, first)), Some(now)) => (time, now.saturating_sub(shown(first, span))),
+            (Some(&(time, first, _)), Some(now)) => (time, now.saturating_sub(shown(first, span))),
             _ => (at, 0),
         };
         let silent_us = self.silent_us(span, Timestamp::NEVER, unread_until);
@@ -200,4 +213,27 @@ fn a_span_of_format_0_2_goes_on_with_what_it_had_left_in_the_backup() {
     let old =
         timer(Schedule::ByWallClock { length: seconds(60), started: WallTime(0) + seconds(100) });
     assert_eq!(stop_old_timers(old, 110), timer(Schedule::Unstarted(Span::Delay, seconds(50))));
+}
+
+#[test]
+fn a_reading_does_not_count_for_a_later_span_that_belies_it() {
+    use tessel_wire::feed::{Change, Position};
+
+    let (host, us) = (HostId(1), |seconds: u64| seconds * 1_000_000);
+    let mut clocks = HostClocks::new(WallTime(us(100)), &[host]);
+    let reading = HostTime { delays_us: us(5), leases_us: us(5), ..HostTime::default() };
+    let (position, changes) = (Position::after(Timestamp(7)), vec![Change::of_time(host, reading)]);
+    clocks.add_transaction(&Transaction { position, time: WallTime(us(100)), changes });
+    for span in [Span::Delay, Span::Lease] {
+        let schedule = Schedule::Running { span, ends_us: us(30), expected: WallTime(us(155)) };
+        let rest =
+            |version, at| clocks.rest_of(schedule, (host, Timestamp(version)), WallTime(us(at)));
+        let left = Schedule::Unstarted(span, Duration::from_secs(23));
+        // A leader of release 0.3 went on from the reading 30 seconds after it, and started the span.
+        assert_eq!(rest(8, 132), left);
+        // The wall clock was put back by 30 seconds between a delay's start and the reading.
+        if span == Span::Delay {
+            assert_eq!(rest(6, 102), left);
+        }
+    }
 }
