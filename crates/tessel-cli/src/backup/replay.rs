@@ -25,7 +25,10 @@ const CHANGED: &str = "the folder changed while it was being read";
 pub struct Replayed {
     pub cluster: ClusterId,
     pub format: Format,
-    pub time: WallTime,
+    /// A time by which the base had been cut. The base may lack the commits just before it.
+    pub began: WallTime,
+    /// The state has every commit from before this time. None is known of a base that no checkpoint follows.
+    pub time: Option<WallTime>,
     mutations: Box<dyn Iterator<Item = Mutation>>,
 }
 
@@ -122,7 +125,7 @@ impl<'a> Replay<'a> {
     ) -> Result<Replayed> {
         let mut chain = chain_of(self.folder, self.numbers)?;
         let (timeline, last_commit) = self.survey(&mut chain, at);
-        let reached = chain.reached.time.max(self.began);
+        let reached = chain.reached.time;
         let reaches = match at {
             Some(at) if at <= reached => Ok(()),
             Some(at) => {
@@ -131,6 +134,16 @@ impl<'a> Replay<'a> {
             None => chain.check_end(),
         };
         if let Err(why) = reaches {
+            if reached < self.began {
+                let first = next_base().map(|time| format!(" before {}", print(time)));
+                bail!(
+                    "{why}; no moment from {} on can be restored{}, but the file {} can, and has a \
+                     slightly earlier state",
+                    print(self.began),
+                    first.unwrap_or_default(),
+                    self.folder.base(self.numbers[0]).display()
+                );
+            }
             let later = next_base().map(|time| format!(", before a new base from {}", print(time)));
             let (last, later) = (print(reached), later.unwrap_or_default());
             bail!("{why}; the last moment that can be restored{later} is {last}");
@@ -138,14 +151,15 @@ impl<'a> Replay<'a> {
         let choose = |at| timeline.choose(at).map_err(|_| self.in_doubt(&timeline, at, reached));
         self.apply(at.map_or_else(|| Ok(timeline.all()), choose)?)?;
 
-        let Self { format, state, clocks, .. } = self;
-        let least = timeline.least_clock(reached.max(last_commit)).max(chain.reached.time);
+        let Self { format, state, clocks, began, .. } = self;
+        let least = timeline.least_clock(reached.max(began).max(last_commit)).max(reached);
         let rest_of = move |schedule, cell @ (host, _)| {
             clocks.rest_of(schedule, cell, at.unwrap_or_else(|| least.max(clocks.last_shown(host))))
         };
         let mutations = state.into_mutations().filter(Mutation::is_backed_up);
-        let (time, mutations) = (at.unwrap_or(reached), reschedule(mutations, rest_of));
-        Ok(Replayed { cluster: chain.cluster, format, time, mutations: Box::new(mutations.fuse()) })
+        let time = at.or(Some(reached).filter(|&it| it > WallTime(0)));
+        let mutations = Box::new(reschedule(mutations, rest_of).fuse());
+        Ok(Replayed { cluster: chain.cluster, format, began, time, mutations })
     }
 
     /// Reads the times in a chain, as far as they bear on the moment. Also returns that of any transaction

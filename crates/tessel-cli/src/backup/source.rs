@@ -52,14 +52,14 @@ impl Source {
     pub fn origin(&self) -> (ClusterId, u64) {
         match self {
             Self::Backup(archive) => (archive.contents.cluster, archive.contents.taken_at),
-            Self::Replayed(it) => (it.cluster, it.time.0 / 1_000_000),
+            Self::Replayed(it) => (it.cluster, it.time.unwrap_or(it.began).0 / 1_000_000),
             Self::Dump(reader) => (reader.cluster, reader.taken_at),
         }
     }
 
     /// The moment that was chosen from a continuous backup.
     pub fn moment(&self) -> Option<WallTime> {
-        if let Self::Replayed(it) = self { Some(it.time) } else { None }
+        if let Self::Replayed(it) = self { it.time } else { None }
     }
 
     /// The oldest format that a cluster which is restored from it may have. A dump needs only what

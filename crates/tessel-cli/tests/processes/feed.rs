@@ -28,11 +28,11 @@ pub fn stop(follower: Process) {
 
 /// The last moment that a folder can restore.
 fn reach(folder: &Path) -> String {
-    let output = eventually("the folder can be read between two writes", || {
-        Some(tessel(&["restore", text(folder), "--check", "--json"]).output())
-            .filter(|it| it.status.success())
-    });
-    serde_json::from_slice::<Value>(&output.stdout).unwrap()["at"].as_str().unwrap().into()
+    eventually("the folder has a moment, and can be read between two writes", || {
+        let output = tessel(&["restore", text(folder), "--check", "--json"]).output();
+        let report = serde_json::from_slice::<Value>(&output.stdout).ok()?;
+        report["at"].as_str().filter(|_| output.status.success()).map(String::from)
+    })
 }
 
 /// Waits until a running follower has come some way.

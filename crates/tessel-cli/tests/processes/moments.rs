@@ -8,6 +8,8 @@ use tempfile::TempDir;
 use tessel::feed::Position;
 use tessel::{Error, HostId, JobCursor, JobState, TCounter, TWorkQueue, Tessel};
 use tessel_launch::Cluster;
+use tessel_store::changes::{ChangeFolder, ChangeReader};
+use tessel_wire::Format;
 use tokio::time::sleep;
 
 use crate::backup::candidates;
@@ -251,4 +253,24 @@ fn a_follower_that_gets_no_further_says_why() {
     assert!(!has_said());
     rig.kill_all();
     eventually("it says that it is stalled", || has_said().then_some(()));
+}
+
+#[test]
+fn a_base_that_no_checkpoint_follows_is_not_restored_as_a_moment() {
+    let rig = Rig::new(1);
+    let path = rig.dir.path().join("folder");
+    let follower = follow(&rig, &path, &[]);
+    rig.tessel(&["set", "later", "1", "--timeout", "50"]).ok();
+    stop(follower);
+    let folder = ChangeFolder(path.clone());
+    let ChangeReader { cluster, start, .. } = folder.open(1).unwrap();
+    std::fs::remove_file(folder.changes(1)).unwrap();
+    folder.create(1, cluster, Format::NEWEST, &start).unwrap().flush().unwrap();
+
+    let refusal = tessel(&["restore", text(&path), "--check"]).output().stderr;
+    let refusal = String::from_utf8(refusal).unwrap();
+    let time = refusal.split_whitespace().find(|it| it.ends_with('Z')).unwrap();
+    let base = folder.base(1);
+    tessel(&["restore", text(&path), "--check", "--at", time]).fails_with(text(&base));
+    tessel(&["restore", text(&base), "--check"]).ok();
 }
