@@ -16,6 +16,9 @@ use tessel_wire::{Cell, Content, Key, Shape, Timestamp, Value, VarId, WallTime};
 
 use super::values::{put_schedule, take_schedule};
 use super::{FIRST, Line};
+use crate::json::bytes;
+
+pub const BAD_SUFFIX: &str = "a job's `suffix` has 8 digits, or is left out";
 
 /// A place is a timestamp, and a restored host's clock must have room to go on from the highest.
 const LAST_PLACE: u64 = 1 << 56;
@@ -54,7 +57,7 @@ pub fn line_of(key: Key, mut job: Job) -> Json {
         reason: job.reason.into(),
         remember_us: (WallTime(0) + job.remember).0,
         lease: job.stage.lease().map(|it| it.to_string()).unwrap_or_default(),
-        last_try: job.stage.is_dying(),
+        last_try: job.stage.is_dying() || matches!(job.stage, Stage::Dead { .. }),
         backs_off: matches!(job.stage, Stage::Delayed { is_out: true, .. }),
     };
     let mut line = json!({ "in": key.var.to_string() });
@@ -66,6 +69,18 @@ pub fn line_of(key: Key, mut job: Job) -> Json {
     }
     job.stage.end().inspect(|(end, _)| put_schedule(**end, None, &mut line));
     line
+}
+
+/// A plain item counts its tries in a `suffix`. This turns one on a job's line into `tries`.
+pub fn count_suffix(line: &mut Line) -> Result<()> {
+    if line.contains_key("job")
+        && let Some(suffix) = line.remove("suffix")
+    {
+        let tries = bytes(&suffix)?.try_into().ok().map(u32::from_be_bytes).context(BAD_SUFFIX)?;
+        let given = line.insert("tries".into(), json!(tries));
+        ensure!(given.is_none(), "a job has only one of `suffix` and `tries`");
+    }
+    Ok(())
 }
 
 /// The highest timestamp that a job's line names. Plain items must get higher indexes.
@@ -87,6 +102,8 @@ pub struct Queues {
     bags: BTreeMap<VarId, Variable>,
     /// The records of dead jobs with the numbers of their lines. They wait until all the letters have been read.
     dead: VecDeque<(u64, Key, Value)>,
+    /// Whether some dead job's line has `last_try`. Release 0.3 accepts that, but never wrote it.
+    are_dead_in_order: bool,
     /// The first line of a dead job that has been given a new letter.
     pub without_letter: Option<u64>,
     /// The indexes of the dead letters, by their bag and their digest.
@@ -142,7 +159,10 @@ impl Queues {
         let job = job.placed_at(version);
         let (key, record) = (self.enter((bag, version), number, job, part)?, job.to_value());
         match stage {
-            Stage::Dead { .. } => self.dead.push_back((line_number, key, record)),
+            Stage::Dead { .. } => {
+                self.are_dead_in_order |= it.last_try;
+                self.dead.push_back((line_number, key, record))
+            }
             _ => part.push(Mutation::Cell(key, Cell { version, content: Content::Value(record) })),
         }
         Ok(())
@@ -180,10 +200,10 @@ impl Queues {
         Ok(var.at(index))
     }
 
-    /// Notes the number of the last line. Dead jobs that come just before it are in the order of their
-    /// letters. Release 0.3 wrote them in no order, so any others are taken to have died in their turns.
-    pub fn end_at(&mut self, last_line: u64) {
-        if self.dead.back().is_some_and(|it| it.0 + 1 < last_line) {
+    /// Puts the dead jobs in the order of their letters, once all have been read. Release 0.3 wrote them in
+    /// no order, so those are taken to have died in their turns.
+    pub fn order_dead(&mut self) {
+        if !self.are_dead_in_order {
             let place =
                 |(_, key, record): &(u64, Key, Value)| (Job::of(record).map(|it| it.place), *key);
             self.dead.make_contiguous().sort_by_cached_key(place);

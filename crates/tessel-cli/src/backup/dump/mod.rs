@@ -17,6 +17,7 @@ mod maps;
 mod outline;
 mod read;
 mod records;
+mod references;
 #[cfg(test)]
 mod tests;
 mod values;

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use tessel::binding::{OrderedLayout, RecordLayout};
 use tessel::{Id, Kind, binding};
-use tessel_wire::{Content, Shape, Value, VarId};
+use tessel_wire::{Content, Delivery, Shape, Value, VarId};
 use tessel_worker::{Copies, HostCopy, WorkQueue};
 
-use super::Line;
 use super::lines::Lines;
+use super::references::References;
 use super::values::{Values, handles_in, value_in, variable};
+use super::{Line, field};
 use crate::inspector::{parts_in, parts_of_work_queue};
 use crate::json::text;
 
@@ -32,6 +33,8 @@ pub struct Outline {
     /// A digest of each lone variable's content, by which the copies of a copied variable are compared.
     digests: HashMap<VarId, u64>,
     vouched_for: HashSet<VarId>,
+    /// See [`super::references`].
+    remnants: HashSet<VarId>,
     /// The bags that have lines for jobs. The root of such a work queue may have been reclaimed.
     pub with_jobs: HashSet<VarId>,
     /// The highest timestamp in any line for a job.
@@ -72,10 +75,13 @@ impl Outline {
     /// It skips the lines that cannot be read, since the second reading will report the first.
     pub fn of(lines: &mut Lines, values: Values) -> Self {
         let (mut outline, mut handles) = (Self::default(), HashSet::new());
+        let mut references = References::default();
         while let Some(line) = lines.next() {
-            let found = line.and_then(|line| outline.note(lines.number, line, values));
+            let found =
+                line.and_then(|line| outline.note(lines.number, line, values, &mut references));
             handles.extend(found.into_iter().flatten());
         }
+        outline.remnants = references.into_remnants(|var| outline.variables.contains_key(var));
         outline.tell_copies_from_work_queues();
         outline.find_ordered_maps();
         for id in handles.iter().filter(|id| id.kind() == Kind::SpreadMap) {
@@ -105,8 +111,9 @@ impl Outline {
     /// Tells the tables that have an ordered map's records from those that have its trees.
     fn find_ordered_maps(&mut self) {
         let mut trees = Vec::new();
-        for (_, room) in self.variables.values() {
+        for (root, (_, room)) in &self.variables {
             if let Room::Orders(layout) = room
+                && !self.remnants.contains(root)
                 && let Some((_, Room::Layout(records))) =
                     self.variables.get(&layout.records.variable())
             {
@@ -123,11 +130,26 @@ impl Outline {
     }
 
     /// Returns the handles in the line.
-    fn note(&mut self, number: u64, mut line: Line, values: Values) -> Result<Vec<Id>> {
+    fn note(
+        &mut self,
+        number: u64,
+        mut line: Line,
+        values: Values,
+        references: &mut References,
+    ) -> Result<Vec<Id>> {
         if let Some(var) = line.remove("create") {
             let var = variable(&var)?;
             let shape = values.take_shape(var, &mut line)?;
             self.variables.entry(var).or_insert((number, Room::of(var, &shape)));
+            // An array's fill keeps nothing alive once no element holds it.
+            if !matches!(shape, Shape::Array { len: 1.., .. }) {
+                references.add(var, shape.refs());
+            }
+            if let Shape::Timer(cell) = &shape
+                && let Some(delivery) = Delivery::of(cell)
+            {
+                references.add(delivery.target, &[var]);
+            }
             if let Shape::One(content) = &shape {
                 self.digests.insert(var, content.digest());
             }
@@ -137,13 +159,16 @@ impl Outline {
             }
             Ok(value_in(&shape).map(|it| handles_in(&it)).unwrap_or_default())
         } else if let Some(id) = line.get("is") {
-            Ok(vec![text(id)?.parse()?])
+            let id: Id = text(id)?.parse()?;
+            references.add_name(id.variable());
+            Ok(vec![id])
         } else {
-            if let (Some(bag), true) = (line.get("in"), line.contains_key("job")) {
-                self.with_jobs.insert(variable(bag)?);
-            }
+            let var = variable(&field(&mut line, "in")?)?;
+            self.with_jobs.extend(line.contains_key("job").then_some(var));
             self.latest_place = self.latest_place.max(super::jobs::latest_in(&line));
-            Ok(values.take_value(&mut line).map(|it| handles_in(&it)).unwrap_or_default())
+            let value = values.take_value(&mut line)?;
+            references.add(var, value.refs());
+            Ok(handles_in(&value))
         }
     }
 
@@ -153,8 +178,15 @@ impl Outline {
     }
 
     pub fn holds_jobs(&self, bag: VarId) -> bool {
-        let root = VarId { serial: bag.serial.wrapping_add(1), ..bag };
-        matches!(self.get(root), Some((_, Room::WorkQueue)))
+        matches!(self.get(root_of(bag)), Some((_, Room::WorkQueue)))
+    }
+
+    /// Whether a bag may belong to a work queue that has been partly reclaimed.
+    pub fn is_of_garbage(&self, bag: VarId) -> bool {
+        match self.holds_jobs(bag) {
+            true => self.remnants.contains(&root_of(bag)),
+            false => !self.is_vouched_for(bag),
+        }
     }
 
     /// The map in which an entry belongs. That is `map`, unless `map` is a part of a spread map.
@@ -186,8 +218,18 @@ impl Outline {
 
     /// Fails if a handle would not work on the variable that it refers to.
     pub fn check(&self, id: Id) -> Result<()> {
-        let Some((line, room)) = self.get(id.variable()) else { return Ok(()) };
-        ensure!(room.suits(id), "the handle {id} does not fit line {line}, which creates {room}");
+        let Some((line, room)) = self.get(id.variable()) else {
+            return Ok(());
+        };
+        let is_remnant = self.remnants.contains(&id.variable());
+        let has_lost_stamp = is_remnant && id.kind() == Kind::Copied && *room == Room::WorkQueue;
+        ensure!(
+            room.suits(id) || has_lost_stamp,
+            "the handle {id} does not fit line {line}, which creates {room}"
+        );
+        if is_remnant {
+            return Ok(());
+        }
         if let (Kind::Copied, Room::Copies(copies)) = (id.kind(), room) {
             let content =
                 |copy: &HostCopy| [copy.stamp, copy.value].map(|it| self.digests.get(&it.var));
@@ -214,6 +256,11 @@ impl Outline {
         }
         Ok(())
     }
+}
+
+/// Where the root is, if a bag belongs to a work queue.
+fn root_of(bag: VarId) -> VarId {
+    VarId { serial: bag.serial.wrapping_add(1), ..bag }
 }
 
 impl Room {

@@ -16,7 +16,7 @@ use tessel_wire::{
     Cell, ClusterId, Content, Delivery, Format, HostId, Shape, Timestamp, Value, VarId,
 };
 
-use super::jobs::Queues;
+use super::jobs::{BAD_SUFFIX, Queues, count_suffix};
 use super::lines::Lines;
 use super::maps::Maps;
 use super::outline::{Outline, Room};
@@ -160,7 +160,7 @@ impl Reader {
                 line.remove("end").context("it has none of `create`, `in`, `name` and `end`")?;
             ensure!(end == true, "`end` can only be true");
             expect_no_more(line)?;
-            self.queues.end_at(self.lines.number);
+            self.queues.order_dead();
             ensure!(self.lines.next().is_none(), "there is more after the end");
             part.push(Mutation::TimestampBound(self.clock));
             self.has_ended = true;
@@ -194,6 +194,7 @@ impl Reader {
     }
 
     fn fill(&mut self, var: VarId, line: &mut Line, part: &mut Vec<Mutation>) -> Result<()> {
+        count_suffix(line)?;
         let content = self.values().take(line)?;
         self.refer_to(content.refs());
         if let Content::Value(value) = &content {
@@ -224,10 +225,15 @@ impl Reader {
             (Room::Bag(None), Content::Value(job)) if line.contains_key("job") => {
                 let letters = dead_letters_of(var);
                 // A work queue that is being reclaimed may have lost its letters already.
-                let is_garbage = !self.outline.is_vouched_for(var) && !self.outline.holds_jobs(var);
+                let is_garbage = self.outline.is_of_garbage(var);
                 match self.outline.get(letters) {
                     Some((_, Room::Queue(None))) if is_garbage || self.outline.holds_jobs(var) => {}
                     None if is_garbage && line.get("state").is_none_or(|it| it != "dead") => {}
+                    // A dead job goes with its letter, but release 0.3 dumped it all the same.
+                    None if is_garbage => {
+                        line.clear();
+                        return Ok(());
+                    }
                     _ => bail!("{var} cannot hold a job, since it is not the bag of a work queue"),
                 }
                 self.clock = self.clock.next();
@@ -268,7 +274,7 @@ impl Reader {
             let bytes = [item.bytes(), &NO_TRIES].concat();
             return within_limit(Value::new(&bytes, item.refs().into()));
         }
-        ensure!(suffix.len() == NO_TRIES.len(), "a job's `suffix` has 8 digits, or is left out");
+        ensure!(suffix.len() == NO_TRIES.len(), BAD_SUFFIX);
         Ok(item)
     }
 

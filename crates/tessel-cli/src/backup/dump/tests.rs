@@ -9,7 +9,7 @@ use tessel::Dynamic;
 use tessel::binding::Placing;
 use tessel_store::archive::Contents;
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterId, Content, HostId, Key, Shape, Value};
+use tessel_wire::{ClusterId, Content, HostId, Key, Shape, Value, VarId};
 
 use super::Reader;
 use crate::typed;
@@ -305,7 +305,7 @@ fn every_dead_job_is_restored_and_none_is_dumped_whose_letter_has_gone() {
         r#"{"in":"1.a.1","value":"same"}"#,
         r#"{"create":"1.a.2","kind":"bag"}"#,
         r#"{"create":"1.a.3","kind":"cell","raw":"","refs":["1.a.1","1.a.2"]}"#,
-        r#"{"in":"1.a.2","job":"first","state":"dead","place":[9,0],"value":"same"}"#,
+        r#"{"in":"1.a.2","job":"first","state":"dead","last_try":true,"place":[9,0],"value":"same"}"#,
         r#"{"in":"1.a.2","job":"second","state":"dead","place":[8,0],"value":"same"}"#,
         r#"{"in":"1.a.2","job":"edited","state":"dead","value":"other"}"#,
     ]);
@@ -413,4 +413,118 @@ fn the_jobs_of_a_queue_that_has_had_only_puts_keep_their_ids() {
             .contains(r##""job":"#2""##)
     );
     assert!(with_root("").contains(r#".2","value":7}"#));
+}
+
+fn state_of(text: &str) -> tessel_state::State {
+    let mut state = tessel_state::State::default();
+    read(text.as_bytes()).unwrap().0.into_iter().for_each(|it| state.apply(it));
+    state
+}
+
+/// A dump of a state, without the variables that are `gone`.
+fn dump_of(state: tessel_state::State, gone: &[VarId]) -> String {
+    let is_left = |it: &Mutation| it.variable().is_none_or(|var| !gone.contains(&var));
+    let mutations = state.into_mutations().filter(Mutation::is_backed_up).filter(is_left);
+    rewritten(mutations.collect(), false).unwrap()
+}
+
+/// A dump of a work queue whose bag is `1.a.2`, with some more lines.
+fn work_queue(lines: &[&str]) -> String {
+    let parts = [
+        r#"{"create":"1.a.1","kind":"queue"}"#,
+        r#"{"create":"1.a.2","kind":"bag"}"#,
+        r#"{"create":"1.a.3","kind":"cell","raw":"","refs":["1.a.1","1.a.2"]}"#,
+    ];
+    dump(&[&parts, lines].concat())
+}
+
+#[test]
+fn a_dump_is_restored_whichever_part_of_its_garbage_has_been_deleted() {
+    let parsed = |text| serde_json::from_str::<super::Line>(text).unwrap();
+    let subject = |line: &super::Line| {
+        line.get("create").or(line.get("in")).map(|it| super::values::variable(it).unwrap())
+    };
+    let more = work_queue(&[
+        r#"{"in":"1.a.1","value":"a letter with no record"}"#,
+        r#"{"create":"1.b.1","kind":"cell","count":3}"#,
+        r#"{"create":"1.b.2","kind":"cell","value":5}"#,
+        r#"{"create":"1.b.3","kind":"cell","raw":"","refs":["1.b.1","1.b.2"]}"#,
+        r#"{"name":"one copy","is":"copied:1.b.3"}"#,
+    ]);
+    for sample in [SAMPLE, include_str!("../../../tests/releases/0.3/dump.jsonl"), &more] {
+        // Each name becomes a variable that nothing leads to.
+        let lines = Vec::from_iter(sample.lines().map(parsed).enumerate().map(|(nth, line)| {
+            let Some(id) = line.get("is") else { return line };
+            let holder =
+                format!(r#"{{"create":"1.c.{nth}","kind":"cell","value":{{"$ref":{id}}}}}"#);
+            serde_json::from_str(&holder).unwrap()
+        }));
+        let without = |gone: &[VarId]| {
+            let left = lines.iter().filter(|it| subject(it).is_none_or(|it| !gone.contains(&it)));
+            String::from_iter(left.map(|it| serde_json::to_string(it).unwrap() + "\n"))
+        };
+        let (state, mut random) = (state_of(&without(&[])), fastrand::Rng::with_seed(1));
+        for round in 0..200 {
+            let created = lines.iter().filter(|it| it.contains_key("create")).filter_map(subject);
+            let gone = Vec::from_iter(created.filter(|_| random.u32(..8) <= round % 6));
+            for text in [without(&gone), dump_of(state.clone(), &gone)] {
+                state_of(&text);
+            }
+        }
+    }
+}
+
+#[test]
+fn what_a_name_leads_to_must_be_whole() {
+    let text = work_queue(&[
+        r#"{"in":"1.a.2","job":"refund","value":7}"#,
+        r#"{"create":"1.b.1","kind":"bag"}"#,
+        r#"{"create":"1.b.2","kind":"timer","due_us":1,"target":"1.b.1","value":{"$ref":"work-queue:1.a.3:1"}}"#,
+        r#"{"name":"later","is":"bag:1.b.1"}"#,
+    ]);
+    let text = text.replace(r#"{"create":"1.a.1","kind":"queue"}"#, "");
+    assert!(refusal(text).contains("cannot hold a job"));
+}
+
+#[test]
+fn equal_dead_jobs_keep_their_order_whatever_follows_them() {
+    let ids = |text: &str| {
+        let text = dump_of(state_of(text), &[]);
+        let lines = text.lines().map(|it| serde_json::from_str::<super::Line>(it).unwrap());
+        Vec::from_iter(lines.filter_map(|mut it| it.remove("job")))
+    };
+    let of_release_0_3 = work_queue(&[
+        r#"{"in":"1.a.2","job":"a","state":"dead","place":[9,0],"value":0}"#,
+        r#"{"in":"1.a.2","job":"b","state":"dead","place":[8,0],"value":0}"#,
+    ]);
+    let out_of_turn = dump_of(state_of(&of_release_0_3), &[]).replace("[9,0]", "[7,0]");
+    for text in [of_release_0_3, out_of_turn] {
+        for more in ["", "\n", "{\"create\":\"1.b.1\",\"kind\":\"bag\"}\n"] {
+            assert_eq!(ids(&text.replace(END, &format!("{more}{END}"))), ["b", "a"]);
+        }
+    }
+}
+
+#[test]
+fn a_suffix_on_a_jobs_line_counts_its_tries() {
+    let with = |more| work_queue(&[&format!(r#"{{"in":"1.a.2","job":"a","value":7,{more}}}"#)]);
+    assert_eq!(data(&with(r#""suffix":"00000002""#)), data(&with(r#""tries":2"#)));
+    for wrong in [r#""suffix":"02""#, r#""suffix":"00000002","tries":1"#] {
+        assert!(refusal(with(wrong)).starts_with("line 5 of dump: a job"));
+    }
+    let odd = work_queue(&[r#"{"in":"1.a.2","job":"a","raw":"0700000002"}"#]);
+    assert!(dump_of(state_of(&odd), &[]).contains(r#""raw":"0700000002""#));
+}
+
+#[test]
+#[should_panic(expected = "the letter has lost its id")]
+fn known_issue_a_letter_with_no_record_keeps_its_id_beside_large_queues() {
+    let lines = [r#"{"in":"1.a.1","value":7}"#, r#"{"create":"1.b.1","kind":"queue"}"#];
+    let mut mutations = read(work_queue(&lines[..1]).as_bytes()).unwrap().0;
+    let create = read(dump(&lines[1..]).as_bytes()).unwrap().0.remove(0);
+    let large = Value::from(&rmp_serde::to_vec(&"x".repeat(1 << 19)).unwrap()[..]);
+    let queue = create.variable().unwrap();
+    let items = (1..=512).map(|at| Mutation::Item(queue.at(at), Some(large.clone())));
+    mutations.splice(..0, [create].into_iter().chain(items));
+    assert!(rewritten(mutations, false).unwrap().contains("#dead-"), "the letter has lost its id");
 }

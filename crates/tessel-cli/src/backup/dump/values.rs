@@ -55,9 +55,14 @@ pub struct Values(pub ClusterId);
 impl Values {
     /// Adds `count` to a line; or `value` and perhaps `suffix`; or `raw` and perhaps `refs`.
     pub fn put(self, content: &Content, line: &mut Line) {
+        // On a job's line, a suffix would be taken for its tries.
+        let is_job = line.contains_key("job");
+        let is_clear = |it: &Line| !(is_job && it.contains_key("suffix"));
         line.extend(match content {
             Content::Count(count) => Line::from_iter([("count".into(), json!(count))]),
-            Content::Value(value) => self.readable(value).unwrap_or_else(|| raw(value)),
+            Content::Value(value) => {
+                self.readable(value).filter(is_clear).unwrap_or_else(|| raw(value))
+            }
         })
     }
 

@@ -38,6 +38,7 @@ pub fn write(
         shapes: HashMap::new(),
         counts: Counts::default(),
         work_queues: HashSet::new(),
+        bags: HashSet::new(),
         letters: HashMap::new(),
         queued: Vec::new(),
         queued_bytes: 0,
@@ -84,6 +85,8 @@ struct Writer<W: Write> {
     counts: Counts,
     /// The bags whose work queues' roots have been seen. Variables come in no order.
     work_queues: HashSet<VarId>,
+    /// The bags themselves. A work queue that is being reclaimed may have lost its own.
+    bags: HashSet<VarId>,
     /// The indexes of the items in each queue, since any may be a work queue's dead letters.
     letters: HashMap<VarId, Vec<u64>>,
     /// Those items themselves, up to [`QUEUED_BYTES`], and their weight.
@@ -101,6 +104,7 @@ impl<W: Write> Writer<W> {
             Mutation::Create(var, shape, _) => {
                 let bag = VarId { serial: var.serial.wrapping_sub(1), ..var };
                 self.work_queues.extend((shape == Shape::One(root_content(bag))).then_some(bag));
+                self.bags.extend((shape == Shape::Bag).then_some(var));
                 self.shapes.insert(var.host, shape.clone());
                 if matches!(shape, Shape::Queue { capacity: None }) {
                     self.letters.insert(var, Vec::new());
@@ -129,6 +133,7 @@ impl<W: Write> Writer<W> {
 
     /// Gives a job's line to each dead letter that an earlier release left with no record, so that it keeps its id.
     fn name_letters(&mut self) -> Result<()> {
+        self.work_queues.retain(|bag| self.bags.contains(bag));
         for (key, letter) in std::mem::take(&mut self.queued) {
             if self.work_queues.contains(&bag_of(key.var)) && !self.dead.contains_key(&key) {
                 let id = Listed::Letter(key.index).id();
