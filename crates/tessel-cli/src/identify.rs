@@ -5,9 +5,10 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use tessel::binding::{OrderedLayout, RecordLayout};
-use tessel::{Id, Kind};
+use tessel::{Id, Kind, binding};
+use tessel_wire::forward::{FORWARD, Moved};
 use tessel_wire::inspect::Outline;
-use tessel_wire::{Value, VarId};
+use tessel_wire::{Found, Value, VarId};
 use tessel_worker::Copies;
 
 use crate::client::Client;
@@ -30,6 +31,15 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
     let mut inspector = open()?;
     let Some(outline) = inspector.outline_waking(var) else {
         ensure!(inspector.is_missing(var), silent());
+        if let Found::Value(fill) = inspector.read(var.at(FORWARD)).with_context(silent)?
+            && let Some(whole) = binding::decode(&fill).as_ref().and_then(binding::unheld)
+            && let Found::Value(root) =
+                inspector.read(whole.id().variable().head()).with_context(silent)?
+        {
+            return Ok(
+                id_of_first_part(var, whole.id(), &root).map(|id| Identity { id, part_of: None })
+            );
+        }
         return Ok(None);
     };
     let mut id = id_from_outline(var, outline);
@@ -53,6 +63,15 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
     });
     let id = found.as_ref().map_or(id, |it| it.id);
     Ok(Some(Identity { id, part_of: found.filter(|it| it.kind != id.kind()) }))
+}
+
+/// The id that a [forward](tessel_wire::forward) had as a part of the array `whole`, which holds `root`.
+fn id_of_first_part(var: VarId, whole: Id, root: &Value) -> Option<Id> {
+    let parts = Moved::stored_in(root)?.first;
+    let place = parts.iter().position(|&it| it == var)? as u64;
+    let kind =
+        if whole.kind() == Kind::SpreadCounterArray { Kind::CounterArray } else { Kind::VarArray };
+    Some(id(kind, var, whole.key().index.saturating_sub(place).div_ceil(parts.len() as u64)))
 }
 
 /// The id of a variable that holds `root`, if that lists the parts of a larger variable.

@@ -100,12 +100,16 @@ impl Inspector {
 
     /// Whether the host answers that it has no such variable. This read brings back one that is dormant.
     pub fn is_missing(&mut self, var: VarId) -> bool {
-        let asks = vec![Ask { key: var.head(), want: Want::Exact, lock: Lock::None }];
-        !self.unserved.contains(&var.host)
-            && matches!(
-                self.query(vec![(var.host, Query::Read { asks, at: Timestamp::NEVER })]).pop(),
-                Some(Answer::Read { seen, .. }) if seen.iter().any(|it| it.found == Found::Missing)
-            )
+        self.read(var.head()) == Some(Found::Missing)
+    }
+
+    /// An ordinary read of one cell, unless its host does not answer.
+    pub fn read(&mut self, key: Key) -> Option<Found> {
+        let host = Some(key.host()).filter(|it| !self.unserved.contains(it))?;
+        let asks = vec![Ask { key, want: Want::Exact, lock: Lock::None }];
+        let answer = self.query(vec![(host, Query::Read { asks, at: Timestamp::NEVER })]).pop()?;
+        let Answer::Read { mut seen, .. } = answer else { return None };
+        Some(seen.pop()?.found)
     }
 
     /// The counts of the work queue with this bag. A cluster of format 0.2 gives none.

@@ -274,3 +274,32 @@ fn a_base_that_no_checkpoint_follows_is_not_restored_as_a_moment() {
     tessel(&["restore", text(&path), "--check", "--at", time]).fails_with(text(&base));
     tessel(&["restore", text(&base), "--check"]).ok();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a partial file is left")]
+async fn known_issue_a_backup_leaves_no_file_after_a_hangup() {
+    let rig = Rig::new(1);
+    let (worker, mut ballast) = (rig.worker(0).await, Vec::new());
+    for _ in 0..40 {
+        ballast.push(worker.var("x".repeat(500_000)).await.unwrap());
+    }
+    // A backup may end before its signal comes.
+    for _ in 0..50 {
+        let (out, mut command) = (tempfile::tempdir().unwrap(), Command::new("env"));
+        command.args([
+            "--default-signal=HUP",
+            crate::rig::BINARY,
+            "backup",
+            "file",
+            "--timeout",
+            "50",
+        ]);
+        let backup = Process::start(command.args(["-a", rig.node(0).address()]).current_dir(&out));
+        let files =
+            || Vec::from_iter(std::fs::read_dir(&out).unwrap().map(|it| it.unwrap().path()));
+        eventually("it writes", || files().pop());
+        crate::rig::signal(backup.pid(), rustix::process::Signal::HUP);
+        backup.output();
+        assert!(files().iter().all(|it| it.extension().is_none()), "a partial file is left");
+    }
+}

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use rustix::process::Signal;
 use tessel::{HostId, Tessel};
 
-use crate::rig::{Rig, read, tessel, text};
+use crate::rig::{Rig, read, signal, tessel, text};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn set_never_takes_another_kind_for_a_variable_or_an_id_for_a_new_name() {
@@ -83,4 +84,54 @@ async fn watch_prints_every_value_of_a_variable_and_of_an_entry() {
     }
     worker.atomically(async |tx| stock.remove(tx, "tea").await).await.unwrap();
     assert_eq!(watchers[1].line(), "null");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_bare_id_of_an_arrays_first_part_outlasts_a_spread() {
+    let rig = Rig::new(2);
+    let worker = rig.worker(0).await;
+    let make = async |tx: &tessel::Tx| tx.spread_counters(&[HostId(1), HostId(2)], 5, 7);
+    let stock = worker.atomically(make).await.unwrap();
+    worker.register("stock", &stock).await.unwrap();
+    let dump = rig.tessel(&["dump", "--timeout", "50"]).ok();
+    let part =
+        dump.lines().find(|it| it.contains(r#""len":3"#)).unwrap().split('"').nth(3).unwrap();
+    let get = |path: &str| rig.tessel(&["get", path, "--timeout", "50"]).json();
+    let before = get(part);
+    rig.tessel(&["spread", "stock", "--hosts", "2", "--timeout", "50"]).ok();
+    assert_eq!(get(part), before);
+    rig.tessel(&["set", &format!("{part}[2]"), "9", "--timeout", "50"]).ok();
+    assert_eq!(get("stock[4]"), 9);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one copy was set alone")]
+async fn known_issue_set_refuses_one_copy_of_a_variable_that_has_no_name() {
+    let rig = Rig::new(2);
+    let worker = rig.worker(0).await;
+    let _limit = worker.copied(5).await.unwrap();
+    let dump = rig.tessel(&["dump", "--timeout", "50"]).ok();
+    let copy =
+        dump.lines().find(|it| it.ends_with(r#""value":5}"#)).unwrap().split('"').nth(3).unwrap();
+    let set = rig.tessel(&["set", copy, "7", "--timeout", "50"]).output();
+    assert!(!set.status.success(), "one copy was set alone");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "some states were skipped")]
+async fn known_issue_watch_prints_every_state_of_a_work_queue() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let jobs = worker.work_queue::<u8>(1).await.unwrap();
+    worker.register("jobs", &jobs).await.unwrap();
+    let mut watcher = rig.tessel(&["watch", "jobs", "--json", "--timeout", "50"]);
+    watcher.line();
+    signal(watcher.pid(), Signal::STOP);
+    for job in 0..10 {
+        worker.atomically(async |tx| jobs.put(tx, job)).await.unwrap();
+    }
+    signal(watcher.pid(), Signal::CONT);
+    let last = rig.tessel(&["get", "jobs", "--json", "--timeout", "50"]).ok();
+    let earlier = std::iter::repeat_with(|| watcher.line()).take_while(|it| it != last.trim());
+    assert_eq!(earlier.count(), 9, "some states were skipped");
 }
