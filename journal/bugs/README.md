@@ -275,6 +275,14 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A stopped backup left a file, and a large one ran out of descriptors](backup-leaves-a-partial-file.md).
 - [Python's feed gave a typed map's keys in their stored form](feed-gives-stored-keys.md).
 - [A restore recommended a damaged base](restore-names-a-damaged-base.md).
+- [A continuous backup that was stopped cleanly lacked commits](stopped-follower-lacks-commits.md).
+- [A dump that was cut during a collection could not be restored](dump-during-a-collection.md).
+- [After going back to 0.3, a restore ended delays early](stale-reading-after-going-back.md).
+- [The continuous backup of 0.3 went on after finalising](old-follower-outlasts-finalising.md).
+- [A restore took a base's date for a moment that it had](base-taken-for-a-moment.md).
+- [A blank line in a dump reordered dead jobs](blank-line-reorders-dead-jobs.md).
+- [A restore ignored the `suffix` on a job's line](suffix-on-a-jobs-line.md).
+- [The bare id of an array's first part led nowhere after a spread](bare-id-of-a-forward.md).
 - [A dump renamed the jobs of a queue that had only had puts](dump-renames-jobs.md).
 
 ### Work queues
