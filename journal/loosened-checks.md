@@ -61,3 +61,29 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `8b13e8d9`, `f558dfd4`, `28bcd920` | The outside check accepts a loss only when it is due, and `FeedLost` only with its cause. | **Stricter,** with one gap: an order to override excuses later losses even if it was refused. |
 | `3446deec`, read again | Interrupted calls gained closes and saves. | **As strict, with two gaps.** No test of a save asserts that a doubt was reached. The Rust test of a narrow counter has a struct in place of its map. The number of calls has since been raised, so that each way is tried as often as before. |
 | the table of failures | The two pairs of a crashing node, with a spare, and a power cut became an expected failure. | **Narrower.** [The bug](bugs/power-cut-forgets-crashes.md) has since been fixed, and both pairs are back. This row is by the author of the change. |
+| `698d9912`, a move | The simulator's operator accepts a loss for any moving host with two doubtful folders. Seeds had failed, and the manual gained this wait in `f16496a9`. | **Looser, and the system is partly at fault.** The wait is safe, and a lost commit still fails the run. But the planner may itself choose a node that is being rebuilt, so a host that has lost one disk waits for a person. O2 promises otherwise, and no expected failure keeps the case. |
+| `698d9912`, a pair or a witness | It also accepts a loss for a pair in format 0.3 whose partner has kept running, and for a host on one machine with no sound witness. | **Looser, but right in kind.** Format 0.3 cannot show that a partner has kept running, and an emptied witness [had caused a loss](bugs/emptied-witness-vouches.md). The second excuse is too wide, since it does not ask whether that machine has restarted. |
+| `f16496a9` | The search of recoveries gained a witness with no replica. An empty folder no longer counts all its peers as heard. | **Stricter.** A real node too begins with its peers unheard. The case that still loses a write is an expected failure. |
+| `b0aeee2b` | Five stories of wakeups beside a large commit run in format 0.3. The expected failure of a small commit became a plain test. | **Narrower.** Their limits are the same, and their rules must fail only where entries travel whole. But format 0.4 still sends some entries whole, and the five no longer time anything in that format. The small commit has 0.5 s in place of 2. |
+| `032b64c9` | The expected failure of a wakeup behind a large answer became a plain test. It has one round in place of three, and allows a fifth of the read's time if that is over a second. | **Looser than P4.** A wakeup that waits for the whole answer still fails. But the three rounds were there because the old code could pass one by chance. |
+| `a5146886` | In the test of saved turns, the flood uses thirty hosts and the light session four. Both used one. | **Looser.** `8da34322` broke the old case, and the workload was changed to suit. Beside a flood of one host, a light session may now only alternate. No promise forbids that, and it is [a recorded cost](bugs/rate-stays-low-at-a-hot-bin.md), but no test took over the case. |
+| `92eb18aa` | The test of threads that move stock uses the first three hosts. | **As strict.** It leaves out only hosts that other tests have added. |
+| `198063ac`, `57fa74cd` | The story of jobs in a failover levels the clocks first, and pauses its worker during the recovery. An expected failure of delays gives its override directly. | **As strict.** The order is still wrong without `VotesAreLogged`, so the story reaches the bug. It no longer has a receipt that races the recovery. The simulator's own override skips an emptied node. |
+| `2e351748` | The story of two timestamps runs in both formats. | **Stricter.** Format 0.3 asserts what it did, and 0.4 must give one timestamp. |
+| `93936f73`, `49c1adf6` | A lease's calm periods add up, and a timer may be one second late in place of two. Only its own host's clocks excuse an early delay, and only format 0.3 a second timestamp. | **Stricter, with two gaps.** A timer now starts when its commit was last applied, so this check excuses any delay in applying it. The excuse for an early expiry still covers every host, and never ends. |
+| `58da88c1`, `35d94b6a` | A deferred take is timed even while its worker runs it, and must rerun for an item that came and went. | **Stricter.** |
+| `8967e32c` | The planner's new test of room leaves out the directory. | **Sound for room,** since the rule exempts the directory. **Narrower for counts:** this test no longer checks that the directory's orders keep an odd number of replicas, and enough. |
+| `29b6bd71`, `ca7d8260`, `66a2a9b2` | The new story of room has a smaller reserve, and two variables in place of one. A story of old copies has a second reader. | **As strict, or stricter.** The commits of the first must now succeed. |
+| `e02ec73f` | The sample folders of 0.4 are stored without the file `running`. | **Sound, but narrower.** Copies of killed nodes rightly wait under another boot. But the next release will not be tested on that file as 0.4 writes it. |
+| `7fd204a2` | In the outside check, a refused override excuses no `FeedLost`. | **Stricter.** An order that fails in another way still excuses later losses, and so does `--stopped` alone. |
+| `bd24dc45` | A parked call that passed over a dead worker's item must rerun once, with another item. It had to stay parked. | **As strict, and the old test was wrong.** It asserted [a call that could wait for ever](bugs/parked-past-a-reserved-job.md). The rerun follows no commit, which the guide says but P4's small print does not. It counts as a conflict, so the check of needless wakeups ignores it. |
+| `7ed7c544` | The new test of 240 nodes became an expected failure, and lost its case of a zone's return. | **Narrower.** The slow restart is a known issue. A zone's return is now simulated only with 36 nodes. The test command runs neither version. |
+| `4e7b8fbc`, `9029aecf`, `0b7db48e` | Another process must be told the same results of a doubt. | **Stricter.** It could be told none before. |
+| `f8cbf1b2` | Three expected failures, of own jobs, of order and of a forgotten copy, became plain tests. | **As strict, or stricter.** Runs of claims now bound the writes that their questions carry, and not the number of questions. The copy is forgotten by a real override. Order in format 0.3 is still an expected failure. |
+| `b19f8054` | The stories of revived garbage moved, and their expected failure became a plain test. | **Stricter.** They also require every deletion to end, and random faults were added. |
+| `ffd9435d` | The expected failure of a crashing node after a power cut is gone. | **As strict.** Both pairs are back in the table of failures. Only a story now watches that the node stays out. |
+| `4205de9d`, `c606f859`, `29efb9c6`, `3af858ff`, `d33aeac1` | Expected failures of wakeups, spare hosts and leaks became plain tests. | **As strict.** Their limits and workloads are the same. |
+| `3b90993b`, `f9fd58ff` | Expected failures of UUIDs and of large jobs were narrowed to the cases that are still open. | **Stricter.** Plain tests have the cases that were fixed. |
+| `27f0708a`, `f9de8fe7`, `5b82b377`, `66f64fff`, `8da34322` | Tests of a spread's consumer, of gossip, of moved nodes, of images and of overload gained cases, or changed their set-up. | **As strict, or stricter.** |
+| `20feeca7` | `dispatch` times no wakeup from a restart of every node until every host is served. | **Sound, but wide.** Only the new option has this excuse. It also covers a host that came back sooner. |
+| `f4d75fdd`, `2c9def9d` | A dead job's line in a test's dump gained `last_try`. Tests of continuous backups wait for a first checkpoint. | **As strict.** Both follow a fix, and new tests have a dump without that mark and a folder without a checkpoint. |
