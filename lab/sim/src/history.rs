@@ -102,8 +102,8 @@ pub struct History {
     queried: FxHashMap<(usize, RequestId), Priority>,
     /// The queries whose answers are already confirmed.
     confirmed_reads: FxHashSet<(usize, RequestId)>,
-    /// The timestamp of each attempt's last extension, and the latest start of an answer since.
-    extended: FxHashMap<AttemptId, (Timestamp, Timestamp)>,
+    /// Where each attempt's view started when its body returned. Its messages do not always show that.
+    view_starts: FxHashMap<AttemptId, Timestamp>,
     /// The speculative values that were prefetched for attempts that have not yet begun.
     speculative_values: FxHashMap<Priority, Vec<TxId>>,
 }
@@ -307,7 +307,8 @@ impl History {
         self.deferred_claims.insert(self.priorities[&priority], (result, lease));
     }
 
-    pub(crate) fn end_body(&mut self, id: AttemptId) {
+    pub(crate) fn end_body(&mut self, id: AttemptId, view_start: Timestamp) {
+        self.view_starts.insert(id, view_start);
         self.running.remove(&id);
         let returned = Some((self.now, self.attempt(id).ops.len()));
         self.attempt_mut(id).returned = returned;
@@ -348,7 +349,7 @@ impl History {
         if !self.priorities.contains_key(&priority) {
             let call = self.begin_call(worker);
             let attempt = self.begin_attempt(call, priority, Reason::First);
-            self.end_body(attempt);
+            self.end_body(attempt, Timestamp::NEVER);
             self.end_call(call, End::Abandoned);
         }
     }
@@ -405,12 +406,9 @@ impl History {
                         // A host that was extended may be asked from before the view's start.
                         let id = self.priorities[priority];
                         let asked = queries.iter().map(|(_, query)| query.at()).max();
-                        let later = self.extended.get(&id).filter(|it| Some(it.0) > asked);
-                        self.attempt_mut(id).confirmed = later.map(|it| it.1).or(asked);
+                        let start = self.view_starts.get(&id).copied();
+                        self.attempt_mut(id).confirmed = asked.max(start);
                     }
-                    Some(&(_, Query::Extend { at, .. })) => self
-                        .extended
-                        .extend(self.priorities.get(priority).map(|&id| (id, (at, at)))),
                     Some((_, Query::Read { .. })) => {
                         if let Some(&id) = self.priorities.get(priority)
                             && self.deferred_after.contains_key(&id)
@@ -488,14 +486,6 @@ impl History {
             {
                 Some(&id) => self.attempt_mut(id).speculative_values.extend(writers),
                 None => _ = self.speculative_values.insert(priority, writers.collect()),
-            }
-            for answer in answers {
-                if let Answer::Read { seen, .. } = answer
-                    && let Some(id) = self.priorities.get(&priority)
-                    && let Some((_, start)) = self.extended.get_mut(id)
-                {
-                    *start = seen.iter().map(|it| it.since).fold(*start, Timestamp::max);
-                }
             }
             if self.confirmed_reads.remove(&(worker, message.id))
                 && let [Answer::Read { seen, .. }] = &answers[..]

@@ -9,7 +9,7 @@ use tessel_sim::model::{Act, Op, Thing};
 use tessel_sim::{Fault, Hardware, Step, World, ms};
 use tessel_wire::snapshot::Failure;
 use tessel_wire::worker::{Parked, Reason};
-use tessel_wire::{HostId, Key, NodeId, Priority, SessionId, Timestamp, TxId, VarId};
+use tessel_wire::{HostId, Key, NodeId, Priority, SessionId, Shape, Timestamp, TxId, VarId};
 use tessel_worker::{Error, Items, Later};
 
 const X: Key = VarId::root(HostId(1)).at(0);
@@ -530,4 +530,24 @@ fn an_attempt_on_a_cut_is_whole_and_fresh_and_loses_no_write() {
         story.call(60_000, &ops, end.clone()).attempts[0].is_on_cut = true;
         assert_eq!(story.broken().is_none(), is_right, "{ops:?} {end:?}");
     }
+}
+
+/// One answer shows both bags empty, after an item has passed through them. The reader extends its view
+/// to meet the first, and needs no further message to move on to the second.
+#[test]
+fn a_reader_is_placed_after_a_prefetched_answer_that_it_used_after_an_extension() {
+    use Step::{Create, OrElse, Pop, Put, Read, Sleep};
+    let mut world = World::ready(1, 2, 0).unwrap();
+    let bag = || Create(HostId(1), Shape::Bag);
+    let bags = world.create(0, [bag(), bag()]).unwrap();
+    let (first, second) = (Items::Bag(bags[0]), Items::Bag(bags[1]));
+    let try_both = || OrElse(vec![OrElse(vec![Pop(first)], vec![Pop(second)])], Vec::new());
+    // This teaches the reader's session to ask for both at once.
+    world.complete(1, [try_both()]).unwrap();
+    world.call(1, [Read(Y), Sleep(ms(200)), try_both()]);
+    world.complete(0, [Put(first)]).unwrap();
+    world.complete(0, [Pop(first), Put(second)]).unwrap();
+    world.complete(0, [Pop(second)]).unwrap();
+    world.run_for(ms(1000));
+    check::judge(&world.history()).unwrap();
 }

@@ -13,7 +13,7 @@ use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tessel_wire::worker::Reason;
-use tessel_wire::{HostId, Key, Listing, Priority, Shape, Value, VarId};
+use tessel_wire::{HostId, Key, Listing, Priority, Shape, Timestamp, Value, VarId};
 
 use super::aside::{boxed, rarely};
 use super::attempt::{Attempt, Halt, each};
@@ -127,6 +127,11 @@ impl Tx {
     /// of its requests.
     pub fn priority(&self) -> Priority {
         self.0.priority
+    }
+
+    /// The earliest timestamp at which all that the attempt has read so far is known to be true.
+    pub fn view_start(&self) -> Timestamp {
+        self.inspect(|state| state.attempt.view.start())
     }
 
     /// Whether a [deduction](Self::deduct) would now go on without asking.

@@ -69,7 +69,7 @@ impl Context {
                 handle_use: &handle_use,
             };
             let result = body.run(steps).await;
-            self.history.borrow_mut().end_body(id);
+            self.history.borrow_mut().end_body(id, tx.view_start());
             if let Some(Stop::Retry) = tx.stopped() {
                 let now = self.now();
                 self.history.borrow_mut().attempt_mut(id).retried = Some(now);
@@ -114,7 +114,7 @@ impl Context {
             let (tx, made) = (snapshot.tx(), Cell::new(0));
             let id = self.begin_attempt(call, tx);
             let result = Body { context: self, tx, id, awaited, made, handle_use }.run(steps).await;
-            self.history.borrow_mut().end_body(id);
+            self.history.borrow_mut().end_body(id, tx.view_start());
             result.map_err(Failure::Body)
         });
         let end = match select(read, pin!(self.wait(Time::NEVER, || self.cancelled.get()))).await {
@@ -145,7 +145,7 @@ impl Context {
             let timer_events = RefCell::default();
             let result = body(tx, &timer_events).await;
             let mut history = self.history.borrow_mut();
-            history.end_body(id);
+            history.end_body(id, tx.view_start());
             history
                 .timer_events
                 .extend(timer_events.take().into_iter().map(|timer_event| (id, timer_event)));
