@@ -74,7 +74,7 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `58da88c1`, `35d94b6a` | A deferred take is timed even while its worker runs it, and must rerun for an item that came and went. | **Stricter.** |
 | `8967e32c` | The planner's new test of room leaves out the directory. | **Sound for room,** since the rule exempts the directory. **Narrower for counts:** this test no longer checks that the directory's orders keep an odd number of replicas, and enough. |
 | `29b6bd71`, `ca7d8260`, `66a2a9b2` | The new story of room has a smaller reserve, and two variables in place of one. A story of old copies has a second reader. | **As strict, or stricter.** The commits of the first must now succeed. |
-| `e02ec73f` | The sample folders of 0.4 are stored without the file `running`. | **Sound, but narrower.** Copies of killed nodes rightly wait under another boot. But the next release will not be tested on that file as 0.4 writes it. |
+| `e02ec73f`, `50cc461b` | The sample folders of 0.4 are stored without the file `running`. | **Sound, but narrower.** Copies of killed nodes rightly wait under another boot. But the next release will not be tested on that file as 0.4 writes it. |
 | `7fd204a2` | In the outside check, a refused override excuses no `FeedLost`. | **Stricter.** An order that fails in another way still excuses later losses, and so does `--stopped` alone. |
 | `bd24dc45` | A parked call that passed over a dead worker's item must rerun once, with another item. It had to stay parked. | **As strict, and the old test was wrong.** It asserted [a call that could wait for ever](bugs/parked-past-a-reserved-job.md). The rerun follows no commit, which the guide says but P4's small print does not. It counts as a conflict, so the check of needless wakeups ignores it. |
 | `7ed7c544` | The new test of 240 nodes became an expected failure, and lost its case of a zone's return. | **Narrower.** The slow restart is a known issue. A zone's return is now simulated only with 36 nodes. The test command runs neither version. |
@@ -87,3 +87,4 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `27f0708a`, `f9de8fe7`, `5b82b377`, `66f64fff`, `8da34322` | Tests of a spread's consumer, of gossip, of moved nodes, of images and of overload gained cases, or changed their set-up. | **As strict, or stricter.** |
 | `20feeca7` | `dispatch` times no wakeup from a restart of every node until every host is served. | **Sound, but wide.** Only the new option has this excuse. It also covers a host that came back sooner. |
 | `f4d75fdd`, `2c9def9d` | A dead job's line in a test's dump gained `last_try`. Tests of continuous backups wait for a first checkpoint. | **As strict.** Both follow a fix, and new tests have a dump without that mark and a folder without a checkpoint. |
+| `4d211532` | The simulator asks a worker where a reader's view starts, and no longer infers that from its messages. A seed had failed. | **As strict for P2, but less independent.** The timestamp only limits which orders are tried. A run still passes only if one order replays every read and agrees with real time. A new test has the case that was misjudged. |
