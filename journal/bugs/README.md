@@ -439,6 +439,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 - [After a spread, a worker found a key missing for good](stale-layout-was-believed.md).
 - [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
+- [Restores and dumps reordered timers](restores-reordered-timers.md).
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).

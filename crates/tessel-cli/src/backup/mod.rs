@@ -21,7 +21,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 use tessel_server::Restoring;
 use tessel_store::StoreError;
-use tessel_store::archive::{self, Archive, Contents};
+use tessel_store::archive::{self, Archive, Contents, Part};
 use tessel_wire::{ClusterMap, HostId, WallTime};
 
 use self::leaders::{Cut, is_forbidden};
@@ -109,13 +109,17 @@ impl Dump {
     pub fn run(self) -> Result<()> {
         let Some(file) = &self.backup else {
             let (mut cut, contents) = cut(&self.client).context("nothing was dumped")?;
-            return dump::write(&contents, cut.parts(), self.dates, io::stdout().lock());
+            return self.write(&contents, cut.parts());
         };
         let mut archive = Archive::open(file)?;
         let contents = archive.contents.clone();
         let parts = iter::from_fn(|| archive.next_part().map_err(Into::into).transpose());
+        self.write(&contents, parts)
+    }
+
+    fn write(&self, contents: &Contents, parts: impl Iterator<Item = Result<Part>>) -> Result<()> {
         let stop = |(host, part)| (host, time_left::stop_old_timers(part, contents.taken_at));
-        dump::write(&contents, parts.map(|part| part.map(stop)), self.dates, io::stdout().lock())
+        dump::write(contents, parts.map(|part| part.map(stop)), self.dates, io::stdout().lock())
     }
 }
 

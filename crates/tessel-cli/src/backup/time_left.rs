@@ -8,7 +8,7 @@
 //! from an earlier one. So a reading does not count for a later delay or lease whose start belies it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tessel_wire::feed::Transaction;
 use tessel_wire::jobs::Job;
@@ -70,29 +70,31 @@ impl HostClocks {
     ) -> Schedule {
         let unknown = History::default();
         let history = self.hosts.get(&host).unwrap_or(&unknown);
-        let by_wall = |stood_us: u64| {
-            schedule.expected(self.began).0.saturating_add(stood_us).saturating_sub(at.0)
-        };
+        let left = |end_us: u64, now_us: u64| i128::from(end_us) - i128::from(now_us);
+        let by_wall =
+            |stood_us: u64| left(schedule.expected(self.began).0.saturating_add(stood_us), at.0);
         let (span, left_us) = match schedule {
             Schedule::Running { span, ends_us, .. } => (
                 span,
                 match history.clock(span, at).filter(|_| !history.is_belied(schedule, version, at))
                 {
                     // A lease that has only just started may have no reading yet.
-                    Some(now) if span == Span::Lease => ends_us.saturating_sub(now).max(by_wall(0)),
-                    Some(now) => ends_us.saturating_sub(now),
+                    Some(now) if span == Span::Lease => left(ends_us, now).max(by_wall(0)),
+                    Some(now) => left(ends_us, now),
                     None => by_wall(history.silent_us(span, version, at)),
                 },
             ),
-            Schedule::Unstarted(span, left) => (
-                span,
-                (WallTime(0) + left).0.saturating_sub(history.counted_us(span, self.began, at)),
-            ),
+            Schedule::Unstarted(span, length) => {
+                (span, left((WallTime(0) + length).0, history.counted_us(span, self.began, at)))
+            }
             Schedule::At(_) | Schedule::ByWallClock { .. } => {
                 return rest_by_wall_clock(schedule, at);
             }
         };
-        Schedule::Unstarted(span, Duration::from_micros(left_us))
+        match (span, left_us) {
+            (Span::Delay, ..=0) => Schedule::overdue(at, -left_us as u64),
+            _ => Schedule::Unstarted(span, Duration::from_micros(left_us.max(0) as u64)),
+        }
     }
 }
 
@@ -172,7 +174,9 @@ pub fn reschedule(
             Mutation::Create(var, Shape::Bag, _) => last_bag = Some(*var),
             Mutation::Create(var, Shape::Table | Shape::RecordTable, _) => last_table = Some(*var),
             Mutation::Cell(key, Cell { version, content: Content::Value(value) }) => {
-                let change = |schedule| change(schedule, (key.host(), *version));
+                // Only a timer waits for room, so an overdue job or entry just has no time left.
+                let change =
+                    |it| rest_by_wall_clock(change(it, (key.host(), *version)), WallTime(0));
                 if Some(key.var) == last_bag
                     && let Some(mut job) = Job::of(value)
                     && let Some((end, _)) = job.stage.end()
@@ -198,8 +202,40 @@ fn reschedule_timer(
 ) -> Mutation {
     let Mutation::Create(var, Shape::Timer(ref cell), version) = mutation else { return mutation };
     let Some(delivery) = Delivery::of(cell) else { return mutation };
-    let schedule = change(delivery.schedule, (var.host, version));
+    let schedule = date_if_overdue(change(date_if_overdue(delivery.schedule), (var.host, version)));
     Mutation::Create(var, Shape::Timer(Delivery { schedule, ..delivery }.to_cell()), version)
+}
+
+/// An [overdue](Schedule::overdue) delay becomes the date on which it came due, and so keeps its turn. That date
+/// is past, even if its host's wall clock was ahead.
+fn date_if_overdue(schedule: Schedule) -> Schedule {
+    match schedule {
+        Schedule::ByWallClock { length: Duration::ZERO, started } => {
+            Schedule::At(started.min(SystemTime::now().into()))
+        }
+        other => other,
+    }
+}
+
+#[test]
+fn an_overdue_delay_is_restored_as_the_past_date_on_which_it_came_due() {
+    let (target, at) = (tessel_wire::VarId::root(HostId(1)), WallTime(1000));
+    let timer = |schedule| {
+        let cell = Delivery { schedule, target, item: Default::default() }.to_cell();
+        vec![Mutation::Create(target, Shape::Timer(cell), Timestamp(2))]
+    };
+    let (clocks, date) = (HostClocks::new(WallTime(500), &[]), timer(Schedule::At(WallTime(700))));
+    for schedule in [
+        Schedule::overdue(at, 300),
+        Schedule::Unstarted(Span::Delay, Duration::from_micros(200)),
+        Schedule::Running { span: Span::Delay, ends_us: 9, expected: WallTime(700) },
+    ] {
+        let rest_of = |schedule, cell| clocks.rest_of(schedule, cell, at);
+        assert_eq!(Vec::from_iter(reschedule(timer(schedule).into_iter(), rest_of)), date);
+    }
+    assert_eq!(stop_old_timers(timer(Schedule::overdue(at, 300)), 0), date);
+    let by_a_wrong_clock = date_if_overdue(Schedule::overdue(WallTime(u64::MAX), 300));
+    assert!(by_a_wrong_clock.expected(at) <= SystemTime::now().into());
 }
 
 #[test]

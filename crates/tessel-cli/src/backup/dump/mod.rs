@@ -38,7 +38,7 @@ const VERSION: u64 = 1;
 /// The key of a line that names the format which the rest of the dump needs.
 const NEEDS: &str = "needs";
 
-/// The version of everything that is read but items, and the lengths that count them.
+/// The version of everything that is read but timers, items, and the lengths that count items.
 const FIRST: Timestamp = Timestamp(1);
 
 type Line = Map<String, Value>;

@@ -188,6 +188,11 @@ impl Reader {
         }
         match shape {
             Shape::Table | Shape::RecordTable => self.maps.create(var, shape, part),
+            // Timers that are due together fire in the order of their versions.
+            Shape::Timer(_) => {
+                self.clock = self.clock.next();
+                part.push(Mutation::Create(var, shape, self.clock));
+            }
             _ => part.push(Mutation::Create(var, shape, FIRST)),
         }
         Ok(())

@@ -240,6 +240,25 @@ fn a_dump_that_is_cut_short_or_badly_edited_is_refused_with_the_line() {
 }
 
 #[test]
+fn timers_come_back_in_the_order_in_which_they_were_armed() {
+    use tessel_wire::{Delivery, Schedule, Timestamp, VarId, WallTime};
+
+    let var = |serial| VarId { host: HostId(1), maker: 10, serial };
+    let (schedule, item) = (Schedule::At(WallTime(5)), Value::from(&[1][..]));
+    let timer = Shape::Timer(Delivery { schedule, target: var(9), item }.to_cell());
+    let create = |(serial, armed)| Mutation::Create(var(serial), timer.clone(), Timestamp(armed));
+    let mut mutations = Vec::from([(1, 30), (2, 10), (3, 40), (4, 20)].map(create));
+    mutations.push(Mutation::Create(var(9), Shape::Bag, Timestamp(2)));
+    let restored = read(rewritten(mutations, false).unwrap().as_bytes()).unwrap().0;
+    let mut timers = Vec::from_iter(restored.into_iter().filter_map(|it| match it {
+        Mutation::Create(var, Shape::Timer(_), armed) => Some((armed, var.serial)),
+        _ => None,
+    }));
+    timers.sort();
+    assert_eq!(Vec::from_iter(timers.into_iter().map(|it| it.1)), [2, 4, 1, 3]);
+}
+
+#[test]
 fn a_timer_comes_back_as_the_date_delay_or_lease_that_it_was() {
     let timer = |when: &str| {
         let line =

@@ -12,7 +12,9 @@ use tessel_wire::jobs::{
     Job, JobKey, Listed, Stage, TRIES_BYTES, bag_of, dead_letters_of, root_content, with_tries,
 };
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, Format, HostId, Key, Shape, Value, VarId, WallTime, expiry};
+use tessel_wire::{
+    Content, Delivery, Format, HostId, Key, Shape, Timestamp, Value, VarId, WallTime, expiry,
+};
 
 use super::records::Counts;
 use super::values::{Values, put_schedule};
@@ -42,6 +44,7 @@ pub fn write(
         letters: HashMap::new(),
         queued: Vec::new(),
         queued_bytes: 0,
+        timers: BTreeMap::new(),
         dead: BTreeMap::new(),
         dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
@@ -64,6 +67,9 @@ pub fn write(
             }
             writer.mutation(mutation)?;
         }
+    }
+    for ((_, timer), shape) in std::mem::take(&mut writer.timers) {
+        writer.create(timer, shape)?;
     }
     writer.name_letters()?;
     for (letter, (line, job)) in std::mem::take(&mut writer.dead) {
@@ -92,6 +98,9 @@ struct Writer<W: Write> {
     /// Those items themselves, up to [`QUEUED_BYTES`], and their weight.
     queued: Vec<(Key, Value)>,
     queued_bytes: usize,
+    /// Timers come after the other variables, in the order in which they were armed. Those that are due
+    /// together fire in that order.
+    timers: BTreeMap<(Timestamp, VarId), Shape>,
     /// The lines of dead jobs. They come last, in the order of their letters, which may be equal.
     dead: BTreeMap<Key, (Json, Value)>,
     /// If delays and leases are written as dates, the end of the second in which the state was taken.
@@ -101,13 +110,17 @@ struct Writer<W: Write> {
 impl<W: Write> Writer<W> {
     fn mutation(&mut self, mutation: Mutation) -> Result<()> {
         match mutation {
-            Mutation::Create(var, shape, _) => {
+            Mutation::Create(var, shape, version) => {
                 let bag = VarId { serial: var.serial.wrapping_sub(1), ..var };
                 self.work_queues.extend((shape == Shape::One(root_content(bag))).then_some(bag));
                 self.bags.extend((shape == Shape::Bag).then_some(var));
                 self.shapes.insert(var.host, shape.clone());
                 if matches!(shape, Shape::Queue { capacity: None }) {
                     self.letters.insert(var, Vec::new());
+                }
+                if matches!(shape, Shape::Timer(_)) {
+                    self.timers.insert((version, var), shape);
+                    return Ok(());
                 }
                 if var.is_inborn() { Ok(()) } else { self.create(var, shape) }
             }
