@@ -10,6 +10,9 @@ map kept the old machine. The two nodes confirmed a write, which was lost with t
 **The fix.** A node that starts under another machine's name joins no host that has other replicas until a map has it there. The directory is exempt, since it must
 record the move. A leader may hear of that map a moment later. Commits that only the moved folder and its new neighbour had are on one machine for such a moment in any case.
 
+**A first version** went only by the maps that the node adopted. An outside test gave each of several neighbours its own new name, and they renamed each other.
+A node that skipped its own map then waited for good. Now that map counts even if it comes late. Only that test's script shows this, about one restart in six.
+
 **The cost.** A restart under a new name, as of a container with no `TESSEL_MACHINE_ID`, takes one commit of the directory longer, and waits while that has no majority.
 
 **The tests.** `a_node_that_moves_while_the_directory_is_down_is_no_second_machine` failed before the fix. The test after it renames every machine at once.

@@ -223,7 +223,13 @@ impl Node {
 
     pub(super) fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
         let before = self.map().clone();
-        let Some(map) = merge(&before, map) else { return };
+        let is_placed = map.cluster == before.cluster && self.seeds.note_machine(&map);
+        let Some(map) = merge(&before, map) else {
+            if is_placed {
+                self.renew_assignments(now);
+            }
+            return;
+        };
         if let Err(why) = map.formats.check() {
             return self.outdated = Some(why);
         }

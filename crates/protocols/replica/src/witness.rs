@@ -39,7 +39,15 @@ pub struct Seeds {
     /// The addresses of this node and its siblings, if it is one of several in a folder.
     pub siblings: BTreeSet<String>,
     /// The machine that this node was started on, until a map has it there.
-    pub new_machine: Option<(NodeId, String)>,
+    pub new_machine: Option<NewMachine>,
+}
+
+/// A node's machine, which the map of this epoch did not show.
+#[derive(Clone, Debug)]
+pub struct NewMachine {
+    node: NodeId,
+    name: String,
+    epoch: u64,
 }
 
 impl Seeds {
@@ -52,14 +60,23 @@ impl Seeds {
     /// Notes that this node, `me`, is on `machine`, which `map` may not show yet.
     pub fn start_on(&mut self, me: NodeId, machine: String, map: &ClusterMap) {
         let is_new = map.members.get(&me).is_some_and(|it| it.machine != machine);
-        self.new_machine = is_new.then_some((me, machine));
+        self.new_machine =
+            is_new.then_some(NewMachine { node: me, name: machine, epoch: map.epoch });
+    }
+
+    /// Returns whether `map` is the first to show this node on its new machine. It need not be the newest map,
+    /// since a neighbour may have renamed that machine again.
+    pub fn note_machine(&mut self, map: &ClusterMap) -> bool {
+        let is_shown = |it: &mut NewMachine| {
+            map.epoch >= it.epoch
+                && map.members.get(&it.node).is_some_and(|me| me.machine == it.name)
+        };
+        self.new_machine.take_if(is_shown).is_some()
     }
 
     /// Has each unheard seed that is a member's address in `before` follow that member to its address in `after`.
     pub fn follow(&mut self, before: &ClusterMap, after: &ClusterMap) {
-        if let Some((me, machine)) = self.new_machine.take() {
-            self.start_on(me, machine, after);
-        }
+        self.note_machine(after);
         let moved =
             |seed: &String| Some(after.members.get(&before.member_at(seed)?)?.address.clone());
         self.unheard =
