@@ -305,7 +305,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A leap of another host's clock reordered two jobs](leap-reorders-jobs.md). **Open** for two faults in a row.
 - [A restore could reverse two jobs](restore-reverses-jobs.md).
 - [A job got a new id when it left its timer](job-leaves-its-timer.md).
-- [Some runs of claims take quadratic time](claims-ask-a-question-each.md). **Open** in part.
+- [Some runs of claims take quadratic time](claims-ask-a-question-each.md). **Open.**
 - [An overloaded `dispatch --real` failed its checks of bins and jobs](dispatch-calls-waiting-jobs-lost.md).
 
 ### Security and hostile callers

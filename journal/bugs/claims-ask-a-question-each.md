@@ -2,17 +2,20 @@
 
 **Found by** an outside test of work queues.
 
-**The cause.** A question to the host carries all the attempt's writes to the queue. Runs of claims shared a question, but only while
-the host could foresee them. It offers none of the attempt's own jobs, and cannot know which grouped jobs the body will finish.
+**The cause.** A question to the host carries all the attempt's writes to the queue. Runs of claims share a question, but only while
+the host can foresee them (`worker/src/work_queue/runs.rs`). It offers none of the attempt's own jobs, and cannot know which
+grouped jobs the body will finish.
 
-**The fix.** After four claims, an attempt keeps the queue's front: its own records and the reserved jobs, in the structure that hosts use. It also keeps a bound on the
-priority of every job that it has not seen, and claims for itself while that bound allows (`worker/src/work_queue/runs.rs`). No message has changed.
-For 400 claims, the questions now carry 1,000 to 9,000 writes in all, where one for each claim carries 80,000 or more. If own and stored jobs alternate by priority in 60 groups, they carry 60,000.
+**Still open.** No fix was built. The host would have to remember each attempt's writes, or the worker would need a copy of every
+group's front.
 
-**What it cost.** A run may reserve half as many jobs again as it claims, as before. It reads the count of each group from which it claims a job of its own.
+**A fix that was withdrawn.** In `f8cbf1b2` an attempt kept a copy of the queue's front after four claims, and chose from that. For 400 claims its questions
+carried under 10,000 writes in place of 80,000. It passed a model with one user of the queue. But an outside test with four threads saw 11 of 5,581 claims lease
+the attempt's own job ahead of an earlier one of its strict group. There were two causes, and the next attempt must mend both.
 
-**Still open.** The front is fetched again after a change by id, an undone write to a queue, or the end of a grouped lease from an earlier transaction. A job that was put straight back asks
-the host too. A body that does one of these between every two claims is still quadratic. A host that kept each attempt's view would cover all of those, but only on a queue that no one else changes.
+- The attempt relied on a later version of the queue's head than its front was made from.
+- Its bound on the unseen jobs ignored those that other attempts had reserved.
 
-**The tests** are in `lab/sim/tests/stories/runs_of_claims.rs`. One checks each claim of a thousand generated transactions against a plain list, one counts the writes, and
-`known_issue_claims_that_alternate_with_the_ends_of_earlier_leases_carry_a_few_writes` is the expected failure.
+A wrong order is worse than a slow one, so hosts choose again. The model stays, in `lab/sim/tests/stories/runs_of_claims.rs`, and still has no second user.
+
+**The expected failure** is `known_issue_claims_that_alternate_with_the_ends_of_earlier_leases_carry_a_few_writes`.

@@ -4,14 +4,13 @@
 //! pages cover all four.
 
 use std::borrow::Cow;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tessel_shapes::{Behaviour, Candidate, Items, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::{
-    Cell, Content, Delivery, Found, HostId, Schedule, Shape, Span, Timestamp, Value, VarId, limits,
+    Cell, Content, Delivery, Found, HostId, Schedule, Span, Timestamp, Value, VarId, limits,
 };
 
 use crate::ArmedTimers;
@@ -51,17 +50,7 @@ impl<'a> QueueView<'a> {
         Some(view)
     }
 
-    /// A queue with nothing stored, in which a new job goes behind any that has a place.
-    pub fn empty(var: VarId) -> Self {
-        static BAG: LazyLock<Variable> =
-            LazyLock::new(|| Variable::new(Shape::Bag, Timestamp::NEVER));
-        let stored = BAG.items().expect("it is a bag");
-        let (about, own) = (About::Next(Run::default()), FxHashSet::default());
-        Self { var, stored, bag: Cow::Borrowed(stored), about, own, version: Timestamp::LIMIT }
-    }
-
-    /// Goes on as if the attempt had written `job` at `index`.
-    pub fn write(&mut self, index: u64, job: Option<Job>) {
+    fn write(&mut self, index: u64, job: Option<Job>) {
         let (bag, version) = (self.bag.to_mut(), self.version);
         if self.own.is_empty() {
             bag.swap_cell(TALLY, &mut Cell { version, content: Content::Count(0) });

@@ -70,9 +70,7 @@ pub struct Changes {
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
     mutations: u64,
-    /// How many writes to work queues were undone.
-    pub undone_job_writes: u64,
-    /// About how large the mutations were, all together.
+    /// About how large they were, all together.
     pub written_bytes: usize,
     /// How many times an operation has looked at one of these changes.
     looks: AtomicU64,
@@ -208,10 +206,10 @@ impl Changes {
 
     /// The moments of the [kept](Traffic::kept) puts.
     pub fn moments_of_puts(&self, items: Items) -> impl Iterator<Item = u32> {
-        let is_put = |&at: &usize| matches!(self.undo[at], Undo::Put(to) if to == items);
-        let latest =
-            (0..self.undo.len()).rev().filter(is_put).take(self.traffic(items).kept().len());
-        Vec::from_iter(latest).into_iter().rev().map(|at| at as u32 + 1)
+        let puts =
+            (1..).zip(&self.undo).filter(move |it| matches!(it.1, Undo::Put(to) if *to == items));
+        let traffic = self.traffic(items);
+        puts.map(|it| it.0).take(traffic.puts.len()).skip(traffic.own_taken)
     }
 
     pub fn put(&mut self, items: Items, value: Value) {
@@ -276,11 +274,7 @@ impl Changes {
         let mut untaken = Vec::new();
         while self.undo.len() > to.0 {
             self.mutations += 1;
-            let undo = self.undo.pop().expect("the log is longer than the savepoint");
-            if matches!(undo, Undo::Change(key, _) if self.work_queues.contains_key(&key.var)) {
-                self.undone_job_writes += 1;
-            }
-            match undo {
+            match self.undo.pop().expect("the log is longer than the savepoint") {
                 Undo::Create(var) => drop(self.created.remove(&var)),
                 Undo::Change(key, Some(before)) => drop(self.cells.insert(key, before)),
                 Undo::Change(key, None) => drop(self.cells.remove(&key)),

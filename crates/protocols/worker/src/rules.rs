@@ -116,8 +116,6 @@ tessel_base::rules! {
     CopiesAwaitTheSwitch,
     /// A body that has presumed a lease to be held is told nothing more until that has been checked.
     PresumedLeasesAreChecked,
-    /// A run of claims that frees a place in a group allows for the stored jobs that the group's limit had hidden.
-    FreedPlacesRaiseTheHorizon,
     /// A body that reads after it has deferred a step that may retry is run again, with the step in place.
     DeferredStepsComeLast,
     /// A body is rerun if its deferred operations have lost to another commit, and no host runs them soon.

@@ -28,9 +28,6 @@ use crate::rules;
 /// The most reads of one attempt that may be guessed.
 const MAX_OPENING: usize = 8;
 
-/// A group of jobs is asked whether its count is within these, which it never is. The answer is then that count.
-pub const UNDER_ANY_GROUP: Bounds = Bounds { min: i64::MIN, max: i64::MIN };
-
 /// One answer from a host, not yet shown to the body.
 pub struct Sighting {
     pub key: Key,
@@ -64,13 +61,7 @@ impl Sighting {
     }
 
     fn condition(&self) -> Option<ReadCondition> {
-        match self.seen.found {
-            // No intent keeps the version of a group of jobs. Its reader relies on the queue's head too.
-            Found::Count(max) if self.want == Want::Within(UNDER_ANY_GROUP) => {
-                Some(ReadCondition::Within(self.key, Bounds { max, ..Bounds::ANY }))
-            }
-            _ => self.seen.condition(self.key, &self.want),
-        }
+        self.seen.condition(self.key, &self.want)
     }
 }
 

@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use tessel_sim::rules;
 use tessel_wire::{Format, Value, Want};
 use tessel_worker::{JobOptions, Lease, Stop, Tx, WorkQueue};
 
@@ -165,54 +164,7 @@ fn wrong_claims_with(seed: u64) -> usize {
 
 #[test]
 fn each_claim_of_a_long_transaction_gets_a_job_that_the_model_allows() {
-    let failing = || (0..200).find(|&seed| wrong_claims_with(seed) > 0);
-    assert_eq!(failing(), None);
-    assert!(rules::FreedPlacesRaiseTheHorizon.broken_in(failing).is_some());
-}
-
-/// A question for each claim would carry 80,000 writes in all, or 160,000 if the attempt has submitted the jobs.
-#[test]
-fn the_questions_of_a_run_carry_a_few_writes_for_each_claim() {
-    const JOBS: usize = 400;
-    let cases =
-        [0, 7, 60].into_iter().flat_map(|groups| [1, JOBS].map(|priorities| (groups, priorities)));
-    for (groups, priorities) in cases {
-        for (is_own, limit, held_in_60) in
-            [(true, 1, 0), (true, 400, 60), (false, 400, 30), (false, 1, 1), (false, 2, 2)]
-        {
-            let fill = async move |model: &mut Model, tx: &Tx| {
-                for nth in 0..JOBS {
-                    model
-                        .submit(tx, (nth % priorities) as i32, nth.checked_rem(groups), limit)
-                        .await?;
-                }
-                Ok(())
-            };
-            let (mut world, mut model) = Model::new();
-            model = model.commit(&mut world, fill);
-            let carried = count_carried_writes(&mut world);
-            model = model.commit(&mut world, async move |model, tx| {
-                if is_own {
-                    fill(model, tx).await?;
-                }
-                for nth in 0..JOBS {
-                    let Some(at) = model.claim(tx).await? else { break };
-                    if (nth * 31 + 1) % 60 >= held_in_60 {
-                        model.finish(tx, at).await?;
-                    }
-                }
-                Ok(())
-            });
-            assert_eq!(model.wrong_claims, 0);
-            // If stored jobs alternate with its own in every group, it asks until its front has reached them all.
-            let most = if is_own && limit > 1 && priorities > 1 { 70_000 } else { 10_000 };
-            assert!(
-                carried.get() < most,
-                "{carried:?} for {:?}",
-                (groups, priorities, is_own, limit)
-            );
-        }
-    }
+    assert_eq!((0..200).find(|&seed| wrong_claims_with(seed) > 0), None);
 }
 
 #[test]

@@ -390,14 +390,9 @@ impl Participant {
 /// A report at a work queue's tally shows plain items and dead letters too, which change only their heads.
 /// It is true only since the later version of those, so a worker that has read older ones finds a conflict.
 fn heads_behind(ask: &Ask, view: View) -> Timestamp {
-    let (bag, version) = (ask.key.var, |var: VarId| view.state.version(var.head()));
-    let has_jobs = || view.state.variable(bag).is_some_and(|it| it.jobs().is_some());
-    match (ask.key.index, &ask.want) {
-        (jobs::TALLY, Want::Jobs(_)) => version(bag).max(version(jobs::dead_letters_of(bag))),
-        // A group that has emptied has no version of its own.
-        (index, _) if jobs::JobKey::of(index) == jobs::JobKey::Group && has_jobs() => version(bag),
-        _ => Timestamp::NEVER,
-    }
+    let (jobs::TALLY, Want::Jobs(_)) = (ask.key.index, &ask.want) else { return Timestamp::NEVER };
+    let version = |var: VarId| view.state.version(var.head());
+    version(ask.key.var).max(version(jobs::dead_letters_of(ask.key.var)))
 }
 
 /// Returns the jobs for a claim and the start of their validity interval, unless the answer relies on the head.

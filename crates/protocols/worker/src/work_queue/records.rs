@@ -13,8 +13,9 @@ use tessel_wire::{
     Bounds, Format, Found, Key, ReadCondition, Timestamp, Value, VarId, WallTime, Want,
 };
 
-use super::runs::Claims;
+use super::runs::{Claims, Next};
 use crate::attempt::{Attempt, Halt, each};
+use crate::changes::Change;
 use crate::small_map::SmallMap;
 use crate::{Error, Items, Stop, Tx, Worker, rules};
 
@@ -30,7 +31,7 @@ pub struct JobUse {
     pub(super) listed_at: Option<WallTime>,
     /// The job of each lease that it has granted.
     granted: SmallMap<Key, u64>,
-    /// The run of claims that is under way in each bag. A change of a job by its id ends it.
+    /// The run of claims that is under way in each bag. Any write there to a job but the last one or a new one ends it.
     pub(super) runs: SmallMap<VarId, Claims>,
     /// The leases that it presumes to be held, and that must be checked before the body is told anything.
     pub presumed: Vec<Key>,
@@ -62,7 +63,9 @@ impl Attempt {
     }
 
     pub(crate) fn store_job(&mut self, key: Key, job: Option<Job>) {
-        self.follow_in_front(key, job);
+        if self.job_use.runs.get(&key.var).is_some_and(|run| run.last != key) {
+            self.job_use.runs.remove(&key.var);
+        }
         self.changes.change_job(key, job.map(Job::to_value).unwrap_or_default());
     }
 
@@ -72,8 +75,9 @@ impl Attempt {
     }
 
     fn add_job_as_of(&mut self, moment: u32, key: Key, job: Job) {
+        self.job_use.runs.get_mut(&key.var).into_iter().for_each(|it| it.give_way_to(job.priority));
         self.changes.order_job(key, moment);
-        self.store_job(key, Some(Job { place: (Timestamp::NEVER, moment), ..job }));
+        self.changes.change_job(key, Job { place: (Timestamp::NEVER, moment), ..job }.to_value());
     }
 
     /// Stores what a step at `moment` has left of the job `old`. If that has no place, it goes to the back.
@@ -134,19 +138,7 @@ impl Attempt {
 
     /// The answer to a question about the bag or the dead letters that `key` belongs to.
     pub(super) fn ask_about(&self, key: Key, about: About) -> Result<Report, Halt> {
-        self.ask_hiding(key, about, |_| false)
-    }
-
-    /// The same, as if the attempt had removed those of its records that are `hidden`.
-    pub(super) fn ask_hiding(
-        &self,
-        key: Key,
-        about: About,
-        hidden: fn(&Job) -> bool,
-    ) -> Result<Report, Halt> {
-        let bare = |record| {
-            Job::of(record).filter(|job| !hidden(job)).map(|job| job.without_payload().to_value())
-        };
+        let bare = |record| Job::of(record).map(|job| job.without_payload().to_value());
         let first = if let About::Item(index) = about { index } else { 0 };
         let last = if let About::Item(index) = about { index } else { JobKey::Lease.at(0) - 1 };
         let own = self.changes.sets_from(key.var.at(first)).take_while(|it| it.0 <= last);
@@ -172,13 +164,36 @@ impl Attempt {
         }
     }
 
+    fn next_claim(&mut self, bag: VarId) -> Next {
+        if let Some(run) = self.job_use.runs.get_mut(&bag)
+            && let Some(Change::Set(last)) = self.changes.cell(run.last)
+        {
+            return run.next(Job::of(last));
+        }
+        // If there was a run, a branch has undone its last claim.
+        self.job_use.runs.remove(&bag);
+        Next::Ask(Run::default())
+    }
+
     pub(super) fn claim_job(
         &mut self,
         bag: VarId,
         terms: LeaseTerms,
     ) -> Result<Option<Returned>, Halt> {
         self.settle_endings(bag)?;
-        let Some(offer) = self.next_offer(bag)? else { return Ok(None) };
+        let mut offers = match self.next_claim(bag) {
+            Next::Spare(offer) => vec![offer],
+            Next::Ask(run) => match self.ask_about(bag.head(), About::Next(run))? {
+                Report::Next(offers) => offers,
+                Report::Own(index) => {
+                    let value = self.read(bag.at(index))?;
+                    vec![Offer { index, version: Timestamp::NEVER, value, room: None }]
+                }
+                _ => Vec::new(),
+            },
+        }
+        .into_iter();
+        let Some(offer) = offers.next() else { return Ok(None) };
         let (index, job) = offer.job().ok_or(Error::WrongKind(bag.at(offer.index)))?;
         let within =
             |(group, max)| ReadCondition::Within(bag.at(group), Bounds { max, ..Bounds::ANY });
@@ -187,9 +202,8 @@ impl Attempt {
             self.changes.change_job(bag.at(offer.index), Value::default());
         }
         let key = bag.at(index);
-        self.job_use.runs.entry(bag).or_default().add(index, &job);
+        self.job_use.runs.entry(bag).or_insert_with(|| Claims::new(key)).add(key, &job, offers);
         let (record, claim) = job.claim(key, terms);
-        self.follow_in_front(key, Job::of(&record));
         self.changes.change_job(key, record);
         self.job_use.granted.insert(bag.at(terms.lease), key.index);
         Ok(Some(claim))
