@@ -520,6 +520,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The check of the promises could not stick the disk of a lone node](check-of-a-lone-nodes-disk.md).
 - [The check of the promises blocked its own Rust worker](check-blocked-its-rust-worker.md), and took that for a late wakeup.
 - [The simulator placed a reader too early](simulator-placed-a-reader-too-early.md), and failed a correct history.
+- [The simulator's operator heeded a member of an earlier pair](simulator-heeded-an-earlier-pair.md), and left a host waiting.
 - [An overloaded benchmark measured its own backlog](benchmark-backlog.md).
 
 ## Simulator seeds

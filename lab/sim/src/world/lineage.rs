@@ -118,13 +118,7 @@ impl World {
     /// them as its only witnesses.
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
         let is_in_doubt = |node: &NodeId| self.machines[node.0 as usize - 1].suspect;
-        let of_pair = || self.replicas_of(host).filter(|replica| replica.voters.len() == 2);
-        let is_current = |role: Role| match role {
-            Role::Follower => self.map.formats.in_use >= Format::V0_4,
-            role => role == Role::Leader,
-        };
-        let is_restarted_pair =
-            of_pair().next().is_some() && !of_pair().any(|replica| is_current(replica.role));
+        let is_restarted_pair = self.is_restarted_pair(host);
         let lacks_witnesses = |voters: Vec<NodeId>| {
             let others = self.nodes().into_iter().filter(|it| self.are_apart([it, &voters[0]]));
             let others = Vec::from_iter(others);
@@ -136,6 +130,23 @@ impl World {
             1 => is_restarted_pair,
             _ => is_restarted_pair || self.has_lost_two || self.map.moves.contains_key(&host),
         }
+    }
+
+    /// Whether neither member of the host's latest pair can show that it has kept running. A member that was
+    /// logged out may still take itself for one of an earlier pair, which shows nothing.
+    fn is_restarted_pair(&self, host: HostId) -> bool {
+        let of_pair = |node: NodeId| {
+            let copy = self.node(node)?.status().copies.into_iter().find(|it| it.host == host)?;
+            Some(copy.replica).filter(|replica| replica.voters.len() == 2)
+        };
+        let is_current = |role: Role| match role {
+            Role::Follower => self.map.formats.in_use >= Format::V0_4,
+            role => role == Role::Leader,
+        };
+        let pairs = self.map.holders(host).filter_map(of_pair);
+        pairs.max_by_key(|it| (it.term, it.last_index)).is_some_and(|latest| {
+            !latest.voters.into_iter().filter_map(of_pair).any(|it| is_current(it.role))
+        })
     }
 
     /// Whether the node lists every member, and has been answered by no retired folder.

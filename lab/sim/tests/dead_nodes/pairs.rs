@@ -43,6 +43,34 @@ fn after_45_seconds_both_survivors_come_back_from_a_power_cut_and_one_may_have_l
     }
 }
 
+/// B has kept running, but knows nothing of the later pair. So the operator must accept the loss.
+#[test]
+fn a_member_of_an_earlier_pair_cannot_vouch_for_a_pair_that_has_lost_a_disk() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        world.inflict(Fault::Restart(C, Comeback::Intact));
+        // B never gets the entry that gives C its vote.
+        world.hold(|packet| is_for(packet, B));
+        let limit = world.now() + ms(10_000);
+        while replica(world, A).voters == [A, B] {
+            std::mem::take(world.held()).into_iter().for_each(|packet| world.pass(packet));
+            assert!(world.step(limit), "C never got a vote");
+        }
+        world.held().clear();
+        world.release();
+        happen(world, [Fault::Isolate(B)], 6000);
+        stop(world, C)?;
+        world.run_for(ms(2000));
+        assert_eq!([A, B].map(|node| replica(world, node).voters), [[A, C], [A, B]]);
+        happen(world, [A, C].map(Fault::PowerOff), 100);
+        let restarts = [Fault::Restart(A, Comeback::Intact), Fault::Restart(C, Comeback::Empty)];
+        happen(world, restarts.into_iter().chain([Fault::Heal]), 1000);
+        assert!(world.needs_consent(A) && world.leader(HOST).is_none());
+        assert_eq!(replica(world, B).role, Role::Follower);
+        world.settle()
+    });
+}
+
 #[test]
 fn beside_a_partner_that_has_kept_running_an_empty_folder_needs_no_loss_accepted() {
     holds(&three(), |world| {
