@@ -88,3 +88,4 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `20feeca7` | `dispatch` times no wakeup from a restart of every node until every host is served. | **Sound, but wide.** Only the new option has this excuse. It also covers a host that came back sooner. |
 | `f4d75fdd`, `2c9def9d` | A dead job's line in a test's dump gained `last_try`. Tests of continuous backups wait for a first checkpoint. | **As strict.** Both follow a fix, and new tests have a dump without that mark and a folder without a checkpoint. |
 | `4d211532` | The simulator asks a worker where a reader's view starts, and no longer infers that from its messages. A seed had failed. | **As strict for P2, but less independent.** The timestamp only limits which orders are tried. A run still passes only if one order replays every read and agrees with real time. A new test has the case that was misjudged. |
+| the seeds of spreading | Without `DelaysAreCopiedAsDelays`, a seed must show an entry that expires late, and no longer one that expires early. | **As strict, by its author.** The reprieve after a freeze now hides the early ones, and the rule is still shown to be needed. |

@@ -1,5 +1,7 @@
 //! Seeded runs.
 
+use std::io::{Write, stderr};
+
 use rayon::prelude::*;
 use tessel_sim::{Options, Probes, run};
 
@@ -261,7 +263,16 @@ fn check_seeds(options: Options, rare_paths: &[&str]) {
 }
 
 fn check_many_seeds(count: u64, options: Options, rare_paths: &[&str]) {
-    let reports: Vec<_> = (0..count).into_par_iter().map(|seed| run(seed, options)).collect();
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let run_and_tell = |seed| {
+        let report = run(seed, options);
+        // The tests share the cores, so none ends for many minutes. The harness does not capture this.
+        if let Err(violation) = &report.verdict {
+            _ = writeln!(stderr(), "{test}: seed {seed} has broken {:?}", violation.promise);
+        }
+        report
+    };
+    let reports: Vec<_> = (0..count).into_par_iter().map(run_and_tell).collect();
     let (mut probes, mut failures) = (Probes::default(), Vec::new());
     for (seed, report) in reports.into_iter().enumerate() {
         failures.extend(report.verdict.err().map(|violation| format!("seed {seed}: {violation}")));

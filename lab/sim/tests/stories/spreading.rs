@@ -19,16 +19,17 @@ use super::jobs::{transact, transact_as};
 
 #[test]
 fn seeds_need_the_rules_of_spreading() {
-    for (rule, evidence) in [
-        (rules::CopiesAwaitTheSwitch, "a table's length was wrong"),
-        (rules::DelaysAreCopiedAsDelays, "a record had expired early"),
-        (rules::FirstPartsForward, "NotFound"),
-        (rules::ImagesKeepDeletedParts, "NotFound"),
+    for (rule, promise, evidence) in [
+        (rules::CopiesAwaitTheSwitch, Promise::Saved, "a table's length was wrong"),
+        // The reprieve after a freeze covers a copy that is early, so this rule shows by one that is late.
+        (rules::DelaysAreCopiedAsDelays, Promise::Woken, "a record has still not expired"),
+        (rules::FirstPartsForward, Promise::Saved, "NotFound"),
+        (rules::ImagesKeepDeletedParts, Promise::Saved, "NotFound"),
     ] {
         let options = Options { spreads: true, ..Options::default() };
         let fails = |&seed: &u64| {
             let verdict = run(seed, Options { broken: Some(rule), ..options }).verdict;
-            verdict.is_err_and(|it| it.promise == Promise::Saved && it.evidence.contains(evidence))
+            verdict.is_err_and(|it| it.promise == promise && it.evidence.contains(evidence))
         };
         let seed = (0..3000).into_par_iter().find_any(fails);
         let seed = seed.unwrap_or_else(|| panic!("no seed needs {rule:?}"));
