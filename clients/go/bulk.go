@@ -62,7 +62,7 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 		}
 	}
 	for key, value := range entries {
-		entry := Entry[encoded, encoded]{encodeNow(mapKey{spelled(keyOf(m.Handle), key)}).held(), encodeNow(homed{keyOf(m.Handle), key, value}).held()}
+		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(homed{keyOf(m.Handle), key, value}).held()}
 		if err := cmp.Or(entry.Key.err, entry.Value.err); err != nil {
 			return loaded, err
 		}

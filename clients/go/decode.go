@@ -24,9 +24,6 @@ func (e *exchange) decode(result any) error {
 	if found, ok := result.(*results); ok {
 		return found.decode(e)
 	}
-	if it, ok := result.(entryKey); ok {
-		return e.decodeKey(it)
-	}
 	if it, ok := result.(entryValue); ok {
 		result = e.inEntry(it.key, it.value)
 	}

@@ -360,8 +360,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		e.request.Write(it.bytes)
 		e.written = append(e.written, it.records...)
 		e.suspects = append(e.suspects, it.suspects...)
-		e.handles = append(e.handles, it.handles...)
-		return it.err
+		return nil
 	}
 	if isHandle(v.Type()) {
 		return e.encodeHandle(v.Interface().(Variable).Untyped())

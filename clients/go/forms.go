@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // Some Go values stand for several stored ones. A nil slice is usually stored as an empty list, but it is
@@ -79,31 +80,49 @@ type attemptForms struct {
 	byHome   map[home]forms
 	byRecord map[likeness]forms
 	taken    forms
-	keys     map[home]string // See [listedKeys].
 }
 
+// rememberedHomes is how many homes with unusual forms the process remembers, at least.
+const rememberedHomes = 100_000
+
 // processForms are those that any attempt has read.
-var processForms recent[forms]
+var processForms struct {
+	sync.Mutex
+	hasAny       atomic.Bool
+	newer, older map[home]forms
+}
 
 func (a *attemptForms) remember(at home, found forms) {
 	a.Lock()
 	a.byHome = with(a.byHome, at, found)
 	a.Unlock()
-	if found == nil {
-		processForms.forget(at)
-	} else {
-		processForms.put(at, found)
+
+	p := &processForms
+	p.Lock()
+	defer p.Unlock()
+	delete(p.older, at)
+	if delete(p.newer, at); found == nil {
+		return
 	}
+	if len(p.newer) == rememberedHomes {
+		p.older, p.newer = p.newer, nil
+	}
+	p.newer = with(p.newer, at, found)
 }
 
 func (a *attemptForms) recall(at home) (found forms, isKnown bool) {
 	a.Lock()
 	found, isKnown = a.byHome[at]
 	a.Unlock()
-	if isKnown {
-		return found, true
+
+	processForms.Lock()
+	defer processForms.Unlock()
+	for _, all := range []map[home]forms{processForms.newer, processForms.older} {
+		if !isKnown {
+			found, isKnown = all[at]
+		}
 	}
-	return processForms.get(at)
+	return found, isKnown
 }
 
 func with[M ~map[K]V, K comparable, V any](all M, key K, value V) M {

@@ -158,37 +158,6 @@ func TestARewriteOfARecordFromTheScanOfAnArrayKeepsItsForms(t *testing.T) {
 	}
 }
 
-func TestAListedKeyFindsItsOwnEntry(t *testing.T) {
-	type bin struct {
-		Aisle int
-		Site  *string
-	}
-	type fields = map[string]any
-	c := connect(t)
-	pickOneOfEach := func(keys ...any) ([]Entry[bin, int], error) {
-		return Atomically(t.Context(), c, func(tx *Tx) ([]Entry[bin, int], error) {
-			untyped := must(NewMap[any, int](tx))
-			for _, key := range keys {
-				must(untyped.InsertMany(tx, []Entry[any, int]{{key, 10}}))
-			}
-			stock := must(As[Map[bin, int]](untyped))
-			for _, it := range must(stock.Entries(tx)) {
-				if _, _, err := stock.Insert(tx, it.Key, 0); err != nil {
-					return nil, err
-				}
-				must(stock.InsertMany(tx, []Entry[bin, int]{{it.Key, it.Value - 1}}))
-			}
-			return stock.Entries(tx)
-		})
-	}
-	for _, key := range []fields{{"Aisle": 1}, {"Aisle": 1, "Site": nil, "Shelf": 2}} {
-		if after := must(pickOneOfEach(key)); len(after) != 1 || after[0].Value != 9 {
-			t.Errorf("%v became %v", key, after)
-		}
-	}
-	expectError(t, errorOf(pickOneOfEach(fields{"Aisle": 1, "Shelf": 1}, fields{"Aisle": 1, "Shelf": 2})), ErrMisuse)
-}
-
 func TestTheEndOfAPageAddsNothingToTheFormsOfItsLastEntry(t *testing.T) {
 	found := must(Atomically(t.Context(), connect(t), func(tx *Tx) (forms, error) {
 		m := must(NewMap[int, any](tx))

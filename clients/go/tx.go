@@ -234,7 +234,6 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	defer e.release()
 	token := c.tokens.Add(1)
 	result, arguments = e.withHomes(&tx.forms, verb, result, arguments)
-	spellKeys(verb, arguments)
 	err := c.exchange(e, token, nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
 	if err == nil {
 		e.endReply(verb)

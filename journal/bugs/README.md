@@ -213,7 +213,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Closing a connection lost the item of a deferred take](close-loses-a-deferred-item.md).
 - [A rerun went on from an iterator's bad row](rerun-skips-a-bad-row.md).
 - [Leaving a feed or a snapshot hid a doubt](block-hides-a-doubt.md).
-- [A listed key missed its own entry](listed-key-misses-its-entry.md).
+- [A listed key missed its own entry](listed-key-misses-its-entry.md). **Open**, but for Java's records.
 - [A pickled time lost its nanoseconds](pickle-drops-nanoseconds.md).
 - [A counter field outgrew its type](counter-outgrows-its-type.md).
 - [Text was taken for a day or a time](text-taken-for-a-time.md).

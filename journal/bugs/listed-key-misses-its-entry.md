@@ -7,13 +7,14 @@ another program had stored a UUID as text.
 
 **The cause.** Keys are read as leniently as values, but are found by their bytes.
 
-**The fix.** A listed key is looked for in its stored spelling too. Python and Java note that beside the very object. Go's values have no identity, so it
-remembers the latest 100,000 such keys by their maps. If one attempt reads two stored keys as the same struct, to use that struct is `ErrMisuse`.
+**The fix** is only in Java, which notes a record's stored bytes beside the very object, and looks for those too. Such a key reads a second cell.
 To refuse the listing was rejected, since an older program could then not even look at a newer one's map.
 
-**What it cost.** Such a key reads a second cell.
+**Two fixes were withdrawn,** since an outside test lost data through each.
 
-**What is left.** Nothing has been tried in Rust, which could do as Go does. Python notes no record that holds a handle, since the note would keep its
-variable. Go and Java note only records, and not the spelling of a time.
+- Python noted the spelling by the object's id. A listed key that the program then changed still reached its old entry, and overwrote it.
+- Go remembered spellings by the key's value. If two stored keys read as one struct, to remove the first removed the second.
 
-**The tests.** `test_a_listed_key_finds_its_own_entry_however_that_is_spelled`, and its namesakes in Go and Java. Rust's is expected to fail.
+**What is left.** Nothing has been tried in Rust. Java does not note the spelling of a time, and would not notice a change to a list inside a key.
+
+**The tests.** `aListedKeyFindsItsOwnEntry` in Java, and `test_a_listed_key_that_has_been_changed_is_another_key`. Rust and Python have expected failures.

@@ -34,3 +34,6 @@ its time, and must find it there, while another has stored a neighbour at the wh
 programs make the same call. The two times are also equal in Python.
 
 **The tests.** `test_declared_types.py`, where random bounds on mixed UUIDs are compared with a sorted list.
+
+A UUID bound at first stood for its text even among keys of `UUID | str`, where an outside test saw it pass over plain texts. A union now gets no such spelling
+(`test_a_uuid_bound_is_not_compared_with_keys_that_are_texts_by_right`).

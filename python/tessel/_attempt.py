@@ -215,7 +215,7 @@ class Attempt(Variables):
         read_key, read = reader_of(map._type(0)).read, reader_of(map._type(1)).read
         entries = []
         for key, stored in pairs:
-            key, before = listed_key(read_key(key), key), unchanged.inexact_readings
+            key, before = listed_key(read_key(key)), unchanged.inexact_readings
             entries.append((key, read(stored)))
             if unchanged.inexact_readings != before:
                 self._inexact[map, repr(key)] = copied(stored)

@@ -41,9 +41,7 @@ class Change:
 
     def key_as(self, hint: Any) -> Any:
         """The key as this type. `key` has the type of the map's handle that the feed was given."""
-        return (
-            None if (key := decode_job(self._key)) is None else listed_key(revive(key, hint), key)
-        )
+        return None if (key := decode_job(self._key)) is None else listed_key(revive(key, hint))
 
     @property
     def value(self) -> Any:

@@ -40,7 +40,7 @@ def _revived(collection: Handle, page: Any) -> tuple[Iterable[Any], Any] | None:
     hint = collection._type()
     if isinstance(collection, TMap):
         read_key, read = reader_of(hint).read, reader_of(collection._type(1)).read
-        return ((listed_key(read_key(key), key), read(value)) for key, value in items), position
+        return ((listed_key(read_key(key)), read(value)) for key, value in items), position
     is_array = isinstance(collection, TArray | TSpreadArray)
     if is_array and hint is not None:
         hint = next(iter(split(hint)[1]), None)  # It is `TCounter`, or a `TVar` of some type.

@@ -8,12 +8,10 @@ from collections.abc import Iterator
 from types import UnionType
 
 from .. import _native
-from .._handle import Handle
 from .._typing import Any
 from .bounds import serialized
 from .codecs import codec_for, mark_of_codec
 from .hints import (
-    SCALARS,
     hints_of,
     is_dataclass,
     is_plain_type,
@@ -22,15 +20,11 @@ from .hints import (
     item_hints,
     split,
 )
-from .notes import Notes
 from .overwriting import read_aside
 from .parts import attributes_of, frozen, walk
 from .simple import is_simple
 from .storing import Spellings
 from .unchanged import note_in_key, precise_form, precise_times, was_in_key
-
-#: How each part of a listed key is stored. It may be text for a UUID, or lack a newer field.
-_spellings = Notes()
 
 
 def converted(value: Any, hint: Any) -> Any:
@@ -44,38 +38,19 @@ def converted(value: Any, hint: Any) -> Any:
 def spelled(key: Any, hint: Any) -> Any:
     """What to look a key up by. A new entry gets the converted key.
 
-    An entry is also found if the key was listed from it, if an earlier release has stored the key
-    as it was given, or if another language has stored the nanoseconds that it was read with.
+    An entry is also found if an earlier release has stored its key as it was given, or if another
+    language has stored the nanoseconds that the key was read with.
     """
-    precise, own = _precise(_as_listed(key)), _unrounded(key, converted(key, hint))
+    precise, own = _precise(key), _unrounded(key, converted(key, hint))
     if precise is not key:
         return Spellings(precise, key, own)
     return key if key is own else Spellings(key, own)
 
 
-def listed_key(key: Any, stored: Any) -> Any:
-    """A key that was read from a map, in a hashable form that finds its own entry."""
+def listed_key(key: Any) -> Any:
+    """A key that was read from a map, in a hashable form that finds only its own entry."""
     note_in_key(key := frozen(key))
-    _note_spelling(key, stored)
     return key
-
-
-def _note_spelling(key: Any, stored: Any) -> None:
-    if key is stored or type(key) in SCALARS:
-        return
-    if _is_tuple(key) and _is_tuple(stored):
-        for pair in zip(key, stored, strict=False):
-            _note_spelling(*pair)
-    elif not any(isinstance(it, Handle) for it in walk(stored)):  # A note would keep those.
-        _spellings.put(key, stored)
-
-
-def _as_listed(key: Any) -> Any:
-    """`key`, with the stored form of each part that was listed."""
-    if entry := _spellings.get(id(key)):
-        return entry[1]
-    items = list(map(_as_listed, key)) if _spellings and _is_tuple(key) else []
-    return items if items and not all(map(operator.is_, items, key)) else key
 
 
 def _unrounded(given: Any, own: Any) -> Any:
@@ -92,7 +67,15 @@ def _unrounded(given: Any, own: Any) -> Any:
 def spelled_bound(bound: Any, hint: Any) -> Any:
     """As `bound_on_keys`. If it has a type, each of its UUIDs also stands for that UUID's text."""
     own = bound_on_keys(bound, hint)
-    return own if hint is None else _with_texts(own)
+    return own if hint is None or _is_mixed(hint) else _with_texts(own)
+
+
+def _is_mixed(hint: Any) -> bool:
+    """Whether some part may have several types, so that a text there need not be a UUID's."""
+    kind, parts = split(hint)
+    if kind is UnionType and sum(split(it)[0] is not type(None) for it in parts) > 1:
+        return True
+    return kind in (UnionType, tuple) and any(_is_mixed(it) for it in parts if it is not ...)
 
 
 def _with_texts(bound: Any) -> Any:
@@ -122,10 +105,10 @@ def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
             if (stored := serialized(part, kind, name)) is not None:
                 yield name, _precise(part), stored
             elif _is_stored_otherwise(part, own := bound_on_keys(part, field)):
-                yield name, _precise(part), _with_texts(own)
+                yield name, _precise(part), own if _is_mixed(field) else _with_texts(own)
                 yield name, _precise(part), _precise(part)
             elif any(map(_is_uuid, walk(own))):
-                yield name, _precise(part), _with_texts(own)
+                yield name, _precise(part), own if _is_mixed(field) else _with_texts(own)
 
 
 def _is_uuid(value: Any) -> bool:
@@ -166,7 +149,7 @@ def _is_tuple(value: Any) -> bool:
 
 
 def decimal_fields(hint: Any) -> list[str]:
-    """The fields of a record that hold decimals, or else other numbers or None."""
+    """The fields of a record that hold decimals, or else integers or None."""
 
     def is_decimal(field: Any) -> bool:
         kind, parts = split(field)
