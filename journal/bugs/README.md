@@ -443,6 +443,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
+- [A move's line in `status` left out a node that lacked `--peers`](status-missed-an-unseeded-node.md).
 - [The stored folders of 0.4 were served only under the boot that made them](sample-needed-its-boot.md).
 - [A node that moved renamed the neighbour that stayed](moved-node-renamed-its-neighbour.md).
 - [A node that had moved counted as a second machine](moved-node-counted-as-a-second-machine.md).

@@ -76,6 +76,16 @@ pub fn backlog(survey: &Survey, host: HostId, node: NodeId) -> Option<u64> {
     is_behind.then(|| leader.replica.last_index.saturating_sub(replica.applied_index))
 }
 
+/// Adds the other nodes of their machine that say they lack `--peers`, since a leader may not have asked those yet.
+fn with_unseeded_neighbours(survey: &Survey, nodes: &[NodeId]) -> BTreeSet<NodeId> {
+    let machine = |node: &NodeId| survey.map.members.get(node).map(|it| &it.machine);
+    let leaders = survey.map.hosts.keys().filter_map(|&host| survey.elected(host));
+    let unseeded =
+        leaders.filter(|(_, it)| matches!(it.replica.hindrance, Some(Hindrance::NoSeeds)));
+    let is_beside = |node: &NodeId| nodes.iter().any(|it| machine(it) == machine(node));
+    unseeded.map(|(node, _)| node).filter(is_beside).chain(nodes.iter().copied()).collect()
+}
+
 fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> String {
     let leader = survey.elected(host).map(|(_, hosted)| hosted);
     let voters = leader.map(|hosted| &hosted.replica.voters);
@@ -90,6 +100,7 @@ fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> Strin
             "it waits for its node to be restarted with --peers".to_owned()
         }
         (Some(Some(Hindrance::NeighboursLackSeeds(nodes))), ..) => {
+            let nodes = with_unseeded_neighbours(survey, nodes);
             format!("it waits for {} to be restarted with --peers", listed("node", nodes))
         }
         (Some(Some(Hindrance::Witnesses(behind))), ..) => format!(
