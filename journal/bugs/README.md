@@ -443,6 +443,12 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
+- [After an `expire`, a restart wakes a parked call](restart-forgets-renewals.md). **Open.**
+- [Groups do not take turns within a transaction](groups-take-no-turns-in-a-batch.md). **Open.**
+- [A write by release 0.3 hides an orphaned copy from later writers](old-writer-hides-an-orphan.md). **Open.**
+- [An override loses a copy that its root still lists](override-loses-a-listed-copy.md). **Open.**
+- [An emptied joiner leads its host on an old configuration](emptied-joiner-leads-an-old-configuration.md). **Open.**
+- [An emptied second machine is rebuilt from the first one's old disk](emptied-joiner-follows-an-old-disk.md). **Open.**
 - [A move's line in `status` left out a node that lacked `--peers`](status-missed-an-unseeded-node.md).
 - [The stored folders of 0.4 were served only under the boot that made them](sample-needed-its-boot.md).
 - [A node that moved renamed the neighbour that stayed](moved-node-renamed-its-neighbour.md).
