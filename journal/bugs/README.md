@@ -37,7 +37,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A replica that had its leader's whole log never counted as caught up](follower-never-counts-as-caught-up.md).
 - [Restarts waited for a member that should have been logged out](restart-waits-for-a-dead-member.md).
 - [A new host waited for a seed that had been removed](new-host-waits-for-a-removed-seed.md).
-- [An emptied witness vouched for an old disk, which then wiped the majority](emptied-witness-vouches.md). **Open** under a map of release 0.3.
+- [An emptied witness vouched for an old disk, which then wiped the majority](emptied-witness-vouches.md). **Open** in part.
 - [An old disk served once its only witness had been removed](only-witness-is-removed.md).
 - [A slow replica was kept while it received a snapshot](slow-snapshot-was-excused.md).
 - [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
@@ -443,6 +443,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
+- [Two seeds with deferred operations and snapshots fail](two-seeds-with-snapshots.md). **Open.**
 - [After an `expire`, a restart wakes a parked call](restart-forgets-renewals.md). **Open.**
 - [Groups do not take turns within a transaction](groups-take-no-turns-in-a-batch.md). **Open.**
 - [A write by release 0.3 hides an orphaned copy from later writers](old-writer-hides-an-orphan.md). **Open.**

@@ -11,7 +11,7 @@ A leap tells other replicas that an operator has accepted the loss of their hist
 **The fix.** All three rules are in `replica/src/admission.rs` and `lost_terms.rs`.
 
 - A host on one machine needs an operator if every witness elsewhere is on a folder that is being rebuilt.
-- A replica that is to be rebuilt from one restarted machine first hears the addresses in its own `--peers` that the map does not know. That covers a host of which a had two replicas.
+- A replica that is to be rebuilt from one restarted machine first hears the addresses in its own `--peers` that the map does not know. That covers a host of which a had two replicas, but [only if there is such an address](emptied-joiner-follows-an-old-disk.md).
 - A copy whose log counts never causes a leap.
 
 **The cost.** If a cluster has two machines, and one restarts while the other is being rebuilt, each host that is wholly on the first needs an override.
