@@ -443,7 +443,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
-- [Two seeds with deferred operations and snapshots fail](two-seeds-with-snapshots.md). **Open.**
+- [Three seeds with deferred operations fail](three-deferred-seeds.md). **Open.**
 - [After an `expire`, a restart wakes a parked call](restart-forgets-renewals.md). **Open.**
 - [Groups do not take turns within a transaction](groups-take-no-turns-in-a-batch.md). **Open.**
 - [A write by release 0.3 hides an orphaned copy from later writers](old-writer-hides-an-orphan.md). **Open.**
