@@ -67,5 +67,4 @@ the consumer shared eight cores of a busy machine. The aim was to keep 90% of th
 
 - The feed stands still while any host or the directory is unavailable.
 - An operator's override may lose commits that a consumer has seen, so it ends every consumer.
-- Spreading a collection anew ends the consumers that chose it, since its copies would look like changes.
 - A reclaimed variable may be on either side of a cut. Nothing refers to it on either.

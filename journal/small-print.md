@@ -35,6 +35,19 @@ or from outside a container that shares nothing, a dead process looks just like 
 keeps its variables for ever, so any timeout would break it. They do leave memory in time. A program that exits cleanly
 could say so, and the README lists the cases in which it does not.
 
+**P4's second does not run while a host cannot serve, though it has a majority.** The promise once excused only a host with no majority. Two more
+states have since been added in which a majority runs and serves no one: its members are all on one of the host's two machines, or they cannot prove
+that they have every confirmed commit. In both, those members cannot tell their own history from one that has since been replaced elsewhere.
+[They may therefore confirm no read](bugs/one-machine-confirms-a-read.md). A rerun that they started could see a state that the cluster has left behind, or be
+woken by a commit that a recovery drops. So the second could be kept there only by breaking P2, or the other half of P4. For the same reason a call may end with
+`Unreachable` while one of two machines is down: [to go on would put a commit on one machine alone](two-machines.md#the-options).
+
+**A first attempt may see an earlier value of a copied variable.** A worker cannot know that its cached value is old without asking a host, and a copied variable exists
+to save that question. The same goes for `check_field`. The attempt is checked before anything of it [reaches the caller](bugs/assumption-reaches-the-caller.md). A `TVar` has no such caveat.
+
+**A consumer is lost by a restore, or by a second opening.** A restored cluster does not have the changes between its backup and the consumer's position. Two readers that
+shared one saved position would each skip what the other had saved. In both cases the only other course is to skip changes in silence. A spread [no longer loses one](bugs/spread-lost-consumers.md).
+
 **`resolve` forgets.** A worker may hand out the id of a doubt and die, without telling the cluster. The id is only bytes,
 so no one can know that it will never be asked about. To answer for ever, the hosts would need at least a bit for each
 such commit of every process that ever died, and their disks would grow without bound though the data did not. So
@@ -107,7 +120,7 @@ The numbers are those of the second table in [the list of promises](../lab/check
 | 15 | a second run after `tessel gone` | [Fixed](bugs/call-applied-twice-after-gone.md). |
 | 16 | `InDoubt` on closing | Corrected. |
 | 17 | `deduct`, and a batch's writes | It cannot be removed without removing `deduct`. |
-| 18 | a restart beside a dead node | It cannot be removed. It [now applies to a clean stop too](bugs/spent-stop-note.md), which is a known issue. |
+| 18 | a restart beside a dead node | It cannot be removed until [the dead node has been logged out](dead-nodes.md). |
 | 19 | one lost disk at a time, and `--peers` | It cannot be removed. |
 | 20 | two lost replicas | It cannot be removed. |
 | 21 | the original of a copied folder | [Fixed](bugs/copy-of-an-only-replica.md), except for the copies that no check can tell from the original. |
@@ -118,3 +131,20 @@ The numbers are those of the second table in [the list of promises](../lab/check
 | 26 | links in a large cluster | [Fixed in part](bugs/slow-redial-in-a-large-cluster.md), and the rest is a known issue. No promise sets the time for a rebuild. |
 | 27 | unknown fields, and 2.0 | Fixed, except where no design can tell two programs apart: see [the first](unknown-fields.md) and [the second](bugs/whole-float-rewritten.md). |
 | 28 | where a variable lives | It cannot be removed. |
+| 29 | two clean stops | A known issue, and [the alternative is worse](admission.md#two-clean-stops). |
+| 30 | two machines | It cannot be removed, and nor can P4's excuse for a host that cannot serve. |
+| 31, 48 | clusters of 0.2 | This release does not run in one. |
+| 32 | a clone of a stopped node | [It cannot be removed](admission.md#what-is-left), and is a known issue for a pair. |
+| 33 | two replicas on one machine | [A known issue](bugs/host-on-two-of-three-machines.md). |
+| 34 | work that a body did not wait for | [A known issue](bugs/late-thread.md). |
+| 35 | a doubt's results | [Fixed](bugs/results-in-two-places.md): any process can ask. |
+| 36, 40, 46 | what a discarded attempt sees | It cannot be removed without removing copied variables, `deduct` and `check_field`. |
+| 37 | a result on another short host | [A known issue](bugs/result-on-another-short-host.md). |
+| 38 | a doubt keeps its results | It cannot be removed, since the results may be asked for again. |
+| 39 | a claim passes over a job in use | To wait for that job would let one paused worker stop a queue, against P6. A call that parks [is rerun once the job is free](bugs/parked-past-a-reserved-job.md). |
+| 41 | `tessel spread` | [Consumers](bugs/spread-lost-consumers.md) and [handles](bugs/spread-broke-element-handles.md) are fixed. The rerun is a known issue. |
+| 42 | the feed pauses for any host | A known issue. |
+| 43 | a rebuild only starts in 10 s | It cannot be removed, since a rebuild takes as long as its data needs to cross the link. |
+| 44 | snapshots on starved nodes | A known issue. |
+| 45 | a replacement in a pair | [It cannot be removed](admission.md#a-replacement-in-a-pair). |
+| 47 | a take that stands | The sentence has left the promises, and [the simulator times such takes](bugs/deferred-takes-wake-late.md). |
