@@ -45,6 +45,19 @@ func (e *InDoubtError) Error() string {
 	return "tessel: the transaction may or may not have committed; resolve " + id + " to find out"
 }
 
+// TakenError reports that the item of a [Later] is not of its type. It wraps [ErrWrongType], but its
+// transaction has committed, so the item is now only here and in that Later.
+type TakenError struct {
+	Result Result
+	cause  error
+}
+
+func (e *TakenError) Error() string {
+	return e.cause.Error() + "; its transaction has committed, and this TakenError has the item"
+}
+
+func (e *TakenError) Unwrap() error { return e.cause }
+
 // stillInDoubt corrects the error of a resolve that was cut short, which would say that nothing was applied.
 func stillInDoubt(id string, err error) error {
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrClosed) {

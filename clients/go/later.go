@@ -1,6 +1,7 @@
 package tessel
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -20,14 +21,17 @@ type Later[T any] struct {
 
 // Get returns the result. It fails with [ErrMisuse] unless its transaction has committed.
 //
-// If it fails with [ErrWrongType], the transaction has committed all the same, and [Later.Untyped]
-// still has the item.
+// If it fails with [ErrWrongType], the transaction has committed all the same. The item is then in
+// [Later.Untyped], and in the error, which is a [*TakenError].
 func (l Later[T]) Get() (value T, err error) {
 	result, err := l.Untyped()
 	if err != nil {
 		return value, err
 	}
-	return l.decode(result)
+	if value, err = l.decode(result); errors.Is(err, ErrWrongType) {
+		err = &TakenError{result, err}
+	}
+	return value, err
 }
 
 // Untyped returns the result as [Client.ResolveWithResults] would.

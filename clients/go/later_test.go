@@ -38,6 +38,22 @@ func TestAResultCanBeStoredBehindAPointerAndAZeroOneCannot(t *testing.T) {
 	}
 }
 
+func TestTheErrorForAnItemOfTheWrongTypeHasThatItem(t *testing.T) {
+	_, err := must(Atomically(t.Context(), connect(t), func(tx *Tx) (Later[int], error) {
+		texts := must(NewBag[string](tx))
+		if err := texts.Put(tx, "tea"); err != nil {
+			return Later[int]{}, err
+		}
+		return TakeLater[int](tx, must(As[Bag[int]](texts)))
+	})).Get()
+	expectError(t, err, ErrWrongType)
+	var taken *TakenError
+	var item string
+	if !errors.As(err, &taken) || taken.Result.Decode(&item) != nil || item != "tea" {
+		t.Errorf("%v has the item %q", err, item)
+	}
+}
+
 func TestAnAdditionWaitsForAModifyOfItsVariable(t *testing.T) {
 	got := must(Atomically(t.Context(), connect(t), func(tx *Tx) (int, error) {
 		v, added := must(NewVar(tx, 0)), make(chan error, 1)

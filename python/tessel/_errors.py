@@ -1,5 +1,12 @@
 """How calls fail."""
 
+from __future__ import annotations
+
+from ._typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from ._later import Later
+
 
 class Error(Exception):
     """The call applied nothing, and never will. It is always safe to make it again."""
@@ -35,6 +42,9 @@ class BadValue(Error, TypeError, ValueError):
 
 class WrongType(Error, TypeError):
     """A variable is of another kind, or holds another type, than it was used as."""
+
+    #: If `Later.get` raised this, that `Later` with no type. Its transaction has committed.
+    result: Later[Any] | None = None
 
 
 class Overflow(Error, OverflowError):

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from types import MethodType
 
 from . import _native
-from ._errors import Misuse
+from ._errors import Misuse, WrongType
 from ._handle import Handle
 from ._jobs import Claim, TWorkQueue
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
@@ -38,8 +38,8 @@ class Later(Generic[T]):
     def get(self) -> T:
         """The result. This raises `Misuse` unless its transaction has committed.
 
-        If it raises `WrongType`, the transaction has committed all the same, and `of()` still has
-        the item.
+        If it raises `WrongType`, the transaction has committed all the same. The item is then in
+        `of()`, and in the error's `result`.
         """
         if self._result is None:
             raise Misuse(
@@ -47,11 +47,16 @@ class Later(Generic[T]):
                 "return it from the body"
             )
         _, item, tries, handles, id = self._result
-        result: Any = (
-            Claim(self._kind, handles[0], tries, item, id)
-            if tries
-            else revive(_native.decode_job(item), self._kind)
-        )
+        try:
+            result: Any = (
+                Claim(self._kind, handles[0], tries, item, id)
+                if tries
+                else revive(_native.decode_job(item), self._kind)
+            )
+        except WrongType as error:
+            error.result = self.of()
+            error.args = (f"{error}; its transaction has committed, and `result` has the item",)
+            raise
         return result
 
     def of(self, kind: Any = None, /) -> Later[Any]:

@@ -1,6 +1,7 @@
 """Operations that a host runs at the commit. The conformance suite has most of their cases."""
 
 import asyncio
+import pickle
 import signal
 import subprocess
 import sys
@@ -23,6 +24,16 @@ class Job:
 
 def take(tx, queue):
     return tx.take_later(queue)
+
+
+def test_the_error_for_an_item_of_the_wrong_type_has_that_item(t):
+    jobs = t.queue(of=Job)
+    t.atomically(jobs.of().push, ["tea", t.var(7)])
+    with pytest.raises(tessel.WrongType, match="has committed") as raised:
+        t.atomically(take, jobs).get()
+    for error in raised.value, pickle.loads(pickle.dumps(raised.value)):
+        name, count = error.result.get()
+        assert (name, t.atomically(count.read)) == ("tea", 7)
 
 
 def test_a_result_has_its_sources_type_and_can_be_stored(t):

@@ -191,10 +191,15 @@ def test_a_block_that_cannot_be_left_cleanly_keeps_a_doubt(t, cluster, block):
         asyncio.run(in_asyncio())
 
 
-def take_in_doubt(address, in_worker):
+def take_in_doubt(address, in_worker, name=None):
     """Leaves the take of an item with a handle in doubt, though applied, and closes."""
     with tessel.connect(address) as t:
         orders, limit = t.queue(), 0.002
+        if name:
+            t.register(name, t.var("tea"))
+
+        def order(tx):
+            orders.push(tx, tx.lookup(name) if name else tx.var("tea"))
 
         def take(tx):
             if in_worker:
@@ -202,7 +207,7 @@ def take_in_doubt(address, in_worker):
             tx.take_later(orders)
 
         while True:
-            t.atomically(lambda tx: orders.push(tx, tx.var("tea")))
+            t.atomically(order)
             try:
                 t.atomically(take, timeout=limit)
                 limit *= 0.8
@@ -226,16 +231,46 @@ def test_a_doubts_item_keeps_its_variables_after_a_close_until_it_is_asked_for(l
         eventually(lambda: lone.is_collected(garbage))
 
 
-class ItemLost(Exception):
-    """A take was applied, and its doubt gave no item."""
-
-
-@pytest.mark.xfail(strict=True, raises=ItemLost)
-def test_known_issue_a_doubts_item_with_a_handle_outlasts_its_process(tmp_path):
+@contextlib.contextmanager
+def doubt_of_an_ended_process(folder, in_worker, name=None):
+    """A cluster that remembers outcomes for hours, and a doubt from several collections ago."""
     settings = {"TESSEL_RECLAIM_EVERY": "0.1", "TESSEL_KEEP_OUTCOMES": "100000"}
-    with cluster_of(1, tmp_path, **settings) as cluster:
+    with cluster_of(1, folder, **settings) as cluster:
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-            id = pool.submit(take_in_doubt, cluster.address, False).result(PATIENCE)
-        with tessel.connect(cluster.address) as t, contextlib.suppress(AssertionError):
-            eventually(lambda: t.resolve_with_results(id) == [])
-            raise ItemLost
+            taking = pool.submit(take_in_doubt, cluster.address, in_worker, name)
+            id = taking.result(PATIENCE)
+        for _ in range(3):
+            cluster.outlast_garbage()
+        yield cluster, id
+
+
+@pytest.mark.parametrize("in_worker", [False, True])
+def test_a_doubts_item_with_a_handle_outlasts_its_process(tmp_path, in_worker):
+    with (
+        doubt_of_an_ended_process(tmp_path, in_worker) as (cluster, id),
+        tessel.connect(cluster.address) as t,
+    ):
+        for _ in range(2):
+            [item] = t.resolve_with_results(id)
+            assert isinstance(item.get(), tessel.TVar)
+
+
+def test_an_old_doubts_item_keeps_a_variable_that_is_still_there(tmp_path):
+    with (
+        doubt_of_an_ended_process(tmp_path, False, "stock") as (cluster, id),
+        tessel.connect(cluster.address) as t,
+    ):
+        results = t.resolve_with_results(id)
+        t.unregister("stock")
+        cluster.outlast_garbage()
+        assert t.atomically(results[0].get().read) == "tea"
+
+
+@pytest.mark.xfail(strict=True, raises=tessel.NotFound)
+def test_known_issue_a_doubts_item_keeps_its_variable_as_long_as_its_outcome(tmp_path):
+    with (
+        doubt_of_an_ended_process(tmp_path, True) as (cluster, id),
+        tessel.connect(cluster.address) as t,
+    ):
+        [item] = t.resolve_with_results(id)
+        assert t.atomically(item.get().read) == "tea"

@@ -1,3 +1,5 @@
+import type { Later } from "./later.js";
+
 /** The kinds of `TesselError`. */
 export type ErrorCode =
   | "Unreachable"
@@ -20,6 +22,8 @@ export type ErrorCode =
 /** The call applied nothing, and never will. It is always safe to make it again. */
 export class TesselError extends Error {
   override readonly name = "TesselError";
+  /** If `Later.get` threw `WrongType`, that `Later`. Its transaction has committed. */
+  declare result?: Later<unknown>;
 
   constructor(
     readonly code: ErrorCode,

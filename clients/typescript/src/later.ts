@@ -50,10 +50,20 @@ export class Later<T> {
 
   /**
    * The result. This throws `Misuse` unless its transaction has committed. If it throws `WrongType`,
-   * the transaction has committed all the same, and `bytes` still has the item.
+   * the transaction has committed all the same, and `bytes` still has the item. The error's `result`
+   * is this `Later`.
    */
   get(): T {
-    return this.#decode(this.#committed());
+    try {
+      return this.#decode(this.#committed());
+    } catch (error) {
+      if (error instanceof TesselError && error.code === "WrongType") {
+        error.message += "; its transaction has committed, and `result` has the item";
+        // It is not enumerable, so that no log gets the item.
+        Object.defineProperty(error, "result", { value: this });
+      }
+      throw error;
+    }
   }
 
   /** The item, job or sum as MessagePack, for a value that JavaScript cannot hold. */

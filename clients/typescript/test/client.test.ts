@@ -7,7 +7,8 @@ import { stat } from "node:fs/promises";
 import { after, test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { Feed } from "../src/feed.js";
-import { type Body, InDoubtError, Tessel, type Tx } from "../src/index.js";
+import { type Body, InDoubtError, Tessel, type TesselError, type Tx } from "../src/index.js";
+import { itemOf, Later } from "../src/later.js";
 import { Over } from "../src/msgpack.js";
 
 const tessel = await Tessel.connect();
@@ -421,4 +422,14 @@ test("a snapshot or a feed that cannot end cleanly keeps a doubt", async () => {
   const read = () => other.close().then(() => Promise.reject(doubt));
   await assert.rejects(other.snapshot(read), doubt);
   await feed[Symbol.asyncDispose]();
+});
+
+test("the error for an item that JavaScript cannot hold has that item", () => {
+  const item = [0xd4, 1, 0];
+  const later = new Later(1, itemOf, [1, Uint8Array.of(0x92, 0xc0, ...item), 0, [], ""]);
+  assert.throws(
+    () => later.get(),
+    (error: TesselError) =>
+      error.code === "WrongType" && Buffer.from(item).equals(error.result!.bytes()),
+  );
 });

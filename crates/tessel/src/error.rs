@@ -59,7 +59,13 @@ pub enum Error {
     #[error("variable {} is of another kind than its handle says", .0.var)]
     Mislabelled(Key),
     #[error("{id} does not hold a value of the type `{expected}`: {reason}")]
-    WrongType { id: Id, expected: &'static str, reason: String },
+    WrongType {
+        id: Id,
+        expected: &'static str,
+        reason: String,
+        /// The item, if this is from [`Later::get`](crate::Later::get). Its transaction has then committed.
+        result: Option<Box<crate::AnyResult>>,
+    },
     #[error("the value cannot be stored: {0}")]
     Unencodable(String),
     #[error(

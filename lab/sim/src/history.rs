@@ -35,6 +35,8 @@ pub struct History {
     pub taken_over: BTreeMap<AttemptId, Time>,
     /// The claims of jobs that attempts have deferred, each with the length of its lease.
     deferred_claims: BTreeMap<AttemptId, (Later, Duration)>,
+    /// The results that have references, as they are without those.
+    bare_results: BTreeMap<TxId, Vec<deferred::Returned>>,
     /// What the commits of such claims came to.
     pub(crate) claim_events: BTreeMap<TxId, Vec<TimerEvent>>,
     /// Every handle that a program has kept.
@@ -507,7 +509,7 @@ impl History {
         };
         if let Some(id) = self.asked.remove(&(worker, message.id)) {
             if let Response::Returned(returns) = &message.response {
-                self.evaluated(id, &returns.results);
+                self.evaluated(id, returns);
             }
             self.told(id, verdict);
         }
@@ -561,7 +563,7 @@ impl History {
         match outcome {
             &Outcome::Committed(timestamp) => self.shown(node, id, timestamp),
             Outcome::Returned(returns) => {
-                self.evaluated(id, &returns.results);
+                self.evaluated(id, returns);
                 self.shown(node, id, returns.timestamp)
             }
             Outcome::Prepared(proposal) => {
@@ -600,7 +602,15 @@ impl History {
     }
 
     /// Notes the results that a leader has logged for a commit, or that a worker has been sent.
-    fn evaluated(&mut self, id: TxId, results: &[deferred::Returned]) {
+    fn evaluated(&mut self, id: TxId, returns: &deferred::Returns) {
+        // The old record of a worker that is gone has only the bytes of its results.
+        if self.bare_results.get(&id) == Some(&returns.results) {
+            return;
+        }
+        if returns.refs().next().is_some() {
+            self.bare_results.insert(id, returns.without_refs().results);
+        }
+        let results = &returns.results;
         let Some(Commit { attempt, evaluated, .. }) = self.commits.get_mut(&id) else { return };
         let attempt @ (call, nth) = *attempt;
         let ops = self.calls[call].attempts[nth].ops_with(results.iter().cloned().map(Some));

@@ -12,6 +12,7 @@ use tessel_sim::deferred::Deferred;
 use tessel_sim::history::End;
 use tessel_sim::{Fault, Hardware, KindStep, Patience, Step, World, ms, rules};
 use tessel_wire::host::{Reply, Request};
+use tessel_wire::log::Outcome;
 use tessel_wire::{HostId, Key, NodeId, Query, Shape, VarId, reclaim};
 use tessel_worker::{Items, Store};
 
@@ -364,6 +365,35 @@ fn a_dead_workers_results_keep_nothing() -> Verdict {
     begin(world, 1, [claim(&[jobs])]);
     world.inflict(Fault::KillWorker(1));
     release(world)?;
+    world.judge(Fences::MayStay)
+}
+
+/// Another process may have the id of a dead worker's commit, and ask for its item.
+#[test]
+fn a_dead_workers_item_lasts_as_long_as_its_outcome() -> Verdict {
+    let hardware = Hardware { retention: tessel_reclaim::Retention(1000), ..Hardware::plain(3, 3) };
+    let world = &mut World::ready_on(hardware, 0)?;
+    let [jobs] = queues(world, [1])?;
+    post_only_handle(world, jobs)?;
+    let var = world.history().handles[0].var;
+    transact(world, 1, [claim(&[jobs])])?;
+    world.inflict(Fault::KillWorker(1));
+    let items = |world: &World| {
+        let state = world.node(NodeId(1)).unwrap().state(A.host()).unwrap().state();
+        Vec::from_iter(state.outcomes().filter_map(|(_, outcome)| match outcome {
+            Outcome::Returned(returns) => Some(returns.results[0].value.bytes().to_vec()),
+            _ => None,
+        }))
+    };
+    let taken = items(world);
+    assert_eq!(taken.len(), 1);
+    world.run_for(5 * MINUTE / 2);
+    assert_eq!((&items(world), world.residence(var)), (&taken, reclaim::Residence::Live));
+    // A failover does not put off the end.
+    world.inflict(Fault::Kill(NodeId(1)));
+    world.settle()?;
+    world.run_for(2 * MINUTE);
+    assert_eq!((&items(world), world.residence(var)), (&taken, reclaim::Residence::Gone));
     world.judge(Fences::MayStay)
 }
 

@@ -7,7 +7,7 @@
 
 use tessel_wire::deferred::Returned;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, HostId, Query, Recollection, Timestamp};
+use tessel_wire::{Answer, HostId, Query, Recollection, Timestamp, Value};
 
 use super::{Error, InDoubt, Later, Worker};
 use crate::rules;
@@ -32,17 +32,26 @@ impl Worker {
     /// As [`Self::resolve`], and also gives the results of the operations that a host ran for the commit.
     /// If the worker ran them, and the commit was applied, it gives `own_results`.
     ///
-    /// The commit's record keeps what they refer to, for as long as the session that made it lasts. Any
-    /// other session therefore waits until the hosts of those variables have heard of its own holds.
+    /// The commit's record keeps what they refer to, for a little longer than the session that made it lasts. Any
+    /// other session therefore waits until the hosts of those variables have heard of its own holds. An older
+    /// record has only the results' bytes, in which `with_refs` finds the references again.
     pub async fn resolve_with_results(
         &self,
         doubt: &InDoubt,
         own_results: Vec<Returned>,
+        with_refs: impl Fn(&Value) -> Value,
     ) -> Result<(Resolution, Vec<Later>), Error> {
-        let (resolution, mut results) = self.await_outcome(doubt).await?;
-        if matches!(resolution, Resolution::Committed(_)) && results.is_empty() {
-            results = own_results;
-        }
+        let (resolution, recorded) = self.await_outcome(doubt).await?;
+        let results = match (resolution, recorded) {
+            (Resolution::Committed(_), _) if !own_results.is_empty() => own_results,
+            (Resolution::Committed(_), Some(recorded)) => {
+                let whole = |it: Returned| Returned { value: with_refs(&it.value), ..it };
+                recorded.into_iter().map(whole).collect()
+            }
+            // An empty list would say that the commit took nothing.
+            (Resolution::Committed(_), None) => return Ok((Resolution::Forgotten, Vec::new())),
+            _ => Vec::new(),
+        };
         let adopted = Vec::from_iter(results.iter().map(|it| self.adopt_result(it)));
         if doubt.id.session != self.session().names.session {
             for var in Vec::from_iter(results.iter().flat_map(Returned::handles)) {
@@ -52,24 +61,27 @@ impl Worker {
         Ok((resolution, adopted))
     }
 
-    async fn await_outcome(&self, doubt: &InDoubt) -> Result<(Resolution, Vec<Returned>), Error> {
+    /// Also gives the results in the commit's record, unless a participant lacks that record.
+    async fn await_outcome(
+        &self,
+        doubt: &InDoubt,
+    ) -> Result<(Resolution, Option<Vec<Returned>>), Error> {
         let found = through_outages(|| self.ready()).await?.cluster;
         if found != doubt.cluster {
             return Err(Error::WrongCluster { expected: doubt.cluster, found });
         }
         if doubt.hosts.is_empty() {
-            return Ok((Resolution::Committed(doubt.id.born), Vec::new()));
+            return Ok((Resolution::Committed(doubt.id.born), Some(Vec::new())));
         }
         let ask = || self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() });
-        let resolution = match through_outages(ask).await? {
+        Ok(match through_outages(ask).await? {
             Response::Returned(it) => {
-                return Ok((Resolution::Committed(it.timestamp), it.results.to_vec()));
+                (Resolution::Committed(it.timestamp), Some(it.results.to_vec()))
             }
-            Response::Committed(timestamp) => Resolution::Committed(timestamp),
-            _ if !rules::ForgottenIsNotRefused.kept() => Resolution::NotApplied,
-            _refused => self.await_explanation(doubt).await?,
-        };
-        Ok((resolution, Vec::new()))
+            Response::Committed(timestamp) => (Resolution::Committed(timestamp), Some(Vec::new())),
+            _ if !rules::ForgottenIsNotRefused.kept() => (Resolution::NotApplied, None),
+            _refused => (self.await_explanation(doubt).await?, None),
+        })
     }
 
     /// Holds what a result refers to, though another session may have got it.

@@ -21,7 +21,7 @@ use crate::handle::sealed::Wrap;
 use crate::key::marking::SOME_OF_NIL;
 use crate::{
     AnyHandle, Attempt, DoubtId, Error, Id, Kind, Lease, Outcome, Result, TBag, TBoundedBag,
-    TQueue, TVar, Tessel, Tx, unknown,
+    TQueue, TVar, Tessel, Tx, unknown, value,
 };
 
 /// The result of an operation that a host runs at the commit, such as [`Tx::take_later`] or
@@ -65,12 +65,17 @@ pub struct Later<T> {
 impl<T> Later<T> {
     /// The result. It fails with [`Error::Misuse`] unless its transaction has committed.
     ///
-    /// If it fails with [`Error::WrongType`], the transaction has committed all the same, and
-    /// [`untyped`](Self::untyped) still has the item.
+    /// If it fails with [`Error::WrongType`], the transaction has committed all the same. The item is then in
+    /// [`untyped`](Self::untyped), and in the error's `result`.
     pub fn get(&self) -> Result<T> {
         let result = self.returned()?;
         let from = Id { var: result.source.unwrap_or(self.from.var), ..self.from };
-        (self.decode)(&self.tx, result, from)
+        let mut decoded = (self.decode)(&self.tx, result, from);
+        if let Err(Error::WrongType { reason, result, .. }) = &mut decoded {
+            reason.push_str("; its transaction has committed, and `result` has the item");
+            *result = Some(Box::new(self.untyped()?));
+        }
+        decoded
     }
 
     /// The result, as [`Tessel::resolve_with_results`] would give it.
@@ -225,11 +230,13 @@ impl fmt::Debug for AnyResult {
 
 impl Tessel {
     /// As [`resolve`](Self::resolve). If the commit was applied, it also gives the results of its
-    /// [`Later`] operations, in the order in which the body made them.
+    /// [`Later`] operations, in the order in which the body made them. It says [`Outcome::Forgotten`] if a host
+    /// may have dropped those, even while `resolve` still has an answer.
     pub async fn resolve_with_results(&self, id: &DoubtId) -> Result<(Outcome, Vec<AnyResult>)> {
         let (worker, carried) = (&self.link().worker, id.results()?);
         // This is boxed so that it does not enlarge every future that might need it.
-        let resolving = Box::pin(worker.resolve_with_results(&id.commit, carried));
+        let resolving =
+            Box::pin(worker.resolve_with_results(&id.commit, carried, value::with_refs));
         let (resolution, results) = resolving.await.map_err(Error::from_core)?;
         let outcome = Outcome::of(resolution);
         self.note_outcome(id, outcome);

@@ -269,6 +269,8 @@ fn read<T: Serialize + DeserializeOwned>(value: &Value, id: Id) -> Result<(T, Ve
     }
     match compare::losses(value.bytes(), &decoded) {
         Ok(losses) => Ok((decoded, losses)),
-        Err(reason) => Err(Error::WrongType { id, expected: type_name::<T>(), reason }),
+        Err(reason) => {
+            Err(Error::WrongType { id, expected: type_name::<T>(), reason, result: None })
+        }
     }
 }

@@ -9,6 +9,7 @@ pub(crate) mod read_back;
 pub(crate) mod repeats;
 
 use std::any::type_name;
+use std::collections::BTreeSet;
 
 use rmp::Marker;
 use serde::Serialize;
@@ -88,7 +89,12 @@ fn encode_with<T: Serialize + ?Sized>(
 
 /// Decodes a value that was found in `id`.
 pub(crate) fn decode<T: DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
-    parse(value).map_err(|reason| Error::WrongType { id, expected: type_name::<T>(), reason })
+    parse(value).map_err(|reason| Error::WrongType {
+        id,
+        expected: type_name::<T>(),
+        reason,
+        result: None,
+    })
 }
 
 pub(crate) fn parse<T: DeserializeOwned>(value: &Value) -> Result<T, String> {
@@ -119,6 +125,16 @@ pub fn readdress(value: Value, cluster: ClusterId, host: impl Fn(HostId) -> Host
     let mut refs: Vec<_> = value.refs().iter().copied().map(moved).collect();
     refs.sort_unstable();
     Value::new(&bytes, refs)
+}
+
+/// The same value, with its references listed again if a host has dropped them.
+pub(crate) fn with_refs(value: &Value) -> Value {
+    if !value.refs().is_empty() {
+        return value.clone();
+    }
+    let handles = handles_in(value.bytes()).unwrap_or_default();
+    let refs = BTreeSet::from_iter(handles.iter().map(|handle| handle.id().var));
+    Value::new(value.bytes(), refs.into_iter().collect())
 }
 
 fn is_map(item: &[u8]) -> bool {

@@ -9,6 +9,7 @@
 use std::iter::empty;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_base::Time;
 use tessel_wire::host::Proposal;
 use tessel_wire::jobs::dead_letters_of;
 use tessel_wire::log::Mutation;
@@ -98,6 +99,11 @@ impl Participant {
         step.speculative.mutation(Mutation::Led(0, self.led_ms(step)));
         self.led_logged_at = step.now;
         self.clock.last()
+    }
+
+    /// The cluster's time, as this leader knows it.
+    pub fn cluster_time(&self, now: Time) -> Timestamp {
+        self.clock.cluster_time(now)
     }
 
     /// The variables that undecided transactions use.

@@ -35,6 +35,17 @@ class ValuesTest {
   }
 
   @Test
+  void theErrorForAnItemOfTheWrongTypeHasThatItem() {
+    var texts = tessel.atomically(tx -> tx.bag(String.class));
+    tessel.run(tx -> texts.put(tx, "tea"));
+    var numbers = texts.as(new TypeOf<TBag<Long>>() {});
+    Executable take = () -> tessel.atomically(tx -> tx.takeLater(List.of(numbers))).get();
+    var failure = assertThrows(TesselException.class, take);
+    assertEquals(WRONG_TYPE, failure.kind());
+    assertEquals("tea", failure.result().orElseThrow().as(String.class));
+  }
+
+  @Test
   void aCounterFieldStaysWithinItsType() {
     record Bin(int count) {}
     var bins = tessel.atomically(tx -> tx.recordMap(String.class, Bin.class, List.of("count")));
