@@ -52,7 +52,7 @@ pub async fn take(
 }
 
 /// Undoes the latest operation that has succeeded under `token`, if any has. It fails the attempt if that has
-/// written since.
+/// written since, or has seen the removal.
 pub fn give_back(tx: &Tx, token: u64) -> Attempt<()> {
     let writes = tx.notes.lock().taken.remove(&token);
     if writes.is_some() { Ok(tx.core.undo(writes)?) } else { Ok(()) }

@@ -8,6 +8,8 @@ pub struct Writes {
     start: Savepoint,
     /// How many writes the attempt had made or undone after them.
     mutations: u64,
+    /// How many times it had looked at its own changes by then.
+    looks: u64,
 }
 
 impl Tx {
@@ -16,20 +18,22 @@ impl Tx {
         self.alone(|| {
             let start = self.with(|state| Ok(state.attempt.changes.savepoint())).ok();
             let result = step();
-            (
-                result,
-                start
-                    .zip(self.mutations().ok())
-                    .map(|(start, mutations)| Writes { start, mutations }),
-            )
+            let end = self.with(|state| {
+                Ok((state.attempt.changes.mutations(), state.attempt.changes.looks()))
+            });
+            let writes = |(start, (mutations, looks))| Writes { start, mutations, looks };
+            (result, start.zip(end.ok()).map(writes))
         })
     }
 
-    /// Undoes `writes`. If there are none to give, or others have followed them, it fails the attempt instead.
+    /// Undoes `writes`. If there are none to give, or another operation has written or seen them since, it fails the attempt instead.
     pub fn undo(&self, writes: Option<Writes>) -> Result<(), Stop> {
         let is_undone = self.with(|state| {
             let changes = &mut state.attempt.changes;
-            let latest = writes.filter(|it| it.mutations == changes.mutations());
+            let latest = writes.filter(|it| {
+                it.mutations == changes.mutations()
+                    && !changes.was_seen(it.start, changes.savepoint(), it.looks)
+            });
             Ok(latest.map(|it| changes.roll_back(it.start)).is_some())
         })?;
         let why = "an operation removed a value of the wrong type, and cannot be undone since another ran beside it";

@@ -166,6 +166,35 @@ async fn an_item_of_the_wrong_type_stays_though_the_body_swallows_the_error() {
 }
 
 #[tokio::test]
+async fn an_item_is_not_given_back_once_another_operation_has_seen_it_gone() {
+    let (t, _folder) = alone().await;
+    let (queue, bag) = with_text(&t).await;
+    let untyped: TQueue<tessel::Dynamic> = queue.erase().cast().unwrap();
+    for is_seen in [false, true] {
+        let body = async |tx: &tessel::Tx| {
+            tessel::binding::take(tx, 1, untyped.pop(tx)).await?;
+            let len = if is_seen { untyped.len(tx).await? } else { bag.len(tx).await? };
+            _ = tessel::binding::give_back(tx, 1);
+            Ok(len)
+        };
+        let len = t.atomically(body).await;
+        assert!(
+            matches!((is_seen, &len), (false, Ok(1)) | (true, Err(Error::Misuse(_)))),
+            "{len:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_error_for_an_item_of_the_wrong_type_has_that_item() {
+    let (t, _folder) = alone().await;
+    let (queue, _) = with_text(&t).await;
+    let taken = t.atomically(async |tx| tx.take_later(&[&queue]).await).await.unwrap().get();
+    let Err(Error::WrongType { result: Some(item), .. }) = taken else { panic!("{taken:?}") };
+    assert_eq!(item.get::<String>().unwrap(), "text");
+}
+
+#[tokio::test]
 #[should_panic(expected = "the item has left its queue")]
 async fn known_issue_an_item_of_the_wrong_type_stays_after_a_deferred_take() {
     let (t, _folder) = alone().await;
