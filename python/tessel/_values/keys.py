@@ -21,7 +21,7 @@ from .hints import (
     split,
 )
 from .overwriting import read_aside
-from .parts import attributes_of, frozen, walk
+from .parts import attributes_of, walk
 from .simple import is_simple
 from .storing import Spellings
 from .unchanged import note_in_key, precise_form, precise_times, was_in_key
@@ -45,12 +45,6 @@ def spelled(key: Any, hint: Any) -> Any:
     if precise is not key:
         return Spellings(precise, key, own)
     return key if key is own else Spellings(key, own)
-
-
-def listed_key(key: Any) -> Any:
-    """A key that was read from a map, in a hashable form that finds only its own entry."""
-    note_in_key(key := frozen(key))
-    return key
 
 
 def _unrounded(given: Any, own: Any) -> Any:

@@ -10,7 +10,6 @@ was read, so that they follow it to any variable and into any later transaction.
 
 from __future__ import annotations
 
-import sys
 from collections import defaultdict, deque
 from collections.abc import Callable
 from contextvars import ContextVar
@@ -19,6 +18,7 @@ from .. import _native
 from .._running import is_from_signal
 from .._typing import Any
 from .caches import per_type
+from .notes import Notes
 from .parts import walk
 from .pickles import with_optional_note
 from .unknown import Trial
@@ -27,10 +27,8 @@ from .unknown import Trial
 inexact_readings = 0
 
 #: By its id, each time that was read without its nanoseconds, its stored form, and whether that
-#: was in a map's key. A time can have no weak reference, so those that only this refers to are
-#: removed whenever it has doubled.
-_precise: dict[int, tuple[Any, Any, bool]] = {}
-_sweep_at = 1024
+#: was in a map's key.
+_precise = Notes()
 #: During a merge, the text of each set that has been stored. Its items cannot be paired with the
 #: old ones, which may be in another order.
 _merging: ContextVar[set[str] | None] = ContextVar("merging", default=None)
@@ -47,16 +45,9 @@ def note_set(items: list[Any]) -> None:
 
 
 def note_precise(time: Any, stored: Any, in_key: bool = False) -> None:
-    global _sweep_at
     if _merging.get() is not None:
         return
-    if len(_precise) >= _sweep_at:
-        unused = _count_references((object(), None, False))
-        for key, entry in _precise.copy().items():
-            if _count_references(entry) <= unused:
-                _precise.pop(key, None)
-        _sweep_at = 1024 + 2 * len(_precise)
-    _precise[id(time)] = time, stored, in_key
+    _precise.put(time, stored, in_key)
     _keep_notes_in_copies(type(time))
 
 
@@ -96,10 +87,6 @@ def _restore_if_imported(note: Any, time: Any) -> Any:
     stored, in_key = note
     note_precise(time, dict(stored) if isinstance(stored, tuple) else stored, in_key)
     return time
-
-
-def _count_references(entry: tuple[Any, Any, bool]) -> int:
-    return sys.getrefcount(entry[0])
 
 
 def precise_form(time: Any) -> Any:

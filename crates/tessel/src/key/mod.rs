@@ -4,6 +4,7 @@
 //! client *marks* those parts of a key, and this module alone decides their order and spelling.
 //! Marks are never stored. `docs/values.md` specifies the form, and `docs/abi.md` the marks.
 
+pub(crate) mod listed;
 pub(crate) mod marking;
 pub(crate) mod orders;
 pub(crate) mod sorting;
@@ -92,6 +93,12 @@ pub(crate) struct Places {
 }
 
 impl Places {
+    /// Refuses a key that would miss an entry of these `parts` that it has been [listed] from.
+    pub fn check_listed(&self, tx: &Tx, parts: &[Id]) -> Result<()> {
+        let others = self.earlier.iter().map(|it| &it.key);
+        tx.check_listed(parts.iter().map(|it| it.var), self.canonical.index, others)
+    }
+
     /// The places of `key` in the map `id`.
     pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
         let encoded = crate::value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster)?;

@@ -83,7 +83,9 @@ struct Search {
 
 impl Search {
     fn new(tx: &Tx, parts: &[Id], key: &impl Serialize) -> Result<Self> {
-        let Places { canonical, earlier, earlier_spread } = Places::of(tx, key, parts[0])?;
+        let places = Places::of(tx, key, parts[0])?;
+        places.check_listed(tx, parts)?;
+        let Places { canonical, earlier, earlier_spread } = places;
         let table = |index| parts[place_of(index, parts.len())].var;
         let (home, mut cells) = (table(canonical.index), Vec::new());
         for table in earlier_spread.into_iter().map(table).filter(|&it| it != home) {
@@ -324,9 +326,11 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             let listing = tx.core.list(table, from.0).await?;
             let cells: Vec<_> = listing.indexes.iter().map(|&index| table.at(index)).collect();
             let mut entries = Vec::with_capacity(cells.len());
-            for stored in tx.core.read_many(&cells).await? {
-                entries.append(&mut self.entries_in(tx, &stored)?);
+            let values = tx.core.read_many(&cells).await?;
+            for stored in &values {
+                entries.append(&mut self.entries_in(tx, stored)?);
             }
+            tx.note_listed(table, &values, &entries);
             Ok((entries, listing.next.map(Cursor)))
         })
     }

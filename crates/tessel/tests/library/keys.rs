@@ -55,6 +55,10 @@ mod chrono {
     #[derive(serde::Serialize)]
     #[serde(transparent)]
     pub struct DateTime(pub &'static str);
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    #[serde(transparent)]
+    pub struct Instant(pub String);
 }
 
 #[tokio::test]
@@ -184,20 +188,77 @@ async fn a_key_with_one_spelling_is_that_spelling() {
     assert_eq!(tessel.atomically(body).await.unwrap(), Some(1));
 }
 
+/// A key that has gained a field.
+#[derive(Serialize, serde::Deserialize)]
+struct Bin {
+    aisle: u8,
+    site: Option<String>,
+}
+
+fn older_bin(aisle: u8) -> Dynamic {
+    Dynamic::Map(vec![("aisle".into(), aisle.into())])
+}
+
 #[tokio::test]
-#[should_panic(expected = "the key missed its own entry")]
-async fn known_issue_a_listed_key_that_has_gained_a_field_finds_its_entry() {
-    #[derive(Serialize, serde::Deserialize)]
-    struct Bin {
-        aisle: u8,
-        site: Option<String>,
+async fn a_listed_key_that_would_miss_its_entry_is_refused_until_that_is_removed() {
+    let (tessel, _folder) = alone().await;
+    let record = &Dynamic::Map(vec![("count".into(), 1.into())]);
+    macro_rules! check {
+        ($kind:ident, $make:expr) => {{
+            let body = async |tx: &Tx| {
+                let older: tessel::$kind<Dynamic, Dynamic> = $make(tx)?;
+                let stock: tessel::$kind<Bin, Dynamic> = older.clone().erase().cast()?;
+                for aisle in 0..8 {
+                    older.insert(tx, older_bin(aisle), record).await?;
+                }
+                let copy = tx.tmap::<Bin, Dynamic>()?;
+                for (key, record) in stock.entries(tx).await? {
+                    assert!(stock.get(tx, &key).await.is_err(), "the key missed its own entry");
+                    assert!(stock.insert_many(tx, &[(&key, &record)]).await.is_err());
+                    copy.insert(tx, &key, &record).await?;
+                    older.remove(tx, older_bin(key.aisle)).await?;
+                    stock.insert(tx, &key, &record).await?;
+                }
+                for (key, record) in stock.entries(tx).await? {
+                    assert_eq!(stock.get(tx, &key).await?, Some(record));
+                }
+                stock.len(tx).await
+            };
+            assert_eq!(tessel.atomically(body).await.unwrap(), 8);
+        }};
     }
+    check!(TMap, |tx: &Tx| tx.tmap());
+    check!(TSpreadMap, |tx: &Tx| tx.spread_map(&[tx.home(); 3]));
+    check!(TRecordMap, |tx: &Tx| tx.record_map(&["count"]));
+}
+
+#[tokio::test]
+async fn an_ordered_map_refuses_only_the_listed_keys_that_it_would_miss() {
     let (tessel, _folder) = alone().await;
     let body = async |tx: &Tx| {
-        let older = tx.tmap::<Dynamic, u8>()?;
-        older.insert(tx, Dynamic::Map(vec![("aisle".into(), 1.into())]), 10).await?;
-        let stock: TMap<Bin, u8> = older.erase().cast()?;
-        stock.get(tx, &stock.entries(tx).await?[0].0).await
+        let wide = tx.ordered_map::<i128, u8>(&tessel::Schema::new())?;
+        wide.insert_many(tx, &[(i128::MIN, 1), (-1, 1), (1, 1), (i128::MAX, 1)]).await?;
+        for (key, _) in wide.entries(tx).await? {
+            assert_eq!(wide.get(tx, key).await?, Some(1));
+        }
+        let texts = tx.ordered_map::<String, u8>(&tessel::Schema::new())?;
+        texts.insert(tx, "2031-01-01T00:00:00.000Z", 1).await?;
+        texts.insert(tx, "2032-01-01T01:00:00+01:00", 2).await?;
+        let times: tessel::TOrderedMap<chrono::Instant, u8> = texts.erase().cast()?;
+        let listed = times.entries(tx).await?;
+        Ok([times.get(tx, &listed[0].0).await.ok(), times.get(tx, &listed[1].0).await.ok()])
     };
-    assert_eq!(tessel.atomically(body).await.unwrap(), Some(10), "the key missed its own entry");
+    assert_eq!(tessel.atomically(body).await.unwrap(), [Some(Some(1)), None]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the key missed its own entry")]
+async fn known_issue_a_key_that_an_earlier_transaction_listed_finds_its_entry() {
+    let (tessel, _folder) = alone().await;
+    let older = tessel.tmap::<Dynamic, u8>().await.unwrap();
+    tessel.atomically(async |tx| older.insert(tx, older_bin(1), 10).await).await.unwrap();
+    let stock: TMap<Bin, u8> = older.erase().cast().unwrap();
+    let listed = tessel.atomically(async |tx| stock.entries(tx).await).await.unwrap();
+    let found = tessel.atomically(async |tx| stock.get(tx, &listed[0].0).await).await;
+    assert_eq!(found.unwrap(), Some(10), "the key missed its own entry");
 }

@@ -323,14 +323,16 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
     /// Reads the entries in these cells, with their counts.
     pub(super) async fn entries_at(&self, tx: &Tx, cells: &[Key]) -> Attempt<Vec<(K, V)>> {
         let (layout, values) = (tx.layout_of(&self.any).await?, tx.core.read_many(cells).await?);
-        if !layout.counters.is_empty() {
-            return self.whole_entries(tx, |nth| cells[nth].var, &values).await;
+        let mut entries = Vec::new();
+        if layout.counters.is_empty() {
+            // With no counts to fill in, each record is decoded only once.
+            for stored in values.iter().filter(|stored| !stored.bytes().is_empty()) {
+                entries.append(&mut tx.decode_with::<_, V>(stored, self.id())?);
+            }
+        } else {
+            entries = self.whole_entries(tx, |nth| cells[nth].var, &values).await?;
         }
-        // With no counts to fill in, each record is decoded only once.
-        let mut entries = Vec::with_capacity(cells.len());
-        for stored in values.iter().filter(|stored| !stored.bytes().is_empty()) {
-            entries.append(&mut tx.decode_with::<_, V>(stored, self.id())?);
-        }
+        tx.note_listed(self.id().var, &values, &entries);
         Ok(entries)
     }
 
