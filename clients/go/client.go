@@ -142,6 +142,7 @@ func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, 
 	}()
 	for err == nil {
 		next.client, next.call, next.ctx, next.mayRerun = c, call, ctx, verb == "begin"
+		next.forms.isSnapshot = !next.mayRerun
 		tx := &Tx{attempt: next, scope: next.scope, actions: &actions{}}
 		failure := tx.run(body, func(outcome string) bool {
 			if ctx.Err() != nil {

@@ -24,6 +24,9 @@ func (e *exchange) decode(result any) error {
 	if found, ok := result.(*results); ok {
 		return found.decode(e)
 	}
+	if it, ok := result.(entryKey); ok {
+		return e.decodeKey(it)
+	}
 	if it, ok := result.(entryValue); ok {
 		result = e.inEntry(it.key, it.value)
 	}
@@ -79,7 +82,6 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 		if kind == reflect.Slice || kind == reflect.Map {
 			e.noteForm(v, asNil)
 		}
-		e.noteForm(v, asPresent)
 		v.SetZero()
 		return e.decoder.DecodeNil()
 	case kind == reflect.Pointer:
@@ -324,13 +326,17 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 	}
 	// A zero in place of a field that is not stored would pass for one that was.
 	for i, f := range fields {
-		if found[i] || f.name == unknownTag && layout.unknown != nil {
+		if f.name == unknownTag && layout.unknown != nil {
 			continue
 		}
-		if !isNilable(v.FieldByIndex(f.index).Type()) {
+		switch mayBeNil := isNilable(v.FieldByIndex(f.index).Type()); {
+		case mayBeNil && found[i]:
+			e.noteField(v, f, asPresent)
+		case mayBeNil:
+			e.noteField(v, f, asMissing)
+		case !found[i]:
 			return fmt.Errorf("found no field %s of a %v; give it its stored name in a `tessel` tag, or make it a pointer if it may be absent", f.name, v.Type())
 		}
-		_ = e.inField(v, f, func(v reflect.Value) error { e.noteForm(v, asMissing); return nil })
 	}
 	if e.count > sightings {
 		e.records = append(e.records, v)

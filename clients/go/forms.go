@@ -18,8 +18,8 @@ import (
 //   - failing that, for a struct, an equal one that the attempt has read;
 //   - failing that, for the fields of a struct, what the attempt has taken from anywhere.
 //
-// If the items of a list or map differ in their forms, one gets the unusual form only if it is at an index or
-// key that had it, or is a struct that has moved unchanged.
+// If the parts of a value differ in their forms, one gets the unusual form only if it is at an index, key or
+// field that had it, or is a struct that has moved unchanged.
 
 // An unusual form is one that a Go value is stored in only where it has been read from that.
 type unusual int
@@ -28,7 +28,7 @@ const (
 	asNil      unusual = iota // A nil slice or map.
 	asList                    // Bytes, as a list of numbers.
 	asMissing                 // A nil field, which is left out.
-	asPresent                 // A nil field, which is not. This and the next two show that other items differ.
+	asPresent                 // A field that is not. This and the next two show that other items differ.
 	besideNil                 // A slice or map that is not nil.
 	besideList                // Bytes that are not a list.
 )
@@ -44,7 +44,7 @@ type sighting struct {
 	within place
 	of     reflect.Type
 	form   unusual
-	at     uint64 // One more than its trail, or zero for anywhere.
+	at     uint64 // One more than its trail, or the hash of its struct, or zero for anywhere.
 }
 
 // forms are the sightings in one stored value. They do not change once that has been read.
@@ -74,12 +74,23 @@ func likenessOf(v reflect.Value) likeness {
 	return likeness{v.Type(), string(encodeNow(reflected{v}).bytes)}
 }
 
+func (it likeness) hash() uint64 { return maphash.String(trailSeed, it.bytes) }
+
+// A blank is a field of a struct that has been read as nil, and whether it was [asMissing] or [asPresent].
+type blank struct {
+	record reflect.Value
+	sighting
+}
+
 // attemptForms are those that one attempt has read.
 type attemptForms struct {
 	sync.Mutex
 	byHome   map[home]forms
 	byRecord map[likeness]forms
 	taken    forms
+	misread  map[packed]misreadKeys
+	// A snapshot writes nothing and has no limit of size, so it keeps no forms of its own.
+	isSnapshot bool
 }
 
 // rememberedHomes is how many homes with unusual forms the process remembers, at least.
@@ -93,9 +104,11 @@ var processForms struct {
 }
 
 func (a *attemptForms) remember(at home, found forms) {
-	a.Lock()
-	a.byHome = with(a.byHome, at, found)
-	a.Unlock()
+	if !a.isSnapshot {
+		a.Lock()
+		a.byHome = with(a.byHome, at, found)
+		a.Unlock()
+	}
 
 	p := &processForms
 	p.Lock()
@@ -144,12 +157,13 @@ type formCoder struct {
 	wanted forms
 	// Whether those are of what it replaces, and whether the attempt has read its innermost struct with unusual forms.
 	isAtHome, isUnchanged bool
-	// A hash of the indexes and keys that lead to what is being read or written.
+	// A hash of the indexes, keys and fields that lead to what is being read or written.
 	trail uint64
 	// What is being read has these forms so far, in these structs.
 	found   forms
 	count   int
 	records []reflect.Value
+	blanks  []blank
 	// Those of the last value that has been read whole.
 	latest forms
 }
@@ -209,11 +223,11 @@ func (c *formCoder) inEntry(key, value any) any {
 type entryValue struct{ key, value any }
 
 func (e *exchange) decodeHomed(it homed) error {
-	table := e.table
-	e.table, e.found, e.count = packed{}, nil, 0 // The value may have entries of its own.
+	table, trail := e.table, e.trail
+	e.table, e.trail, e.found, e.count = packed{}, 0, nil, 0 // The value may have entries of its own.
 	err := e.decode(it.value)
 	e.endValue()
-	if e.table = table; err == nil && processForms.hasAny.Load() {
+	if e.table, e.trail = table, trail; err == nil && processForms.hasAny.Load() {
 		e.attempt.remember(it.home(), e.latest)
 	}
 	return err
@@ -225,13 +239,30 @@ func (c *formCoder) endValue() {
 	if c.count == 0 {
 		c.found = nil
 	}
+	for _, it := range c.blanks {
+		if c.found.hasBothFor(it.within, it.of) {
+			it.at = likenessOf(it.record).hash()
+			c.found[it.sighting] = true
+		}
+	}
+	if maps.Equal(c.found, c.latest) {
+		c.found = c.latest // The entries of a page are mostly alike, and the process may remember them all.
+	}
+	if c.attempt != nil && c.attempt.isSnapshot {
+		c.records = nil
+	}
 	for _, v := range c.records {
 		it := likenessOf(v)
 		c.attempt.Lock()
 		c.attempt.byRecord = with(c.attempt.byRecord, it, c.found)
 		c.attempt.Unlock()
 	}
-	c.latest, c.found, c.count, c.records = c.found, nil, 0, nil
+	c.latest, c.found, c.count, c.records, c.blanks = c.found, nil, 0, nil, nil
+}
+
+// hasBothFor reports whether a field is missing from some structs of the value, and not from others.
+func (f forms) hasBothFor(within place, of reflect.Type) bool {
+	return f[sighting{within, of, asMissing, 0}] && f[sighting{within, of, asPresent, 0}]
 }
 
 // endReply follows a request that has succeeded. What it has taken is likely to be changed and stored elsewhere.
@@ -252,8 +283,9 @@ func (c *formCoder) endReply(verb string) {
 }
 
 func (e *exchange) encodeHomed(it homed, depth int) error {
-	outer := e.wanted
-	defer func() { e.wanted, e.isAtHome = outer, false }()
+	outer, trail := e.wanted, e.trail
+	defer func() { e.wanted, e.trail, e.isAtHome = outer, trail, false }()
+	e.trail = 0
 	if processForms.hasAny.Load() {
 		attempt := e.attempt
 		if attempt == nil {
@@ -297,7 +329,7 @@ func (c *formCoder) inItem(step uint64, code func() error) error {
 
 var trailSeed = maphash.MakeSeed()
 
-// stepTo returns what a map's key adds to a trail. Only text and integers are told apart.
+// stepTo returns what a map's key adds to a trail. Keys of the type any are not told apart.
 func stepTo(key reflect.Value) uint64 {
 	switch {
 	case key.Kind() == reflect.String:
@@ -306,6 +338,8 @@ func stepTo(key reflect.Value) uint64 {
 		return uint64(key.Int())
 	case key.CanUint():
 		return key.Uint()
+	case key.Kind() != reflect.Interface && key.CanInterface() && key.Comparable():
+		return maphash.Comparable(trailSeed, key.Interface())
 	}
 	return 0
 }
@@ -322,6 +356,19 @@ func (c *formCoder) noteForm(v reflect.Value, form unusual) {
 	}
 }
 
+// noteField records whether a field that may be nil was stored, once its struct has been read.
+func (c *formCoder) noteField(record reflect.Value, f field, form unusual) {
+	if c.attempt == nil {
+		return
+	}
+	_ = c.inField(record, f, func(v reflect.Value) error {
+		if c.noteForm(v, form); v.IsZero() {
+			c.blanks = append(c.blanks, blank{record, sighting{c.place, v.Type(), form, 0}})
+		}
+		return nil
+	})
+}
+
 // wasRead reports whether v is to be stored in the unusual form. A key always has one form.
 func (e *exchange) wasRead(v reflect.Value, form unusual) bool {
 	has := func(form unusual, at uint64) bool { return e.wanted[sighting{e.place, v.Type(), form, at}] }
@@ -333,17 +380,29 @@ func (e *exchange) wasRead(v reflect.Value, form unusual) bool {
 }
 
 // storedFields returns the fields of a struct, except those that were missing and are still nil.
-func (e *exchange) storedFields(v reflect.Value, fields []field) []field {
-	if e.wanted == nil {
+func (e *exchange) storedFields(record reflect.Value, fields []field) []field {
+	if e.wanted == nil || e.isInKey {
 		return fields
 	}
 	return slices.DeleteFunc(slices.Clone(fields), func(f field) (isMissing bool) {
-		_ = e.inField(v, f, func(v reflect.Value) error {
-			isMissing = v.IsZero() && e.wasRead(v, asMissing)
+		_ = e.inField(record, f, func(v reflect.Value) error {
+			isMissing = v.IsZero() && e.wasMissing(record, v)
 			return nil
 		})
 		return isMissing
 	})
+}
+
+// wasMissing reports whether to leave out v, a field of record. A struct that is unchanged keeps its own form.
+func (e *exchange) wasMissing(record, v reflect.Value) bool {
+	if e.wanted.hasBothFor(e.place, v.Type()) {
+		hash := likenessOf(record).hash()
+		has := func(form unusual) bool { return e.wanted[sighting{e.place, v.Type(), form, hash}] }
+		if has(asMissing) != has(asPresent) {
+			return has(asMissing)
+		}
+	}
+	return e.wasRead(v, asMissing)
 }
 
 // inField encodes or decodes one field of a struct.
@@ -351,5 +410,5 @@ func (c *formCoder) inField(record reflect.Value, f field, code func(reflect.Val
 	outer := c.place
 	defer func() { c.place = outer }()
 	c.place = place{record.Type(), f.name}
-	return code(record.FieldByIndex(f.index))
+	return c.inItem(maphash.String(trailSeed, f.name), func() error { return code(record.FieldByIndex(f.index)) })
 }

@@ -158,6 +158,33 @@ func TestARewriteOfARecordFromTheScanOfAnArrayKeepsItsForms(t *testing.T) {
 	}
 }
 
+func TestAListedKeyThatWouldMissItsEntryIsRefusedUntilThatIsRemoved(t *testing.T) {
+	type bin struct {
+		Aisle int
+		Site  *string
+	}
+	type fields = map[string]any
+	c := connect(t)
+	for _, key := range []fields{{"Aisle": 1}, {"Aisle": 1, "Site": nil, "Shelf": 2}} {
+		expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
+			tx.DropUnknownFields()
+			untyped := must(NewMap[any, int](tx))
+			must(untyped.InsertMany(tx, []Entry[any, int]{{key, 10}, {bin{Aisle: 2}, 20}}))
+			stock := must(As[Map[bin, int]](untyped))
+			must(stock.Entries(tx))
+			_, _, err := stock.Get(tx, bin{Aisle: 1})
+			expectError(t, err, ErrMisuse)
+			expectError(t, errorOf(stock.InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 1}, 9}})), ErrMisuse)
+			must(stock.InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 2}, 19}}))
+			must(must(NewMap[bin, int](tx)).InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 1}, 9}}))
+			if _, _, err := untyped.Remove(tx, key); err != nil {
+				return err
+			}
+			return errorOf(stock.InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 1}, 9}}))
+		}), nil)
+	}
+}
+
 func TestTheEndOfAPageAddsNothingToTheFormsOfItsLastEntry(t *testing.T) {
 	found := must(Atomically(t.Context(), connect(t), func(tx *Tx) (forms, error) {
 		m := must(NewMap[int, any](tx))
@@ -208,6 +235,60 @@ func TestAnEmptiedListStaysAListBesideOneThatIsNil(t *testing.T) {
 	if !reflect.DeepEqual(found, []any{stored(0, []any{}), []any{stored(9, nil), stored(2, []any{}), stored(4, nil)}}) {
 		t.Errorf("stored %#v", found)
 	}
+}
+
+// rewritten returns what is stored once change has been applied to it as a T, in the second entry of a listing.
+func rewritten[T any](t *testing.T, stored any, change func(*T)) any {
+	return must(Atomically(t.Context(), connect(t), func(tx *Tx) (any, error) {
+		untyped := must(NewOrderedMap[int, any](tx, Schema{}))
+		must(untyped.InsertMany(tx, []Entry[int, any]{{0, stored}, {1, stored}}))
+		typed := must(As[OrderedMap[int, T]](untyped))
+		entries := must(typed.Entries(tx))
+		change(&entries[1].Value)
+		must(typed.InsertMany(tx, []Entry[int, T]{entries[1]}))
+		return untyped.WaitFor(tx, 1)
+	}))
+}
+
+func TestAFieldIsLeftOutOnlyOfAStructThatLackedIt(t *testing.T) {
+	type line struct {
+		Sku      string
+		Discount *int64
+	}
+	type addresses struct{ Ship, Bill line }
+	type fields = map[string]any
+	old := fields{"Sku": "old"}
+	sale, blank := fields{"Sku": "new", "Discount": int64(25)}, fields{"Sku": "new", "Discount": nil}
+	dropFirst := func(it *[]line) { *it = (*it)[1:] }
+	renamed := []any{fields{"Sku": "other"}, blank}
+	for _, it := range [][2]any{
+		{rewritten(t, []any{old, sale}, func(it *[]line) { (*it)[1].Discount = nil }), []any{old, blank}},
+		{rewritten(t, []any{old, blank}, func(it *[]line) { (*it)[0].Sku = "other" }), renamed},
+		{rewritten(t, []any{sale, old}, dropFirst), []any{old}},
+		{rewritten(t, []any{old, blank}, dropFirst), []any{blank}},
+		{rewritten(t, fields{"Ship": old, "Bill": blank}, func(*addresses) {}), fields{"Ship": old, "Bill": blank}},
+		{rewritten(t, fields{"Ship": old, "Bill": sale}, func(it *addresses) { it.Bill.Discount = nil }), fields{"Ship": old, "Bill": blank}},
+		{rewritten(t, map[bool]any{false: old, true: sale}, func(it *map[bool]line) { (*it)[true] = line{Sku: "new"} }), map[any]any{false: old, true: blank}},
+	} {
+		if !reflect.DeepEqual(it[0], it[1]) {
+			t.Errorf("stored %#v, not %#v", it[0], it[1])
+		}
+	}
+}
+
+func TestASnapshotKeepsNothingForTheRecordsThatItHasScanned(t *testing.T) {
+	c, ctx := connect(t), t.Context()
+	untyped := must(Atomically(ctx, c, NewMap[int, any]))
+	must(untyped.Load(ctx, c, maps.All(map[int]any{0: storedShelf(0), 1: storedShelf(1)}), nil))
+	expectError(t, c.Snapshot(ctx, func(s *Tx) error {
+		for entry, err := range must(As[Map[int, shelf]](untyped)).Scan(s) {
+			must(entry, err)
+		}
+		if kept := len(s.forms.byHome) + len(s.forms.byRecord); kept > 0 {
+			t.Errorf("it has kept %d notes", kept)
+		}
+		return nil
+	}), nil)
 }
 
 // storedAfterReading returns how an attempt that has read stored as a T stores what change makes of it elsewhere.

@@ -365,7 +365,7 @@ type Entry[K, V any] struct {
 	Value V
 }
 
-func (e *Entry[K, V]) fields() tuple { return tuple{&e.Key, entryValue{&e.Key, &e.Value}} }
+func (e *Entry[K, V]) fields() tuple { return tuple{entryKey{&e.Key}, entryValue{&e.Key, &e.Value}} }
 
 // A Cursor is where a page of a [Map] starts.
 type Cursor uint64
