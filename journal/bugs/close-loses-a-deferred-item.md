@@ -21,8 +21,22 @@ so that no log gets an item. That much still gives the outcome, and a request fo
 session. If the worker had, its variable had been deleted. Now a session lingers until its process has asked for such results, or exits (`later/unresolved.rs`).
 A program that never asks therefore keeps one connection for each that it has closed with such a doubt.
 
-**What is left.** Once the process has gone, a host still drops results that have handles, since a record outlasts its session by minutes or days, and must not keep
-variables for that long. It could keep their bytes without their references. That was not tried.
+**Once the process has gone.** A host dropped any results that had handles as soon as their session was known to be gone, since a record may be kept for days and garbage
+for only five minutes. `resolve_with_results` then said that the commit was applied, with an empty list. So did a second request after a close, since the first had ended the session.
+
+The invariant is now that a record has its results for as long as it lasts (`reclaim/outcomes.rs`). They keep their variables until the session is gone and the commit is eight
+collection periods old, which is 160 s. The host then logs them again without their references, which a replica of 0.3 applies in the same way. By then every participant has decided
+the commit, so none stores such a result. Whoever resolves it finds the references again in the bytes, and holds the variables that are still there.
+
+Reading that code showed another way to an empty list. Participants forget a commit at different times, and one that still knows its outcome may be asked for that alone.
+`resolve_with_results` now says "forgotten" then. No test shows that.
+
+**What it cost.** What only a killed worker's last takes refer to is reclaimed about two minutes later than before. Their bytes stay for `--keep-outcomes`.
+
+**What is left.** The item's variables may have been deleted, and then reading one is `NotFound`. They cannot last as long as every outcome, since P5 allows five minutes to what no
+process or name can reach. If the worker ran the take, they can go at the first collection after its exit. An export would keep them, but a doubt means that the cluster
+may be out of reach, and to export at every such commit would keep all that busy consumers take. A leader of 0.3 still drops the results.
 
 **The tests.** `test_interrupted.py` has a program in another language resolve each doubt. There are also
-`an_item_that_the_worker_took_outlasts_its_connection` and `test_an_interruption_just_after_the_commit_loses_no_item`. The later find and what is left are in `test_outcomes.py`.
+`an_item_that_the_worker_took_outlasts_its_connection`, `test_an_interruption_just_after_the_commit_loses_no_item`, and the story
+`a_dead_workers_item_lasts_as_long_as_its_outcome`. The later finds and what is left are in `test_outcomes.py`.
