@@ -48,7 +48,8 @@ impl Tx {
             if let (Ok(own), Ok(source)) = (self.hash_of(key), self.hash_of(&stored))
                 && own != source
             {
-                let sources = &mut self.notes.lock().misread.sources;
+                let Misread { sources, named } = &mut self.notes.lock().misread;
+                named.remove(&source);
                 sources.entry((map, own)).or_default().insert(source, stored);
             }
         }
