@@ -52,8 +52,7 @@ public final class TesselException extends RuntimeException {
 
   /** The failure to read {@code result}. */
   TesselException(TesselException cause, Result result) {
-    super(
-        cause.getMessage() + "; its transaction has committed, and result() has the item", cause);
+    super(cause.getMessage() + "; its transaction has committed, and result() has the item", cause);
     this.kind = cause.kind;
     this.result = result;
   }
