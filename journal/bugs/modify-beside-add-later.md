@@ -21,3 +21,6 @@ a modify", and the generated `clients/conformance/test_side_by_side.py`.
 orders itself. Its change is the program's own code, which runs between two requests. A lock below the ABI would have to make `var.write`
 wait, and that is synchronous in TypeScript and asyncio. It also could not tell a change that writes its own variable from another
 goroutine's write, and only the first must be refused. A compare-and-set would run the change twice in one attempt. Neither was built.
+
+A later reading of each client found one more operation of two requests. A take whose item cannot be decoded is undone by the second, and in Go or TypeScript another operation could
+[see the item gone meanwhile](wrong-type-uses-an-item.md). That is now caught below the ABI, for every client.

@@ -19,6 +19,10 @@ That was later checked. One program printed such a key's encoding, type name and
 `Decimal` and then `Version`. The two executables were the same, byte for byte. So no library can merge the first one's keys and keep the second one's apart.
 The key's own `PartialEq` could tell, but a key need not have one.
 
+A last trial asked the key's `Deserialize`, with a deserializer that reports the type which its visitor makes. That named a wrapped `Decimal` that has a visitor of its own.
+It gave `String` for one that parses a string, by hand or through `#[serde(from)]`. The key that showed the bug has no `Deserialize` at all, and a map's operations do not ask for
+one, so to require it would break programs and still not mend that one.
+
 One `insertMany` of a time both with and without `.000` also made two entries, since each key looked only at what was stored before
 the batch. Each now finds the keys before it, and TypeScript looks for both spellings whichever it is given. Through the C ABI, a
 list of just one spelling was hashed with its mark (`a_key_with_one_spelling_is_that_spelling`).

@@ -31,7 +31,8 @@ such text as bytes would reorder the text keys of programs that never meant them
 
 The fallback to a microsecond has no fix. The manual of 0.3 says that a time loses its nanoseconds in a key. So one program has stored an event under
 its time, and must find it there, while another has stored a neighbour at the whole microsecond, and should not. Both maps have the same bytes, and both
-programs make the same call. The two times are also equal in Python.
+programs make the same call. The two times are also equal in Python. That was later run. The client of 0.3 filled both maps, and each had the key `2031-05-01T10:00:00Z`. With the fallback
+removed, the second program got its right answer, and the first no longer found the event that it had stored.
 
 **The tests.** `test_declared_types.py`, where random bounds on mixed UUIDs are compared with a sorted list.
 
