@@ -29,7 +29,7 @@ collection periods old, which is 160 s. The host then logs them again without th
 the commit, so none stores such a result. Whoever resolves it finds the references again in the bytes, and holds the variables that are still there.
 
 Reading that code showed another way to an empty list. Participants forget a commit at different times, and one that still knows its outcome may be asked for that alone.
-`resolve_with_results` now says "forgotten" then. No test shows that.
+`resolve_with_results` now says "forgotten" then (`results_that_one_host_has_forgotten_are_not_called_empty`).
 
 **What it cost.** What only a killed worker's last takes refer to is reclaimed about two minutes later than before. Their bytes stay for `--keep-outcomes`.
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessel::{Attempt, DoubtId, Error, Failure, Outcome, TQueue, TVar, Tessel, Tx};
+use tessel::{Attempt, DoubtId, Error, Failure, NodeOptions, Outcome, TQueue, TVar, Tessel, Tx};
 
 use crate::support::*;
 
@@ -92,6 +92,35 @@ async fn an_item_that_the_worker_took_outlasts_its_connection() {
         let results = in_time(node.resolve_with_results(&cut)).await;
         assert!(matches!(results, Err(Error::Invalid(_))), "{results:?}");
     }
+}
+
+#[tokio::test]
+async fn results_that_one_host_has_forgotten_are_not_called_empty() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let node = |nth: usize, periods| {
+        let options = NodeOptions::new(folders[nth].path()).keep_outcomes(periods);
+        options.reclaim_every(Duration::from_millis(100))
+    };
+    let here = node(0, 0).listen("127.0.0.1:0").open().await.unwrap();
+    let there = node(1, u32::MAX).join(here.address().unwrap()).open().await.unwrap();
+    eventually(async || here.hosts().await.unwrap().len() == 2).await;
+    let cable = Cable::to(here.address().unwrap()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (queue, far) = (here.queue::<u8>().await.unwrap(), there.var(0).await.unwrap());
+    here.atomically(async |tx| queue.push(tx, 7).await).await.unwrap();
+    let take = async |tx: &Tx| {
+        far.write(tx, 1)?;
+        tx.take_later(&[&queue]).await.map(drop)
+    };
+    let id = applied_in_doubt((&cable, &behind, &here), take).await;
+    behind.close().await;
+    eventually(async || {
+        let (outcome, results) = here.resolve_with_results(&id).await.unwrap();
+        assert!(outcome == Outcome::Forgotten || results.len() == 1, "{outcome:?} with no item");
+        outcome == Outcome::Forgotten
+    })
+    .await;
+    assert_eq!(in_time(here.resolve(&id)).await.unwrap(), Outcome::Committed);
 }
 
 #[tokio::test]
