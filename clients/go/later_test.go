@@ -1,10 +1,6 @@
 package tessel
 
-import (
-	"errors"
-	"testing"
-	"time"
-)
+import "testing"
 
 func add[N Integer](t *testing.T, c *Client, from N, amount int64) (N, error) {
 	v := must(Atomically(t.Context(), c, func(tx *Tx) (Var[N], error) { return NewVar(tx, from) }))
@@ -55,18 +51,7 @@ func TestTheErrorForAnItemOfTheWrongTypeHasThatItem(t *testing.T) {
 }
 
 func TestAnAdditionWaitsForAModifyOfItsVariable(t *testing.T) {
-	got := must(Atomically(t.Context(), connect(t), func(tx *Tx) (int, error) {
-		v, added := must(NewVar(tx, 0)), make(chan error, 1)
-		err := v.Modify(tx, func(n int) int {
-			go func() { added <- errorOf(AddLater(tx, v, 10, Guard{})) }()
-			time.Sleep(50 * time.Millisecond)
-			return n + 1
-		})
-		if err := errors.Join(err, <-added); err != nil {
-			return 0, err
-		}
-		return v.Read(tx)
-	}))
+	got := afterModifyBeside(t, func(tx *Tx, v Var[int]) error { return errorOf(AddLater(tx, v, 10, Guard{})) })
 	if got != 11 {
 		t.Errorf("an update was lost: the variable holds %d", got)
 	}

@@ -346,12 +346,12 @@ func TestAStructThatWouldLoseAFieldIsRefused(t *testing.T) {
 	}
 }
 
-func TestAWriteWaitsForAModifyOfItsVariable(t *testing.T) {
-	c := connect(t)
-	got := must(Atomically(t.Context(), c, func(tx *Tx) (int, error) {
+// afterModifyBeside adds 1 to a variable of 0, starts change meanwhile, and returns the value after both.
+func afterModifyBeside(t *testing.T, change func(*Tx, Var[int]) error) int {
+	return must(Atomically(t.Context(), connect(t), func(tx *Tx) (int, error) {
 		v, written := must(NewVar(tx, 0)), make(chan error, 1)
 		err := v.Modify(tx, func(n int) int {
-			go func() { written <- v.Write(tx, 10) }()
+			go func() { written <- change(tx, v) }()
 			time.Sleep(50 * time.Millisecond)
 			return n + 1
 		})
@@ -360,6 +360,10 @@ func TestAWriteWaitsForAModifyOfItsVariable(t *testing.T) {
 		}
 		return v.Read(tx)
 	}))
+}
+
+func TestAWriteWaitsForAModifyOfItsVariable(t *testing.T) {
+	got := afterModifyBeside(t, func(tx *Tx, v Var[int]) error { return v.Write(tx, 10) })
 	if got != 10 {
 		t.Errorf("the write was lost: the variable holds %d", got)
 	}

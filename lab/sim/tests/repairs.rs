@@ -28,6 +28,12 @@ fn is_served(world: &mut World) -> Verdict {
     Ok(())
 }
 
+fn commits_within_a_second(world: &mut World) -> bool {
+    let call = world.call(3, [Append(A)]);
+    world.run_for(ms(1000));
+    matches!(world.history().calls[call].end, Some((_, End::Done)))
+}
+
 /// Stops `node` cleanly. The simulator starts it again a second later.
 fn stop(world: &mut World, node: NodeId) -> Verdict {
     world.inflict(Fault::Retire(node));
@@ -217,10 +223,7 @@ fn no_restart_waits_for_a_node_whose_disk_is_stuck() {
                 world.inflict(Fault::Restart(restarted, Comeback::Intact));
             }
             world.run_for(ms(3000));
-            let call = world.call(3, [Append(A)]);
-            world.run_for(ms(1000));
-            let is_done = matches!(world.history().calls[call].end, Some((_, End::Done)));
-            assert!(is_done, "{nodes} nodes, {fault:?}, clean: {is_clean}");
+            assert!(commits_within_a_second(world), "{nodes} nodes, {fault:?}, clean: {is_clean}");
         }
     }
 }
@@ -376,10 +379,7 @@ fn known_issue_no_restart_waits_for_a_disk_that_has_just_hung() {
     world.inflict(Fault::StallDisk(THREE, ms(100_000)));
     stop(world, TWO).unwrap();
     world.run_for(ms(30_000));
-    let call = world.call(3, [Append(A)]);
-    world.run_for(ms(1000));
-    let is_done = matches!(world.history().calls[call].end, Some((_, End::Done)));
-    assert!(is_done, "the restart waited for the disk");
+    assert!(commits_within_a_second(world), "the restart waited for the disk");
 }
 
 #[test]

@@ -4,7 +4,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
-use tessel::{DoubtId, Error, Failure, HostId, NodeId, Outcome, Reason, TVar, Tessel, Tx};
+use tempfile::TempDir;
+use tessel::{
+    DoubtId, Error, Failure, HostId, NodeId, NodeOptions, Outcome, Reason, TVar, Tessel, Tx,
+};
+use tessel_launch::Claim;
 use tokio::join;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -20,6 +24,17 @@ async fn cabled(cluster: &Cluster) -> (Cable, Tessel, Tessel, [TVar<u32>; 2]) {
         (Tessel::connect(&cable.address).await.unwrap(), cluster.worker(1).await);
     let vars = [behind.var(0).await.unwrap(), direct.var(0).await.unwrap()];
     (cable, behind, direct, vars)
+}
+
+/// The folder and port of a lone node, that node, a cable to it, and a worker behind the cable.
+async fn lone_node_behind(
+    lay: impl AsyncFnOnce(String) -> Cable,
+) -> ((TempDir, Vec<Claim>), Tessel, Cable, Tessel) {
+    let (folder, port) = (tempfile::tempdir().unwrap(), Claim::any(1).unwrap());
+    let node = NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
+    let cable = lay(port[0].address()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    ((folder, port), node, cable, behind)
 }
 
 #[tokio::test]
@@ -47,11 +62,7 @@ async fn a_commit_whose_request_or_answer_is_lost_applies_once() {
 /// no other node for it to move to.
 #[tokio::test]
 async fn a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked() {
-    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
-    let node =
-        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
-    let cable = Cable::to(port[0].address()).await;
-    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (_place, node, cable, behind) = lone_node_behind(Cable::to).await;
     let (flag, var) = (node.var(false).await.unwrap(), node.var(String::new()).await.unwrap());
     let wait = behind.atomically(async |tx| tx.check(flag.read(tx).await?));
     let transfer = async {
@@ -69,11 +80,7 @@ async fn a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked
 /// so the wakeup is allowed a fifth of the read's time, if that is over a second.
 #[tokio::test]
 async fn a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
-    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
-    let node =
-        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
-    let cable = Cable::to(port[0].address()).await;
-    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (_place, node, cable, behind) = lone_node_behind(Cable::to).await;
     let flag = node.var(false).await.unwrap();
     let vars = try_join_all((0..4).map(|_| node.var("x".repeat(1_000_000)))).await.unwrap();
     let wait = behind.atomically(async |tx| {
@@ -103,11 +110,7 @@ async fn a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
 #[tokio::test]
 #[should_panic(expected = "the park waited behind the large commit")]
 async fn known_issue_a_park_overtakes_a_large_commit_on_a_slow_link() {
-    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
-    let node =
-        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
-    let cable = Cable::to(port[0].address()).await;
-    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (_place, node, cable, behind) = lone_node_behind(Cable::to).await;
     let (flag, bag) = (behind.var(false).await.unwrap(), behind.bag::<String>().await.unwrap());
     let (has_read, has_sent) = (Notify::new(), Notify::new());
     let wait = behind.atomically(async |tx| {
@@ -141,11 +144,7 @@ async fn known_issue_a_park_overtakes_a_large_commit_on_a_slow_link() {
 #[tokio::test]
 #[should_panic(expected = "the large value did not get through")]
 async fn known_issue_a_worker_is_served_on_a_path_that_loses_large_packets() {
-    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
-    let node =
-        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
-    let cable = Cable::that_loses_large_packets(port[0].address()).await;
-    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (_place, node, _cable, behind) = lone_node_behind(Cable::that_loses_large_packets).await;
     let var = node.var(String::new()).await.unwrap();
     set(&behind, &var, "x".into()).await;
     let write = async |tx: &Tx| var.write(tx, "x".repeat(10_000));
