@@ -1,5 +1,6 @@
 //! P5 on real processes, with a collection every half second. `tessel watch` is the holder that fails.
 
+use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
 
@@ -214,7 +215,9 @@ fn a_holder_in_a_container_is_kept_while_paused_and_proven_gone_once_killed() {
         unshare
     };
     if !container().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("SKIPPED: this system lets no one make a process namespace.");
+        // The test runner hides what `eprintln!` says in a test that passes.
+        let notice = "SKIPPED: this system lets no one make a process namespace.";
+        return writeln!(std::io::stderr(), "{notice}").unwrap();
     }
     let (rig, tessel) = start(3);
     let var = tessel.var("held").unwrap();
