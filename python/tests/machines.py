@@ -107,11 +107,16 @@ class Machines(Cluster):
             return self.ask("status", "--timeout", str(seconds))[word]
 
 
+def random_host() -> str:
+    """A loopback address whose ports no other test uses."""
+    return "127." + ".".join(str(random.randint(2, 250)) for _ in range(3))
+
+
 @contextmanager
 def machines(count, folder, *flags, disks_mib=None, names="abcdefghi"):
     """`disks_mib` gives the size of each small disk, by its node's index. Each letter of `names`
     is a node's machine."""
-    host = "127." + ".".join(str(random.randint(2, 250)) for _ in range(3))
+    host = random_host()
     cluster = Machines([f"{host}:{7400 + index}" for index in range(count)])
     try:
         for index, address in enumerate(cluster.addresses):

@@ -3,9 +3,10 @@
 import signal
 import socket
 import time
+from contextlib import suppress
 
 import pytest
-from conftest import eventually
+from conftest import PATIENCE, Cluster, cluster_of, eventually
 from machines import Node, StillBroken, expect_within, known_issue, machines, needs_small_disks
 from test_interpreter import output_of
 
@@ -151,3 +152,17 @@ def test_a_joiners_host_avoids_a_disk_that_is_known_to_hang(tmp_path):
 @known_issue
 def test_known_issue_a_joiners_host_avoids_a_disk_that_has_just_hung(tmp_path):
     join_beside_a_hung_disk(tmp_path, is_noticed=False)
+
+
+@known_issue
+def test_known_issue_a_feed_goes_on_while_a_host_that_it_does_not_follow_is_down(tmp_path):
+    with cluster_of(2, tmp_path) as cluster, tessel.connect(cluster.address) as t:
+        var = t.var(0, host=t.hosts()[0])
+        feed = t.feed("report", var)
+        with Cluster(cluster.nodes[1:]).paused():
+            t.atomically(var.write, 1)
+            with suppress(tessel.Timeout):
+                assert feed.next(timeout=5)[0].changes[0].value == 1
+                return
+        assert feed.next(timeout=PATIENCE)[0].changes[0].value == 1
+        raise StillBroken("the change came only once the other host was back")

@@ -263,6 +263,17 @@ fn so_does_it_if_the_node_had_a_hot_bin() {
     }
 }
 
+/// About one seed in six stays low, and any change to the protocols may change which.
+#[test]
+#[should_panic(expected = "the rate stayed low")]
+fn known_issue_so_does_it_whichever_calls_are_made() {
+    for seed in 5..60 {
+        let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
+        let recovers = after.iter().any(|&commits| commits >= before * 8 / 10);
+        assert!(recovers, "the rate stayed low with seed {seed}: {before}, and then {after:?}");
+    }
+}
+
 #[test]
 fn it_stays_low_at_a_hot_bin_unless_gateways_share_the_least_window() {
     let story = || rates_around_a_kill_at_a_hot_bin(0);
@@ -546,6 +557,24 @@ fn a_backlog_of_reruns_delays_no_one() {
         Some(Join(vec![Read(key), Set(key)]))
     };
     assert_prompt_after_an_outage_with(contend, 3 * SECOND, None);
+}
+
+/// The same calls delay no one if the outage ends at once, so it is their backlog that does.
+#[test]
+#[should_panic(expected = "behind the backlog")]
+fn known_issue_a_backlog_of_slow_reruns_that_look_for_items_delays_no_one() {
+    let flood = |outage| {
+        let mut bag = None;
+        let contend = |world: &mut World, task: u64| {
+            let create = || world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+            let look = OrElse(vec![Pop(Items::Bag(*bag.get_or_insert_with(create)))], Vec::new());
+            let key = VarId::root(HostId(1 + task as u32 % 3)).at(100 + task % 1998);
+            Some(Catch(vec![Read(key), Sleep(ms(500)), look, Set(key)], Vec::new()))
+        };
+        assert_prompt_after_an_outage_with(contend, outage, None);
+    };
+    assert!(catch_unwind(|| flood(Duration::ZERO)).is_ok(), "the flood alone delays others");
+    flood(3 * SECOND);
 }
 
 /// This is the load of `tessel demo`, whose own test cannot require it to keep up on a busy machine.

@@ -6,7 +6,7 @@ use tessel::Tessel;
 use tessel_launch::Plan;
 use tessel_torture::Shim;
 
-use crate::feed::stop;
+use crate::feed::{await_progress, now, stop};
 use crate::moments::restored;
 use crate::rig::{BINARY, PATIENCE, in_time, tessel, text};
 
@@ -79,4 +79,35 @@ async fn one_wrong_clock_ends_no_restored_delay() {
         dump.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     let left_us = lines.find_map(|line| line["delay_us"].as_u64());
     assert!(left_us.is_some_and(|it| (3000..=3600).contains(&(it / 1_000_000))), "{dump}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the moment lacks a commit")]
+async fn known_issue_a_clock_that_is_wrong_while_the_follower_is_away_spoils_no_moment() {
+    const ERROR_S: u64 = 10;
+    let dir = tempfile::tempdir().unwrap();
+    let (shim, folder) = (Shim::install(dir.path()).unwrap(), dir.path().join("folder"));
+    let plan = Plan::new(BINARY, dir.path().join("cluster"), 1);
+    let cluster = Plan { env: shim.env(), timeout: PATIENCE, ..plan }.start().unwrap();
+    let (address, pid) = (cluster.node(0).address(), cluster.node(0).pid().unwrap());
+    let run = |args: &[&str]| tessel(&[args, &["--timeout", "50", "-a", address]].concat());
+    let mut follower = run(&["backup", "--follow", text(&folder)]);
+    follower.line();
+    stop(follower);
+
+    shim.set_wall_clock(pid, ERROR_S as i64).unwrap();
+    run(&["set", "sold", "1"]).ok();
+    let moment = now();
+    shim.set_wall_clock(pid, 0).unwrap();
+    tokio::time::sleep(Duration::from_secs(ERROR_S + 1)).await;
+    let follower = run(&["backup", "--follow", text(&folder)]);
+    await_progress(&folder);
+    stop(follower);
+
+    let has_sold = async |flags: &[&str]| {
+        let (worker, _node) = restored(&folder, flags).await;
+        !worker.names("sold").await.unwrap().is_empty()
+    };
+    assert!(has_sold(&[]).await);
+    assert!(has_sold(&["--at", &moment]).await, "the moment lacks a commit");
 }

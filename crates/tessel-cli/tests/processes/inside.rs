@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{env, fs};
 
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::Value;
 use tessel::{HostId, Tessel};
 use tessel_launch::{Claim, Node, Plan};
@@ -15,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::browser::Browser;
 use crate::raw::Raw;
-use crate::rig::{BINARY, PATIENCE, Process, Rig, eventually, freeze, tessel, text};
+use crate::rig::{BINARY, PATIENCE, Process, Rig, eventually, freeze, signal, tessel, text};
 
 /// Markup in a name must reach the page as text.
 const QUEUE: &str = "<b>jobs</b>";
@@ -250,6 +251,34 @@ fn idle_strangers_do_not_keep_a_health_check_out() {
     let _strangers = [(); 250].map(|()| TcpStream::connect(&page).unwrap());
     eventually("it is healthy", || (get(cluster.node(0), "/health").0 == 200).then_some(()));
     assert!(began.elapsed() < Duration::from_secs(29), "the check waited for the strangers");
+}
+
+/// The node is paused while its backlog fills, so the check is behind every stranger however slow this machine is.
+/// A flood that overflows the backlog adds the kernel's pauses between tries, and the check then times out.
+#[test]
+#[should_panic(expected = "the check waited for the handshakes")]
+fn known_issue_unfinished_handshakes_do_not_hold_up_a_health_check() {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(2).unwrap());
+    let [data, certs, own] = ["data", "certs", "certs/node"].map(|name| dir.path().join(name));
+    tessel(&["certs", text(&certs)]).ok();
+    let (page, everywhere) = (ports[1].address(), format!("0.0.0.0:{}", ports[1].port()));
+    let flags = ["--listen", &ports[0].address(), "--http", &everywhere, "--tls", text(&own)];
+    let node = tessel(&[&["node", "--dir", text(&data)], &flags[..]].concat());
+    let identity = Identity::read(&own).unwrap();
+    eventually("it answers", || fetch(&page, "GET /health HTTP/1.1", Some(&identity)));
+
+    freeze(node.pid());
+    let mut callers = Vec::from_iter((0..4000).map(|_| {
+        let mut stream = Stream::new(TcpStream::connect(&page).unwrap(), Some(&identity));
+        stream.write_all(b"GET /health HTTP/1.1\r\n\r\n").map(|()| stream).unwrap()
+    }));
+    let (began, mut answer) = (Instant::now(), [0; 12]);
+    signal(node.pid(), Signal::CONT);
+    callers.last_mut().unwrap().read_exact(&mut answer).unwrap();
+    assert_eq!(&answer, b"HTTP/1.1 200");
+    assert!(began.elapsed() < Duration::from_secs(1), "the check waited for the handshakes");
 }
 
 #[test]

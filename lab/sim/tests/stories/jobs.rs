@@ -599,7 +599,8 @@ fn a_group_keeps_its_order_through_a_failover() {
 
 /// A commit submits a job, and uses a host whose clock leaps as it fails over. Its decision is held up, so the
 /// queue's host does not hear of that leap. Once the call has returned, a worker of another node submits a second job.
-fn first_claim_after_a_leap(options: fn() -> JobOptions) -> u8 {
+/// If the queue's host `is_deaf`, its three nodes hear nothing from the others but the prepare.
+fn first_claim_after_a_leap(options: fn() -> JobOptions, is_deaf: bool) -> u8 {
     let mut world = World::ready(9, 9, 1).unwrap();
     let queue = transact(&mut world, async |tx| {
         let queue = WorkQueue::create(tx, A.host(), 2)?;
@@ -610,7 +611,11 @@ fn first_claim_after_a_leap(options: fn() -> JobOptions) -> u8 {
         tx.write(other, job(0)).and(tx.write(A.var.at(101), job(0)))
     });
     world.run_for(ms(100));
-    world.hold(|it| matches!(it.request(), Some(Request::Decide(..))));
+    world.hold(move |it| match it.request() {
+        Some(Request::Decide(..)) => true,
+        Some(Request::Commit(_)) => false,
+        _ => is_deaf && it.to.0 <= 3 && it.from.0 > 3,
+    });
     let leader = world.leader(other.host()).unwrap();
     for fault in [Fault::Pause(leader), Fault::Resume(leader)] {
         world.inflict(fault);
@@ -632,13 +637,19 @@ fn first_claim_after_a_leap(options: fn() -> JobOptions) -> u8 {
 
 #[test]
 fn jobs_keep_their_order_though_another_hosts_clock_leaps() {
-    let first = || first_claim_after_a_leap(JobOptions::default);
+    let first = || first_claim_after_a_leap(JobOptions::default, false);
     assert_eq!([first(), rules::CommitsAwaitClocks.broken_in(first)], [1, 2]);
     assert_eq!(
-        rules::CommitsAwaitClocks.broken_in(|| first_claim_after_a_leap(in_group)),
+        rules::CommitsAwaitClocks.broken_in(|| first_claim_after_a_leap(in_group, false)),
         1,
         "a group needs no clock"
     );
+}
+
+#[test]
+#[should_panic(expected = "the later job came first")]
+fn known_issue_so_do_they_if_their_own_host_hears_nothing_meanwhile() {
+    assert_eq!(first_claim_after_a_leap(JobOptions::default, true), 1, "the later job came first");
 }
 
 /// What a claim gets, if it starts while decisions are held and they then arrive.

@@ -240,6 +240,28 @@ fn a_renewal_outlasts_a_freeze_however_that_ends() {
     assert_eq!([all(), rules::RenewalsOutlastFreezes.broken_in(all)], [[true; 3], [false; 3]]);
 }
 
+#[test]
+#[should_panic(expected = "the entry is still there")]
+fn known_issue_an_entry_expires_though_its_map_is_spread_again_and_again() {
+    let world = &mut World::ready(3, 1, 1).unwrap();
+    let [whole, mut old, mut new] = map_of_one(world);
+    transact(world, async move |tx| {
+        tx.read(old.at(ENTRY)).await?;
+        tx.expire(old.at(ENTRY), Due::After(ms(200)))
+    });
+    let end = world.now() + ms(10_000);
+    while world.now() < end {
+        spread(world, [whole, old, new]);
+        let next = transact(world, async move |tx| {
+            let next = tx.create(old.host, Shape::Table)?;
+            tx.write(VarId::root(old.host).at(9), Value::new(b"", vec![next])).map(|()| next)
+        });
+        (old, new) = (new, next);
+    }
+    let entry = transact(world, async move |tx| tx.read(old.at(ENTRY)).await);
+    assert_eq!(entry.weight(), 0, "the entry is still there");
+}
+
 /// Leaves arrays of one counter as a spread from host 1 to host 2 does. Returns the key that a handle on each
 /// element has, with its array's own variable.
 fn moved_arrays(world: &mut World, count: usize) -> Vec<(Key, VarId)> {
