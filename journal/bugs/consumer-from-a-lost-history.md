@@ -16,3 +16,5 @@ misses the loss of any other host.
 
 **The tests.** `no_consumer_goes_on_from_a_history_that_was_lost`, and
 `other_variables_and_a_position_that_was_never_given_are_refused_and_lose_nothing`.
+
+**What is left.** Before finalising, a continuous backup still goes on from a lost history. An expected failure in `python/tests/mixed_releases.py` shows that.

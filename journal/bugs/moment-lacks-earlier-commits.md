@@ -18,3 +18,5 @@ the folder.
 
 **The tests.** `a_moment_has_exactly_the_commits_before_it_though_the_logical_clocks_are_apart`, and the two generated tests in
 `timeline.rs`.
+
+**What is left.** `known_issue_a_clock_that_is_wrong_while_the_follower_is_away_spoils_no_moment` shows a moment that lacks a commit for such a clock.

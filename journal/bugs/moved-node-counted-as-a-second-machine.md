@@ -11,7 +11,8 @@ map kept the old machine. The two nodes confirmed a write, which was lost with t
 record the move. A leader may hear of that map a moment later. Commits that only the moved folder and its new neighbour had are on one machine for such a moment in any case.
 
 **A first version** went only by the maps that the node adopted. An outside test gave each of several neighbours its own new name, and they renamed each other.
-A node that skipped its own map then waited for good. Now that map counts even if it comes late. Only that test's script shows this, about one restart in six.
+A node that skipped its own map then waited for good. Now that map counts even if it comes late. That test's script showed this in about one restart in six.
+`crates/protocols/node/tests/renaming.rs` gives a node the two maps in the wrong order, and fails with the first version.
 
 **The cost.** A restart under a new name, as of a container with no `TESSEL_MACHINE_ID`, takes one commit of the directory longer, and waits while that has no majority.
 

@@ -13,3 +13,6 @@
 **The tests.** `a_timer_keeps_its_job_and_delivers_it_with_its_new_priority`.
 
 At first a dump with such a timer could not be restored. `test_every_route_gives_the_live_state` now makes them.
+
+**What is left.** A client of 0.3 reads the mark of a priority as a count of tries, and so takes the job for leased. An expected failure in
+`python/tests/mixed_releases.py` shows that with `tessel jobs show` of that release.

@@ -20,3 +20,5 @@ The question is of format 0.4, so the fix waits for finalising, and a client of 
 
 **Not changed.** An `or_else` whose first branch retries with the next job still takes its second branch. The guide lets a claim pass over a job in use,
 and the call might as well have committed with that job. To wait there would make a call that must not block wait for a slow worker.
+
+**What is left.** The question needs format 0.4. `known_issue_so_does_it_before_finalising` shows a call that stays parked without it.

@@ -20,7 +20,8 @@ gets short. But no gateway's window at a node went below 8, so 24 gateways alway
 **Cost.** In a large cluster, a node that is slow for another reason is sent less, until the windows have raised their base delay.
 Among over twelve nodes, a flood of one host can now fill that node's window before the budget. A light session then alternates with it, and spends no saved turns.
 
-**What is left.** The cycle of reruns is still there. Four seeds of four now recover, but a prototype of this fix stayed slow in one of three.
+**What is left.** The cycle of reruns is still there. One seed in six stays at under two thirds of its rate, whether 2,600, 3,200 or 4,200 calls a second are offered.
+`known_issue_so_does_it_whichever_calls_are_made` tries seeds until it meets one.
 Nothing was run on real nodes, where the bug was seen with eight.
 
 **Tests.** `so_does_it_if_the_node_had_a_hot_bin` and its neighbours, in `lab/sim/tests/overload.rs`.

@@ -23,7 +23,8 @@ With those alone, 36 nodes took 34 s to keep up again.
 recovered. With 360, the rate fell from 600 a second to under 100 when the zone returned, and 1,083 calls never ended. With the fix, 360 kept their rate through the return, and every host was served 26 s after
 the restart. That run passed every check but one: 354 wakeups were late.
 
-**What is left.** In the simulator, 240 nodes commit nothing for 19 s, and end only two fifths of their calls promptly after 30. That expected failure takes minutes, so it runs only with `--ignored`.
+**What is left.** In the simulator, 240 nodes commit nothing for 19 s, and end only two fifths of their calls promptly after 30. That takes minutes to simulate. 100 nodes are still behind after 30 s too,
+so `known_issue_over_a_hundred_nodes_come_back_as_soon` has 120, and takes about a minute.
 
 **The cost.** Where most round trips take over 200 ms, elections and repeats wait for two of them. In a cluster of over 16 nodes, a lost question or poll is repeated after a millisecond for each node.
 

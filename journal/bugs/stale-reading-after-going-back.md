@@ -11,7 +11,7 @@ leader of 0.3 does not tell the feed. The restore went on from the last reading 
 **The fix.** A running span has its end by both clocks, and so is a reading itself. If it is later than the recorded reading, and
 shows the clock to be behind that, the restore treats it as in a folder with no readings.
 
-**What is left.** By the code, a lease that began under a leader of 0.4 is still charged for an outage that a leader of 0.3 ends.
-That was not run.
+**What is left.** A lease that began under a leader of 0.4 is still charged for an outage that a leader of 0.3 ends.
+An expected failure in `python/tests/mixed_releases.py` loses all 10 s of such an outage. It passes if 0.4 ends the outage.
 
 **The tests.** `a_reading_does_not_count_for_a_later_span_that_belies_it`.

@@ -18,6 +18,7 @@ to 256 callers are spared at once: with only 64, a check timed out behind a full
 the kernel's backlog now counts, unless the caller has sent a whole request or a whole first record of TLS. A shorter grace for all would cut short honest checks on a busy machine.
 
 **Open.** A local flood that begins real TLS handshakes looks just like honest checks, and is still turned away at 2,560 a second.
+`known_issue_unfinished_handshakes_do_not_hold_up_a_health_check` shows a wait of over a second behind 4,000. A timeout needs the kernel to drop connections too, which no test can make steady.
 
 **The tests.** `idle_strangers_do_not_keep_a_health_check_out`, `a_stranger_that_has_idled_in_the_backlog_holds_up_no_one_behind_it` and
 `a_visitor_that_does_not_read_its_answer_may_be_turned_away`.
