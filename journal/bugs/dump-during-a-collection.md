@@ -19,3 +19,6 @@ leads to, it gets a warning and no refusal.
 
 **The tests.** `a_dump_is_restored_whichever_part_of_its_garbage_has_been_deleted` deletes 600 random subsets from samples that
 include the dumps of 0.2 and 0.3. `what_a_name_leads_to_must_be_whole` keeps the refusal.
+
+**A later try** deleted 1,500 random subsets from a dump of 0.4 that had every kind, and parts that had been spread anew. All passed `restore --check`.
+Forty more were restored on real nodes, backed up, dumped and restored again. Their garbage was then collected, but for armed timers and their targets.

@@ -591,6 +591,24 @@ fn a_job_that_is_given_the_priority_that_it_has_is_not_written() {
 }
 
 #[test]
+#[should_panic(expected = "the delay went by the wall clock")]
+fn known_issue_a_delay_that_is_given_a_priority_still_ignores_the_wall_clock() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    let [_, timer] = [1, 2].map(|number| {
+        transact(&mut world, async move |tx| queue.put_later(tx, &job(number), ms(10_000).into()))
+    });
+    world.run_for(ms(5_000));
+    let id = Listed::Timer(timer).id();
+    assert!(transact(&mut world, async move |tx| queue.set_priority(tx, &id, 5).await));
+    world.nodes().into_iter().for_each(|it| world.inflict(Fault::SetWallClock(it, 3_600_000)));
+    world.run_for(ms(4_000));
+    assert_eq!(counts(&mut world, queue), [0, 2, 0, 0], "the delay went by the wall clock");
+    world.run_for(ms(2_000));
+    assert_eq!(counts(&mut world, queue), [2, 0, 0, 0], "the delay began again");
+    assert_eq!(transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job, job(2));
+}
+
+#[test]
 fn a_group_keeps_its_order_through_a_failover() {
     assert_eq!(first_claim_after_a_failover(Format::NEWEST, Some(in_group)), 1);
     let first = || first_claim_after_a_failover(Format::V0_3, Some(in_group));
