@@ -3,10 +3,12 @@
 //!
 //! The state has an **alarm** for each queue, which is its first deadline on each clock. Each slice is
 //! shared among the queues whose alarms have come, so a mass of jobs in one delays no other. A queue's share
-//! is one commit, which passes over the jobs that other transactions are using. A table whose entries expire has
-//! alarms too, and takes its share in [`expiries`](crate::expiries).
+//! is one commit. A table whose entries expire has alarms too, and takes its share in [`expiries`](crate::expiries).
+//!
+//! A job or entry that another transaction is using is left out of the share, and is **held up**: it waits in the
+//! scheduler by itself. So a busy one is not starved, and one whose transaction is stuck in an outage delays no other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tessel_base::Time;
 use tessel_state::{Position, TimerClock, Variable};
@@ -19,6 +21,8 @@ use crate::{Leader, Step, timing, wake_dormant};
 /// How many stages one slice ends.
 const SLICE_JOBS: usize = 256;
 const MAX_UNFLUSHED_SLICES: usize = 2;
+/// How many jobs and entries may be held up. Any more are tried again later.
+const MAX_HELD_UP: usize = 1024;
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
@@ -30,6 +34,7 @@ pub struct Alarms {
     resting: BTreeMap<VarId, Time>,
     /// Where each slice that is not yet durable ends.
     unflushed: VecDeque<Position>,
+    held_up: BTreeSet<Key>,
     commits: u64,
 }
 
@@ -44,6 +49,10 @@ impl Alarms {
 
     pub fn is_ringing(&self, queue: VarId) -> bool {
         self.ringing.contains_key(&queue)
+    }
+
+    pub fn is_held_up(&self, key: Key) -> bool {
+        self.held_up.contains(&key)
     }
 
     /// Names one of the leader's own requests. The ids of timers' firings count up from zero.
@@ -101,9 +110,10 @@ impl Leader {
     /// Attempts one queue's share of a slice.
     pub(crate) fn end_stages(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
         let (queue, mut rests) = (firing.target, true);
-        if wake_dormant([queue, tessel_wire::jobs::dead_letters_of(queue)].into_iter(), step) {
+        if wake_queue(queue, step) {
             let (view, share) = (self.participant.view(step), self.alarms.ringing[&queue]);
-            let writes = self.participant.lapses(queue, share, view);
+            let (writes, busy) = self.participant.lapses(queue, share, view);
+            self.hold_up(busy, firing.priority, step);
             if !writes.is_empty() {
                 match self.commit_for_jobs(writes, firing.priority, step) {
                     Err(Obstacle::Wait(wait)) => return Err(wait),
@@ -114,6 +124,46 @@ impl Leader {
         self.alarms.ringing.remove(&queue);
         self.alarms.resting.extend(rests.then_some((queue, step.now + timing::SWEEP_INTERVAL)));
         Ok(())
+    }
+
+    pub(crate) fn hold_up(&mut self, busy: Vec<Key>, priority: Priority, step: &mut Step) {
+        for key in busy {
+            if self.alarms.held_up.len() < MAX_HELD_UP && self.alarms.held_up.insert(key) {
+                let (timer, entry, asker) = (key.var, Some(key.index), self.alarms.new_asker());
+                self.submit(
+                    asker,
+                    Work::Fire(Firing { timer, target: timer, entry, priority }),
+                    step,
+                );
+            }
+        }
+    }
+
+    /// Attempts a job or entry that was held up.
+    pub(crate) fn expire_one(
+        &mut self,
+        key: Key,
+        priority: Priority,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let result = match step.state().variable(key.var).and_then(Variable::items) {
+            Some(_) => self.end_stage(key, priority, step),
+            None => self.commit_expiries(&[key], priority, step),
+        };
+        if let Err(Obstacle::Wait(wait)) = result {
+            return Err(wait);
+        }
+        self.alarms.held_up.remove(&key);
+        Ok(())
+    }
+
+    fn end_stage(&mut self, key: Key, priority: Priority, step: &mut Step) -> Result<(), Obstacle> {
+        if !wake_queue(key.var, step) {
+            return Ok(());
+        }
+        let write = self.participant.lapse(key, self.participant.view(step));
+        let write = write.map_err(|busy| Obstacle::Wait(Wait::Queued(busy, Access::WRITE)))?;
+        write.map_or(Ok(()), |write| self.commit_for_jobs(vec![write], priority, step))
     }
 
     /// A client of format 0.2 claims a job by asking for a plain item. This makes sure that there is one,
@@ -173,4 +223,8 @@ impl Leader {
         changed.into_iter().for_each(|key| self.on_changed(key, step));
         Ok(())
     }
+}
+
+fn wake_queue(queue: VarId, step: &mut Step) -> bool {
+    wake_dormant([queue, tessel_wire::jobs::dead_letters_of(queue)].into_iter(), step)
 }

@@ -106,7 +106,6 @@ pub struct Leader {
     watches: Watches,
     timers: Timers,
     alarms: Alarms,
-    held_up: expiries::HeldUp,
     feed: Feed,
     /// How many messages the leader has received and sent.
     messages: u64,
@@ -120,8 +119,8 @@ impl Leader {
         let timers = Timers::new(step.state());
         watch::drop_outdated_inheritance(step);
         let watches = Watches::new(participant.view(step).intents, step);
-        let (claims, alarms, held_up, feed) = Default::default();
-        Self { participant, scheduler, claims, watches, timers, alarms, held_up, feed, messages: 0 }
+        let (claims, alarms, feed) = Default::default();
+        Self { participant, scheduler, claims, watches, timers, alarms, feed, messages: 0 }
     }
 
     /// The clocks by which timers fire. They must be advanced before each turn.

@@ -64,7 +64,7 @@ impl Commit {
 pub struct Firing {
     pub timer: VarId,
     pub target: VarId,
-    /// If `target` is a table, the index of the expired entry to remove.
+    /// The index of a job or entry of `target` that is [held up](crate::alarms).
     pub entry: Option<u64>,
     pub priority: Priority,
 }

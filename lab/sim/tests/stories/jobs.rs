@@ -764,3 +764,33 @@ fn the_model_notices_a_group_that_is_out_of_order_or_over_its_limit() {
     assert!(judge(&[second]).unwrap_err().contains("an earlier job of its group was ready"));
     assert!(judge(&[first, second]).unwrap_err().contains("its group was at its limit"));
 }
+
+#[test]
+fn a_lease_runs_out_while_commits_across_hosts_keep_looking_its_job_up() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    let lease = transact(&mut world, async move |tx| {
+        let options = JobOptions { id: Some("x".into()), ..JobOptions::default() };
+        queue.submit(tx, &job(1), &options).await?;
+        Ok(queue.claim(tx, ms(500)).await?.lease)
+    });
+    let (claimed, freed) = (world.now(), Rc::new(Cell::new(None)));
+    for reader in 0..16 {
+        let freed = freed.clone();
+        world.spawn(0, async move |context| {
+            while context.now() < claimed + ms(3000) {
+                let look = async |tx: &Tx, _: &_| {
+                    let found = queue.job(tx, "x").await?.unwrap();
+                    let stamp = format!("{:?}", context.now());
+                    tx.write(C.var.at(200 + reader), Value::from(stamp.as_bytes()))?;
+                    Ok(found.state)
+                };
+                if context.call_with_timer_events(look, ms(20_000)).await == Some(State::Ready) {
+                    freed.set(freed.get().or(Some(context.now() - claimed)));
+                }
+            }
+        });
+        world.run_for(Duration::from_micros(170));
+    }
+    world.run_for(ms(4000));
+    assert!(freed.get().is_some_and(|it| it < ms(700)), "{lease:?} lasted {:?}", freed.get());
+}

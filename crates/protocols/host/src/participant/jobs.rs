@@ -277,11 +277,11 @@ impl Participant {
     }
 
     /// The writes that end at most `most` of a queue's stages that are over. They leave out the jobs that
-    /// would have to wait for an undecided transaction.
-    pub fn lapses(&self, var: VarId, most: usize, View { state, intents, .. }: View) -> Vec<Write> {
-        let Some(jobs) = jobs_of(var, state) else { return Vec::new() };
+    /// would have to wait for an undecided transaction. The second list has those that such a transaction uses.
+    pub fn lapses(&self, var: VarId, most: usize, view: View) -> (Vec<Write>, Vec<Key>) {
+        let Some(jobs) = jobs_of(var, view.state) else { return Default::default() };
         let (order, now) = (jobs.order(), self.timer_clocks.readings());
-        let letters = state.variable(dead_letters_of(var)).and_then(Variable::items);
+        let letters = view.state.variable(dead_letters_of(var)).and_then(Variable::items);
         let first_letter = letters.and_then(|it| it.items.get_min()).map_or(u64::MAX, |it| it.0);
         // Release 0.3 left a record behind when its letter was popped.
         let taken = order.dead().range(..first_letter).map(|(_, &index)| (index, true));
@@ -291,22 +291,57 @@ impl Participant {
             let now_us = if is_started { now.of(clock) } else { u64::MAX };
             order.due(clock, now_us).map(move |index| (index, is_started))
         });
-        let (mut writes, mut bytes) = (Vec::new(), 0);
+        let (mut writes, mut busy, mut bytes) = (Vec::new(), Vec::new(), 0);
         for (index, is_over) in due.chain(taken) {
-            let job = jobs.job(index).expect("the order follows the records");
-            let mut keys = [index].into_iter().chain(job.stage.lease());
-            let is_pushed_to = |group| intents.conflict_with(var.at(group), Access::APPEND);
-            let is_free = !keys.any(|it| intents.any_on(var.at(it)))
-                && !job.group_index().is_some_and(is_pushed_to);
             if writes.len() == most || bytes >= tessel_wire::limits::VALUE_BYTES / 4 {
                 break;
-            } else if is_free && (is_over || now.are_logged) {
-                let new = if is_over { job.lapsed() } else { Some(job) };
-                writes.push(Write::Job(var.at(index), new.map(Job::to_value).unwrap_or_default()));
-                bytes += job.bytes.len();
+            }
+            let job = jobs.job(index).expect("the order follows the records");
+            match self.next_stage(var.at(index), job, is_over, view) {
+                Ok(Some(write)) => {
+                    writes.push(write);
+                    bytes += job.bytes.len();
+                }
+                Ok(None) => {}
+                Err(_) => busy.push(var.at(index)),
             }
         }
-        writes
+        (writes, busy)
+    }
+
+    /// The write that ends the stage of the job at `key`, if that is over. The error is a key to wait for.
+    pub fn lapse(&self, key: Key, view: View) -> Result<Option<Write>, Key> {
+        let job = jobs_of(key.var, view.state).and_then(|it| it.job(key.index));
+        let Some((job, (clock, at_us))) = job.and_then(|it| {
+            let mut stage = it.stage;
+            Some((it, TimerClock::of(*stage.end()?.0)))
+        }) else {
+            return Ok(None);
+        };
+        let is_started = clock != TimerClock::Unassigned;
+        if is_started && self.timer_clocks.readings().of(clock) < at_us {
+            return Ok(None);
+        }
+        self.next_stage(key, job, is_started, view)
+    }
+
+    /// Ends a job's stage if it `is_over`, and otherwise starts its clock.
+    fn next_stage(
+        &self,
+        key: Key,
+        job: Job,
+        is_over: bool,
+        View { intents, .. }: View,
+    ) -> Result<Option<Write>, Key> {
+        let mut keys = [key.index].into_iter().chain(job.stage.lease()).map(|it| key.var.at(it));
+        if let Some(busy) = keys.find(|&it| intents.conflict_with(it, Access::WRITE)) {
+            return Err(busy);
+        }
+        let is_pushed_to = |group| intents.conflict_with(key.var.at(group), Access::APPEND);
+        let is_ready = !job.group_index().is_some_and(is_pushed_to)
+            && (is_over || self.timer_clocks.readings().are_logged);
+        let new = if is_over { job.lapsed() } else { Some(job) };
+        Ok(is_ready.then(|| Write::Job(key, new.map(Job::to_value).unwrap_or_default())))
     }
 }
 
