@@ -262,7 +262,14 @@ fn may_have_lost(value: &impl Serialize) -> bool {
 
 /// Decodes a value, and finds the fields that this loses. It fails if a number would change.
 fn read<T: Serialize + DeserializeOwned>(value: &Value, id: Id) -> Result<(T, Vec<Loss>)> {
-    let (decoded, needs_comparing) = exact::watch(|| value::decode::<T>(value, id));
+    let (decoded, needs_comparing) = exact::watch(|| {
+        value::decode::<T>(value, id).or_else(|error| match &error {
+            Error::WrongType { reason, .. } => {
+                value::addresses::parse_as_text(value, reason).ok_or(error)
+            }
+            _ => Err(error),
+        })
+    });
     let decoded = decoded?;
     if !needs_comparing || exact::is_untyped::<T>() {
         return Ok((decoded, Vec::new()));

@@ -4,6 +4,7 @@
 //! found by walking the encoded bytes, which is right however a handle came to be in them. The same
 //! walk bounds the nesting, so no value can exhaust the stack of whoever decodes it.
 
+pub(crate) mod addresses;
 pub(crate) mod flattened;
 pub(crate) mod read_back;
 pub(crate) mod repeats;

@@ -259,3 +259,29 @@ async fn so_does_one_in_an_enum_or_a_flattened_struct() {
         t.atomically(async |tx| bins.wait_for(tx, most).await).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_key_with_an_address_in_a_tagged_enum_is_listed_and_finds_its_entry() {
+    use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+    #[derive(Serialize, Deserialize, Debug, PartialEq)]
+    #[serde(tag = "kind")]
+    enum Source {
+        Scanner { ip: IpAddr },
+        Gate { ip: Ipv4Addr, pins: [u8; 4], port: SocketAddr },
+    }
+    let (t, _folder) = alone().await;
+    let (ip, port) = ("10.0.0.1".parse().unwrap(), "[::1]:80".parse().unwrap());
+    // The value's address is not in an enum, so it must be read as it is stored.
+    let value = IpAddr::V4(ip);
+    for key in [Source::Scanner { ip: value }, Source::Gate { ip, pins: [1, 2, 3, 4], port }] {
+        let sources = t.tmap::<Source, IpAddr>().await.unwrap();
+        t.atomically(async |tx| sources.insert(tx, &key, value).await).await.unwrap();
+        let body = async |tx: &tessel::Tx| {
+            let (listed, _) = sources.entries(tx).await?.remove(0);
+            Ok((sources.remove(tx, &listed).await?, listed))
+        };
+        assert_eq!(t.atomically(body).await.unwrap(), (Some(value), key));
+    }
+    assert!(read_as::<String>(&t, [1_u8, 2, 3, 4]).await.is_err());
+}
