@@ -17,9 +17,9 @@
 //!    been all that had a commit, or knew of a newer member, or knew that a survivor's folder was retired.
 //!    Their replicas then **need an operator** to accept the loss. The others are too few to serve.
 //!
-//! Such a folder is no witness either, since it may have its map from the very disk that is in doubt. So a host that is
-//! all on one machine needs an operator if all its witnesses elsewhere are being rebuilt. And a replica that is to be rebuilt
-//! from one restarted machine first hears the addresses in its `--peers` that the map does not know.
+//! Such a folder vouches for no other disk either, since it may have its map from the very disk that is in doubt. So
+//! **one restarted machine neither serves nor rebuilds anyone without an operator, if all that answers it from elsewhere
+//! is such a folder**. That goes for a host's replicas, and for the witnesses of a host that is all on one machine.
 //!
 //! A disk that was rolled back in place cannot be told from one that was not, so it counts. That is why
 //! all must answer, and why a host can spare only one such disk at a time. Where a node does not answer,
@@ -114,6 +114,8 @@ pub struct Knowledge<'a> {
     pub waived: &'a BTreeSet<NodeId>,
     /// Whether some leader has kept its quorum for many election timeouts, without this replica.
     pub has_steady_leader: bool,
+    /// Whether any of the logs has an entry that a leader made.
+    pub has_been_led: bool,
 }
 
 /// What the rule says.
@@ -163,16 +165,7 @@ impl<'a> Knowledge<'a> {
     pub fn unheard_seeds(&self) -> &'a [String] {
         let witnesses = &self.assignment.witnesses;
         let are_needed = self.needs_witnesses() && witnesses.needs_seeds(self.voters);
-        if are_needed || self.is_rebuilt_from_one_disk() { &witnesses.strangers } else { &[] }
-    }
-
-    fn is_rebuilt_from_one_disk(&self) -> bool {
-        let others = || Vec::from_iter(self.others.keys().copied());
-        self.own.is_rebuilding()
-            && self.others.values().all(|&shown| shown != Shown::Current)
-            && self.others.keys().any(|&node| !self.assignment.machines.are_together(self.me, node))
-            && !self.assignment.machines.are_apart(&others())
-            && BorrowedMapsProveNothing.kept()
+        if are_needed { &witnesses.strangers } else { &[] }
     }
 
     /// The witnesses on other machines, if only they could know that this disk is old, and all are being rebuilt.
@@ -232,22 +225,49 @@ impl<'a> Knowledge<'a> {
         self.is_in_pair() && self.known.nodes.len() == 2
     }
 
-    /// Whether this replica's log is among those that do not count, and those may have been a quorum.
+    /// Whether a confirmed commit could be lost if this replica took part, and no operator has accepted that.
     pub fn risks_loss(&self) -> bool {
+        // If no replica has a log, there is nothing to go on from.
+        let has_log = |(_, shown)| matches!(shown, Shown::Copy | Shown::Unchecked | Shown::Current);
+        (self.is_in_lost_quorum() || self.rests_on_one_disk())
+            && self.replicas().any(has_log)
+            && self.waived.is_empty()
+            && (self.own != Shown::Blank || rules::BlankVotersAwaitOperator.kept())
+            && rules::LostMajorityAwaitsOperator.kept()
+    }
+
+    /// Whether all the answers that count are from one restarted machine, and those from elsewhere are from lost logs.
+    /// The machine's replicas then wait if they could elect a leader, and so do those that it would rebuild.
+    fn rests_on_one_disk(&self) -> bool {
+        let Assignment { machines, witnesses, has_newcomers, .. } = self.assignment;
+        let all =
+            || self.others.iter().map(|(&it, &shown)| (it, shown)).chain([(self.me, self.own)]);
+        let Some((sound, _)) = all().find(|&(node, shown)| !self.is_lost(node, shown)) else {
+            return false;
+        };
+        let is_there = |node| node == sound || machines.are_together(node, sound);
+        let elsewhere = Vec::from_iter(all().filter(|&(node, _)| !is_there(node)));
+        // Before format 0.4, the followers of a new host look like lost logs.
+        let may_be_new = *has_newcomers && (!self.has_been_led || elsewhere.len() > 1);
+        let is_lost = |&(node, shown): &_| {
+            self.is_lost(node, shown) && !(may_be_new && shown == Shown::Blank)
+        };
+        (!is_there(self.me) || witnesses.has_majority(self.voters))
+            && !elsewhere.is_empty()
+            && elsewhere.iter().all(is_lost)
+            && all().all(|(_, shown)| shown != Shown::Current)
+            && rules::OneDiskRebuildsNoOne.kept()
+    }
+
+    /// Whether this replica's log is among those that do not count, and those may have been a quorum.
+    fn is_in_lost_quorum(&self) -> bool {
         // The survivor of a pair may be on a retired folder, which only the lost one would have refused.
         let has_lost_partner = self.is_committed_pair()
             && self.replicas().any(|(node, shown)| self.is_lost(node, shown));
         let is_doubted = |node, shown| {
             self.is_lost(node, shown) || (has_lost_partner && shown == Shown::Unchecked)
         };
-        // If no replica has a log, there is nothing to go on from.
-        let has_log = |(_, shown)| matches!(shown, Shown::Copy | Shown::Unchecked | Shown::Current);
-        (self.own != Shown::Blank || rules::BlankVotersAwaitOperator.kept())
-            && is_doubted(self.me, self.own)
-            && self.is_quorum(is_doubted)
-            && self.replicas().any(has_log)
-            && self.waived.is_empty()
-            && rules::LostMajorityAwaitsOperator.kept()
+        is_doubted(self.me, self.own) && self.is_quorum(is_doubted)
     }
 
     /// Whether `node` may have had entries that it does not show.

@@ -383,7 +383,7 @@ impl Replica {
             let (last, count) = self.rejoin.heartbeats;
             self.rejoin.heartbeats = (term, if term == last { count + 1 } else { 1 });
         }
-        if self.rejoin.is_asking() && self.rejoin.shown(node) == Shown::Unchecked {
+        if self.rejoin.phase != Phase::CaughtUp && self.rejoin.shown(node) == Shown::Unchecked {
             self.rejoin.shown.insert(node, Shown::Current);
             self.try_to_join();
         }
@@ -406,6 +406,8 @@ impl Replica {
     /// If `incarnation` is new, `node` may have restarted, so its earlier answers no longer count.
     pub(super) fn meet(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.peers.meet(node, incarnation) {
+            let was_current = self.rejoin.shown.get_mut(&node).filter(|it| **it == Shown::Current);
+            was_current.into_iter().for_each(|shown| *shown = Shown::Unchecked);
             self.consensus.retain_messages(|to| to != node);
             if rules::LeaderForgetsAcks.kept() {
                 self.forget_follower(node);
@@ -427,7 +429,10 @@ impl Replica {
             self.checker.note_blank(from);
         }
         self.rejoin.silent_ticks.remove(&from);
-        self.rejoin.shown.insert(from, Shown::of(known_replicas.footing, end.index));
+        // An incarnation that has led stays current, though its answers may be unable to say so.
+        if self.rejoin.shown.get(&from) != Some(&Shown::Current) {
+            self.rejoin.shown.insert(from, Shown::of(known_replicas.footing, end.index));
+        }
         let since = known_replicas.since;
         if lost_terms::may_be_lost(self.rejoin.known_replicas.since, term) {
             known_replicas.since = since.max(self.rejoin.known_replicas.since);
@@ -461,6 +466,7 @@ impl Replica {
             shown: &rejoin.shown,
             waived: &rejoin.waived,
             has_steady_leader: rejoin.heartbeats.1 >= timing::STEADY_LEADER_TICKS,
+            has_been_led: rejoin.furthest_end().max(self.end()).term > FIRST.term,
         }
     }
 

@@ -35,6 +35,8 @@ tessel_base::rules! {
     LostMajorityAwaitsOperator,
     /// A voter whose log has gone waits for that word too, even if it takes its folder for the latest.
     BlankVotersAwaitOperator,
+    /// So does a host whose logs that count are all on one restarted machine, if it has lost those elsewhere.
+    OneDiskRebuildsNoOne,
     /// A replica that already follows a leader catches up, however many other logs are lost meanwhile.
     LeaderMakesUpForLostLogs,
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessel_node::{Origin, add_predecessors, confirmed_claim};
-use tessel_wire::status::Role;
+use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::worker::Request;
 use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId, WallTime};
 
@@ -114,38 +114,61 @@ impl World {
 
     /// Whether the manual lets `host` wait for a loss to be accepted: two of its folders are in doubt now,
     /// or it is a pair now, one folder is in doubt, and the partner has restarted. Before format 0.4 a partner cannot
-    /// show that it has not. A move can bring two such folders into one host, and a host on one machine may have
-    /// them as its only witnesses.
+    /// show that it has not. A move can bring two such folders into one host. Or the host rests on one restarted machine.
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
-        let is_in_doubt = |node: &NodeId| self.machines[node.0 as usize - 1].suspect;
         let is_restarted_pair = self.is_restarted_pair(host);
-        let lacks_witnesses = |voters: Vec<NodeId>| {
-            let others = self.nodes().into_iter().filter(|it| self.are_apart([it, &voters[0]]));
-            let others = Vec::from_iter(others);
-            !self.are_apart(&voters) && !others.is_empty() && others.iter().all(is_in_doubt)
-        };
-        match self.map.holders(host).filter(is_in_doubt).count() {
-            _ if self.replicas_of(host).any(|replica| lacks_witnesses(replica.voters)) => true,
+        match self.map.holders(host).filter(|it| self.is_in_doubt(it)).count() {
+            _ if self.rests_on_one_restarted_machine(host) => true,
             0 => false,
             1 => is_restarted_pair,
             _ => is_restarted_pair || self.has_lost_two || self.map.moves.contains_key(&host),
         }
     }
 
+    fn is_in_doubt(&self, node: &NodeId) -> bool {
+        self.machines[node.0 as usize - 1].suspect
+    }
+
+    fn replica_on(&self, node: NodeId, host: HostId) -> Option<ReplicaStatus> {
+        Some(self.node(node)?.status().copies.into_iter().find(|it| it.host == host)?.replica)
+    }
+
+    /// Whether a replica with this `role` can show that it has kept running.
+    fn is_current(&self, role: &Role) -> bool {
+        *role == Role::Leader
+            || (*role == Role::Follower && self.map.formats.in_use >= Format::V0_4)
+    }
+
+    /// Whether no replica on some machine has kept running, and all the host's folders elsewhere are in doubt. If
+    /// its voters are all on that machine, those are the folders of its witnesses.
+    fn rests_on_one_restarted_machine(&self, host: HostId) -> bool {
+        let holders = Vec::from_iter(self.map.holders(host));
+        holders.iter().any(|node| {
+            let are_in_doubt = |nodes: &[NodeId]| {
+                let mut elsewhere =
+                    nodes.iter().filter(|it| self.are_apart([*it, node])).peekable();
+                elsewhere.peek().is_some() && elsewhere.all(|it| self.is_in_doubt(it))
+            };
+            let here = holders.iter().filter(|it| !self.are_apart([*it, node]));
+            let here = Vec::from_iter(here.filter_map(|&it| self.replica_on(it, host)));
+            let has_all = |it: &ReplicaStatus| !self.are_apart(it.voters.iter().chain([node]));
+            let has_most = |it: &ReplicaStatus| {
+                let voters = it.voters.iter().filter(|it| !self.are_apart([*it, node]));
+                2 * voters.count() > it.voters.len()
+            };
+            !here.iter().any(|it| self.is_current(&it.role))
+                && ((here.iter().any(has_most) && are_in_doubt(&holders))
+                    || (here.iter().any(has_all) && are_in_doubt(&self.nodes())))
+        })
+    }
+
     /// Whether neither member of the host's latest pair can show that it has kept running. A member that was
     /// logged out may still take itself for one of an earlier pair, which shows nothing.
     fn is_restarted_pair(&self, host: HostId) -> bool {
-        let of_pair = |node: NodeId| {
-            let copy = self.node(node)?.status().copies.into_iter().find(|it| it.host == host)?;
-            Some(copy.replica).filter(|replica| replica.voters.len() == 2)
-        };
-        let is_current = |role: Role| match role {
-            Role::Follower => self.map.formats.in_use >= Format::V0_4,
-            role => role == Role::Leader,
-        };
+        let of_pair = |node| self.replica_on(node, host).filter(|it| it.voters.len() == 2);
         let pairs = self.map.holders(host).filter_map(of_pair);
         pairs.max_by_key(|it| (it.term, it.last_index)).is_some_and(|latest| {
-            !latest.voters.into_iter().filter_map(of_pair).any(|it| is_current(it.role))
+            !latest.voters.into_iter().filter_map(of_pair).any(|it| self.is_current(&it.role))
         })
     }
 

@@ -122,6 +122,33 @@ fn no_recovery_begins_by_itself_since_an_unknown_node_may_have_the_last_write() 
     });
 }
 
+/// A and B go back in place to before the last write, and C, the only other node that had it, is emptied.
+#[test]
+fn one_restarted_machine_rebuilds_no_other() {
+    for format in [Format::V0_3, Format::V0_4] {
+        needs(rules::OneDiskRebuildsNoOne, &Hardware { format, ..on("aab") }, |world| {
+            happen(world, [A, B].map(Fault::BackUp), 0);
+            write(world, A)?;
+            happen(world, [A, B, C].map(Fault::Kill), 0);
+            world.inflict(Fault::Restart(C, Comeback::Empty));
+            happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::OldAnyway)), 5000);
+            attempt(world, A, Read(KEY), 1000);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn one_that_has_kept_running_does() {
+    for format in [Format::V0_3, Format::V0_4] {
+        holds(&Hardware { format, ..on("aab") }, |world| {
+            happen(world, restart(C, Comeback::Empty), 5000);
+            assert_eq!(replica(world, C).role, Role::Follower);
+            write(world, A)
+        });
+    }
+}
+
 /// Their clocks stand still, so the leader does not notice that C has fallen silent.
 #[test]
 fn a_machine_with_two_replicas_confirms_no_read_by_itself() {

@@ -89,6 +89,16 @@ impl Cluster {
         if kept.count() > 3 { 2 } else { 1 }
     }
 
+    /// Whether `machine` had most of several voters, by its folders of this `age`.
+    pub fn had_most(&self, machine: char, age: usize) -> bool {
+        let mut folders = self.nodes.values().filter(|it| it.machine == machine);
+        folders.all(|node| {
+            let voters = &node.past.get(age).unwrap_or(&node.folder).configuration.voters;
+            let here = voters.iter().filter(|id| self.nodes[id].machine == machine).count();
+            here > 1 && 2 * here > voters.len()
+        })
+    }
+
     pub fn is_up(&self, id: NodeId) -> bool {
         self.nodes[&id].footing.is_some()
     }
@@ -113,7 +123,8 @@ impl Cluster {
         };
         self.map().members.insert(id, member);
         let (folder, footing) = (Rc::new(self.latest.clone()), Some(Footing::Current));
-        let peers = self.nodes.keys().copied().collect();
+        // A joiner need name only the node that it joins.
+        let peers = self.nodes.keys().copied().take(1).collect();
         self.nodes
             .insert(id, Node { machine, folder, footing, past: vec![], retired: vec![], peers });
         id
@@ -190,14 +201,14 @@ impl Cluster {
         Some(())
     }
 
-    /// Adds a machine, with no replica. Of a host on one machine, only the leader's node is made to list it
-    /// in its `--peers`. The first machine `lists_it` only by choice, once it lists another.
+    /// Adds a machine, with no replica. No later machine lists it in its `--peers`. The first `lists_it` only by
+    /// choice, once it lists another, and of a host on one machine only the leader's node is made to.
     pub fn join(&mut self, lists_it: bool) -> Option<NodeId> {
         let machine = ('a'..).find(|&it| self.nodes.values().all(|node| node.machine != it))?;
         let (leader, joiner) = (*self.running_voters().first()?, self.add_node(machine));
         let is_one_disk = self.machines(self.voters()).len() == 1;
         for (&id, node) in self.nodes.range_mut(..joiner) {
-            if node.machine != 'a' || (lists_it && (!is_one_disk || id == leader)) {
+            if node.machine == 'a' && lists_it && (!is_one_disk || id == leader) {
                 node.peers.push(joiner);
             }
         }
@@ -314,6 +325,7 @@ impl Cluster {
             shown: &self.nodes.keys().copied().map(shown).collect(),
             waived: &self.waived,
             has_steady_leader: false,
+            has_been_led: true,
         };
         for gone in &self.waived {
             knowledge.others.entry(*gone).and_modify(|shown| *shown = Shown::Excused);

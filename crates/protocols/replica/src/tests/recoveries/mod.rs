@@ -72,12 +72,13 @@ fn histories(layout: &str, length: usize) -> Vec<(Vec<Step>, Cluster)> {
     let mut next = 0;
     while let Some((steps, cluster)) = all.get(next).filter(|it| it.0.len() < length).cloned() {
         let of_voter = |id: &NodeId| [Step::Die(id.0), Step::Return(id.0), Step::Replace(id.0)];
-        for step in cluster.voters().iter().flat_map(of_voter).chain([
-            Step::LogOut,
-            Step::LogIn,
-            Step::RemoveGone,
-            Step::Grow,
-        ]) {
+        // A witness that is down while the host grows is a known issue.
+        let is_whole = cluster.nodes.keys().all(|&id| cluster.is_up(id));
+        for step in cluster.voters().iter().flat_map(of_voter).chain(
+            [Step::LogOut, Step::LogIn, Step::RemoveGone, Step::Grow]
+                .into_iter()
+                .chain(is_whole.then_some(Step::GrowUnlisted)),
+        ) {
             all.extend(
                 take(step, cluster.clone()).map(|after| ([&steps[..], &[step]].concat(), after)),
             );
@@ -121,7 +122,8 @@ fn is_mirror_image(cluster: &Cluster, fates: &Fates) -> bool {
 }
 
 /// Any number of folders may be empty, copied or retired. But a disk that was rolled back in place looks
-/// like one that was not, so a quorum of such disks looks like a power cut, which must mend itself.
+/// like one that was not, so a quorum of such disks looks like a power cut, which must mend itself. A machine
+/// may go back to when it had most of several replicas whatever else is lost, so long as no other goes back too.
 fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     let count = |test: fn(&Fate) -> bool| {
         cluster.nodes.values().filter(|it| fates.get(&it.machine).is_some_and(test)).count()
@@ -129,6 +131,7 @@ fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     let lost =
         count(|it| matches!(it, Fate::Empty | Fate::Blank | Fate::Copied(_) | Fate::RolledBack(_)));
     let has_retired = count(|it| matches!(it, Fate::Retired(_))) > 0;
+    let old_machines = fates.values().filter(|it| matches!(it, Fate::RolledBack(_))).count();
     fates.iter().all(|(&machine, fate)| {
         let is_only_machine = cluster.machines(cluster.voters()) == [machine].into();
         let disks = cluster.nodes.values().filter(|it| it.machine == machine).count();
@@ -137,6 +140,9 @@ fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
             Fate::Copied(_) => !is_only_machine,
             // Its two disks may be all that knew of the third's replacement.
             Fate::RolledBack(_) if disks > 1 && has_retired => false,
+            Fate::RolledBack(age) if old_machines == 1 && cluster.had_most(machine, *age) => {
+                !is_only_machine
+            }
             Fate::RolledBack(_) => !is_only_machine && lost <= disks.max(spare),
             _ => true,
         }
@@ -244,16 +250,18 @@ fn known_issue_nor_does_one_that_cannot_say_so() {
     assert!(losses_with_one_witness("aaa").is_empty(), "a blank witness vouched");
 }
 
+/// The two machines are then, byte for byte, a cluster of two after a power cut.
 #[test]
-fn an_empty_folder_hears_its_own_peers_before_an_old_machine_rebuilds_it() {
-    let fates = Fates::from([('a', Fate::RolledBack(0)), ('b', Fate::Empty), ('c', Fate::Away)]);
-    let leaders = || meet(&fates, after("aab", &[Step::GrowUnlisted])).leaders();
-    assert!(leaders().is_empty());
-    assert!(BorrowedMapsProveNothing.broken_in(leaders).contains(&false));
+#[should_panic(expected = "a witness that had missed the growth vouched")]
+fn known_issue_nor_does_one_that_was_down_while_the_host_grew() {
+    let fates = [Fate::RolledBack(0), Fate::Restarts, Fate::Away, Fate::Away];
+    let cluster = after("aab", &[Step::Die(3), Step::GrowUnlisted]);
+    let leaders = meet(&('a'..).zip(fates).collect(), cluster).leaders();
+    assert!(!leaders.contains(&false), "a witness that had missed the growth vouched");
 }
 
 #[test]
-fn nor_does_one_after_one_of_five_is_logged_out() {
+fn no_recovery_loses_a_write_after_one_of_five_is_logged_out() {
     for last in [Step::Die(4), Step::Replace(4), Step::LogIn] {
         assert_eq!(losses(history_of_five(&[Step::Die(5), Step::LogOut, last])).first(), None);
     }
@@ -279,13 +287,19 @@ fn a_power_cut_mends_itself_though_one_of_three_disks_is_lost() {
                 let mut fates =
                     Fates::from_iter(cluster.nodes.values().map(|it| (it.machine, Fate::Restarts)));
                 fates.insert(cluster.nodes[&voters[2]].machine, fate);
-                assert!(
-                    meet(&fates, cluster.clone()).leaders().contains(&true),
-                    "{steps:?} {fates:?}"
-                );
+                // On two machines, all that is left is one disk, which may be old.
+                let mends = fate == Fate::Restarts || cluster.machines(voters).len() == 3;
+                let leaders = meet(&fates, cluster.clone()).leaders();
+                assert_eq!(leaders.contains(&true), mends, "{steps:?} {fates:?}");
             }
         }
     }
+}
+
+#[test]
+fn so_does_a_lost_second_machine_while_the_first_runs() {
+    let fates = Fates::from([('a', Fate::Runs), ('b', Fate::Empty)]);
+    assert_eq!(meet(&fates, Cluster::found("aab")).judge(NodeId(3)).verdict, Verdict::TakePart);
 }
 
 fn expect_loss_without(rule: Rule, layout: &str, steps: &[Step], fates: &[Fate]) {
@@ -302,14 +316,8 @@ fn expect_loss_without(rule: Rule, layout: &str, steps: &[Step], fates: &[Fate])
 #[test]
 fn the_search_finds_a_retired_folder_that_a_pair_takes_back() {
     let steps = [Step::Die(3), Step::LogOut, Step::Replace(1)];
-    for partner in [Fate::Empty, Fate::RolledBack(2)] {
-        expect_loss_without(
-            rules::PairNeedsEndedRuns,
-            "abc",
-            &steps,
-            &[Fate::Retired(0), partner, Fate::Away],
-        );
-    }
+    let fates = [Fate::Retired(0), Fate::RolledBack(2), Fate::Away];
+    expect_loss_without(rules::PairNeedsEndedRuns, "abc", &steps, &fates);
 }
 
 #[test]
@@ -333,6 +341,14 @@ fn it_finds_a_blank_voter_that_elects_such_a_survivor() {
 fn it_finds_a_first_machine_on_a_disk_from_before_the_cluster_grew() {
     for rule in [rules::MachineIsOneDisk, rules::NeighboursAwaitWitnesses] {
         expect_loss_without(rule, "aaa", &[Step::Grow], &[Fate::Copied(0), Fate::Away, Fate::Away]);
+    }
+}
+
+#[test]
+fn it_finds_one_that_rebuilds_the_only_other_machine_that_it_knows() {
+    for lost in [Fate::Empty, Fate::Blank, Fate::Copied(0)] {
+        let fates = [Fate::RolledBack(0), lost, Fate::Away];
+        expect_loss_without(rules::OneDiskRebuildsNoOne, "aab", &[Step::GrowUnlisted], &fates);
     }
 }
 
