@@ -15,7 +15,8 @@
 //!    copy does not count until it has caught up. Nor does a blank log, if the map shows that its node has
 //!    had entries. If such logs may have been a quorum, then they may have
 //!    been all that had a commit, or knew of a newer member, or knew that a survivor's folder was retired.
-//!    Their replicas then **need an operator** to accept the loss. The others are too few to serve.
+//!    Their replicas then **need an operator** to accept the loss. The others are too few to serve. But a leader
+//!    that keeps a quorum without this replica has all that the replica forgot, so its own log is then left out of the count.
 //!
 //! Such a folder vouches for no other disk either, since it may have its map from the very disk that is in doubt. So
 //! **one restarted machine neither serves nor rebuilds anyone without an operator, if all that answers it from elsewhere
@@ -114,6 +115,8 @@ pub struct Knowledge<'a> {
     pub waived: &'a BTreeSet<NodeId>,
     /// Whether some leader has kept its quorum for many election timeouts, without this replica.
     pub has_steady_leader: bool,
+    /// Whether that leader still runs, and this replica has yet to join.
+    pub is_done_without: bool,
     /// Whether any of the logs has an entry that a leader made.
     pub has_been_led: bool,
 }
@@ -267,7 +270,9 @@ impl<'a> Knowledge<'a> {
         let is_doubted = |node, shown| {
             self.is_lost(node, shown) || (has_lost_partner && shown == Shown::Unchecked)
         };
-        is_doubted(self.me, self.own) && self.is_quorum(is_doubted)
+        let counts = |node| node != self.me || !self.is_done_without;
+        is_doubted(self.me, self.own)
+            && self.is_quorum(|node, shown| counts(node) && is_doubted(node, shown))
     }
 
     /// Whether `node` may have had entries that it does not show.

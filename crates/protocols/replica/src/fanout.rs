@@ -230,7 +230,14 @@ impl Replica {
 
     fn send_heartbeat_if_due(&mut self, node: NodeId) {
         let leaders_commit = self.consensus.committed();
-        let commit = self.consensus.progress(node).matched.min(leaders_commit);
+        let matched = self.consensus.progress(node).matched;
+        // A replica that has yet to join takes a run of heartbeats for proof of a quorum, and patience may
+        // keep a leader in office for longer than that without one.
+        let is_cut_off = |it: &LeaderState| it.is_cut_off(timing::STEADY_LEADER_TICKS / 4);
+        if matched == 0 && self.leader_state.as_ref().is_some_and(is_cut_off) {
+            return;
+        }
+        let commit = matched.min(leaders_commit);
         let Some(follower) = self.follower(node).filter(|it| it.is_due_a_heartbeat()) else {
             return;
         };

@@ -188,7 +188,7 @@ impl LeaderState {
         self.followers.values().filter(|follower| follower.votes)
     }
 
-    fn is_cut_off(&self, timeout_ticks: usize) -> bool {
+    pub fn is_cut_off(&self, timeout_ticks: usize) -> bool {
         // The first answers take a whole round trip, however long that is.
         let timeout = if self.is_open { timeout_ticks } else { 2 * timeout_ticks };
         self.voters().filter(|follower| follower.silent_ticks < timeout).count() < self.needed

@@ -58,7 +58,9 @@ impl Replica {
                 && (is_rebuilding || [node, self.me].iter().any(|&it| self.must_have_had_log(it)))
                 && !self.is_either_a_newcomer(node)
         };
+        // No lost log can have had a later term than a leader that keeps its quorum.
         (is_rebuilding || self.consensus.log().is_blank())
+            && !knowledge.is_done_without
             && self.rejoin.nodes_asked().iter().any(is_lost_too)
     }
 

@@ -72,8 +72,8 @@ pub struct Rejoin {
     /// The nodes whose last answers, until all had answered, knew of fewer than five voters.
     unaware_of_five: BTreeSet<NodeId>,
     has_skipped: bool,
-    /// The term of the last heartbeat that came while this replica was asking, and how many of that term have.
-    heartbeats: (Term, usize),
+    /// The sender and term of the last heartbeat that came while this replica was asking, and how many of that term have.
+    heartbeats: (NodeId, Term, usize),
     /// What each node's latest answer showed.
     shown: BTreeMap<NodeId, Shown>,
     /// Whether more logs were lost after this replica joined, and before it caught up, than its host can spare.
@@ -380,8 +380,8 @@ impl Replica {
     /// Notes that `node` leads. That shows it to be current, even where the format does not let it say so.
     pub(super) fn note_leading(&mut self, node: NodeId, term: Term) {
         if self.rejoin.is_asking() {
-            let (last, count) = self.rejoin.heartbeats;
-            self.rejoin.heartbeats = (term, if term == last { count + 1 } else { 1 });
+            let (_, last, count) = self.rejoin.heartbeats;
+            self.rejoin.heartbeats = (node, term, if term == last { count + 1 } else { 1 });
         }
         if self.rejoin.phase != Phase::CaughtUp && self.rejoin.shown(node) == Shown::Unchecked {
             self.rejoin.shown.insert(node, Shown::Current);
@@ -453,7 +453,8 @@ impl Replica {
     }
 
     pub(super) fn knowledge(&self) -> Knowledge<'_> {
-        let rejoin = &self.rejoin;
+        let (rejoin, (leader, _, heartbeats)) = (&self.rejoin, self.rejoin.heartbeats);
+        let has_steady_leader = heartbeats >= timing::STEADY_LEADER_TICKS;
         Knowledge {
             me: self.me,
             own: Shown::of(rejoin.footing(), self.end().index),
@@ -465,7 +466,11 @@ impl Replica {
             epochs: &self.witness_epochs,
             shown: &rejoin.shown,
             waived: &rejoin.waived,
-            has_steady_leader: rejoin.heartbeats.1 >= timing::STEADY_LEADER_TICKS,
+            has_steady_leader,
+            is_done_without: has_steady_leader
+                && rejoin.is_asking()
+                && rejoin.shown(leader) == Shown::Current
+                && rules::SteadyLeaderAdmitsLostLogs.kept(),
             has_been_led: rejoin.furthest_end().max(self.end()).term > FIRST.term,
         }
     }

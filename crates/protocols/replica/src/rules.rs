@@ -39,6 +39,8 @@ tessel_base::rules! {
     OneDiskRebuildsNoOne,
     /// A replica that already follows a leader catches up, however many other logs are lost meanwhile.
     LeaderMakesUpForLostLogs,
+    /// A lost log is not counted against its own replica once a leader has kept a quorum without it.
+    SteadyLeaderAdmitsLostLogs,
 
     // Restarting.
 

@@ -50,7 +50,7 @@ pub const UNNOTICED_TICKS: usize = 300;
 pub const LOST_TICKS: usize = 2 * ELECTION_TICKS as usize;
 /// A restarted replica of a host with five voters waits 5 seconds for a silent node before it skips it.
 pub const SKIP_TICKS: usize = 100;
-/// Before format 0.4, one leader must have sent it this many heartbeats meanwhile, at most one in each tick.
+/// A leader has kept a quorum without a replica once it has sent it this many heartbeats, at most one in each tick.
 pub const STEADY_LEADER_TICKS: usize = 10 * ELECTION_TICKS as usize;
 /// Clean stops that are under 5 seconds apart are taken for a shutdown of the cluster.
 pub const SHUTDOWN_TICKS: usize = 100;

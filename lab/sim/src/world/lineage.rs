@@ -114,14 +114,14 @@ impl World {
 
     /// Whether the manual lets `host` wait for a loss to be accepted: two of its folders are in doubt now,
     /// or it is a pair now, one folder is in doubt, and the partner has restarted. Before format 0.4 a partner cannot
-    /// show that it has not. A move can bring two such folders into one host. Or the host rests on one restarted machine.
+    /// show that it has not. Or the host rests on one restarted machine.
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
         let is_restarted_pair = self.is_restarted_pair(host);
         match self.map.holders(host).filter(|it| self.is_in_doubt(it)).count() {
             _ if self.rests_on_one_restarted_machine(host) => true,
             0 => false,
             1 => is_restarted_pair,
-            _ => is_restarted_pair || self.has_lost_two || self.map.moves.contains_key(&host),
+            _ => is_restarted_pair || self.has_lost_two,
         }
     }
 

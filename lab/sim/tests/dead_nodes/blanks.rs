@@ -1,7 +1,9 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::replica::Message;
 use tessel_wire::worker::Request;
+use tessel_wire::{Format, Standing};
 
 use super::*;
 
@@ -98,4 +100,51 @@ fn known_issue_they_serve_though_the_joiner_spoke_to_one_before_it_died() {
     world.run_for(ms(100));
     happen(world, [Fault::PowerOff(JOINER)], 7000);
     assert!(world.leader(NEW).is_some(), "the new host waits for its dead joiner");
+}
+
+/// A follower and a node with no replica are both being rebuilt, when a drain moves the host to that node. Returns the two.
+fn move_to_a_folder_that_is_being_rebuilt(world: &mut World) -> [NodeId; 2] {
+    let [_, lost, leaver] = world.map().hosts[&HOST][..] else { panic!("it has three replicas") };
+    let newcomer = world.nodes().into_iter().find(|it| !world.map().hosts[&HOST].contains(it));
+    let both = [lost, newcomer.expect("there are four nodes")];
+    world.hold(move |packet| {
+        matches!(packet.message, PeerMessage::Replica(_, Message::Answer { .. }))
+            && both.contains(&packet.to)
+    });
+    both.into_iter().for_each(|node| world.restart_on_copy(node));
+    happen(world, [Fault::Order(Order::Stand(leaver, Standing::Drained))], 2000);
+    assert!(world.map().wanted(HOST).contains(&both[1]));
+    world.held().clear();
+    world.release();
+    world.run_for(ms(10_000));
+    both
+}
+
+#[test]
+fn a_host_that_has_lost_one_disk_needs_no_operator_to_move_to_another_that_is_being_rebuilt() {
+    for format in [Format::V0_3, Format::V0_4] {
+        let story = |world: &mut World| {
+            for node in move_to_a_folder_that_is_being_rebuilt(world) {
+                let ReplicaStatus { role, term, .. } = replica(world, node);
+                assert_eq!(role, Role::Follower, "it takes no part");
+                assert!(term.0 < 1000 || format == Format::V0_3, "it leapt");
+            }
+            write(world, A)
+        };
+        let hardware = Hardware { format, ..Hardware::plain(4, 1) };
+        holds(&hardware, story);
+        let verdict = rules::SteadyLeaderAdmitsLostLogs.broken_in(|| tell(&hardware, 0, story));
+        assert!(verdict.is_err_and(|it| it.evidence.contains("it takes no part")));
+    }
+}
+
+/// A folder says that it is being rebuilt until it has caught up in all its hosts.
+#[test]
+#[should_panic(expected = "the host waits for an operator")]
+fn known_issue_nor_if_both_then_restart() {
+    let world = &mut World::ready_on(Hardware::plain(4, 1), 0).unwrap();
+    let both = move_to_a_folder_that_is_being_rebuilt(world);
+    assert!(both.iter().all(|&node| replica(world, node).role == Role::Follower));
+    happen(world, both.into_iter().flat_map(|node| restart(node, Comeback::Intact)), 10_000);
+    assert!(world.leader(HOST).is_some(), "the host waits for an operator");
 }

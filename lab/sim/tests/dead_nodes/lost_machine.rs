@@ -125,16 +125,18 @@ fn no_recovery_begins_by_itself_since_an_unknown_node_may_have_the_last_write() 
 /// A and B go back in place to before the last write, and C, the only other node that had it, is emptied.
 #[test]
 fn one_restarted_machine_rebuilds_no_other() {
+    let waits = |format| {
+        let world = &mut World::ready_on(Hardware { format, ..on("aab") }, 0).unwrap();
+        happen(world, [A, B].map(Fault::BackUp), 0);
+        write(world, A).unwrap();
+        happen(world, [A, B, C].map(Fault::Kill), 0);
+        world.inflict(Fault::Restart(C, Comeback::Empty));
+        happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::OldAnyway)), 10_000);
+        [A, B, C].map(|node| replica(world, node).role == Role::Waiting(vec![Role::OPERATOR]))
+    };
     for format in [Format::V0_3, Format::V0_4] {
-        needs(rules::OneDiskRebuildsNoOne, &Hardware { format, ..on("aab") }, |world| {
-            happen(world, [A, B].map(Fault::BackUp), 0);
-            write(world, A)?;
-            happen(world, [A, B, C].map(Fault::Kill), 0);
-            world.inflict(Fault::Restart(C, Comeback::Empty));
-            happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::OldAnyway)), 5000);
-            attempt(world, A, Read(KEY), 1000);
-            Ok(())
-        });
+        assert_eq!(waits(format), [true; 3]);
+        assert_eq!(rules::OneDiskRebuildsNoOne.broken_in(|| waits(format)), [false; 3]);
     }
 }
 

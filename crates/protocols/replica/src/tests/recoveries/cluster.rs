@@ -325,6 +325,7 @@ impl Cluster {
             shown: &self.nodes.keys().copied().map(shown).collect(),
             waived: &self.waived,
             has_steady_leader: false,
+            is_done_without: false,
             has_been_led: true,
         };
         for gone in &self.waived {

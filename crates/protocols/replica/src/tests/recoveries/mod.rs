@@ -123,7 +123,7 @@ fn is_mirror_image(cluster: &Cluster, fates: &Fates) -> bool {
 
 /// Any number of folders may be empty, copied or retired. But a disk that was rolled back in place looks
 /// like one that was not, so a quorum of such disks looks like a power cut, which must mend itself. A machine
-/// may go back to when it had most of several replicas whatever else is lost, so long as no other goes back too.
+/// may go back to when it had most of several replicas while all the others are lost or away.
 fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     let count = |test: fn(&Fate) -> bool| {
         cluster.nodes.values().filter(|it| fates.get(&it.machine).is_some_and(test)).count()
@@ -131,7 +131,9 @@ fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     let lost =
         count(|it| matches!(it, Fate::Empty | Fate::Blank | Fate::Copied(_) | Fate::RolledBack(_)));
     let has_retired = count(|it| matches!(it, Fate::Retired(_))) > 0;
-    let old_machines = fates.values().filter(|it| matches!(it, Fate::RolledBack(_))).count();
+    let is_out =
+        |it: &&Fate| matches!(it, Fate::Away | Fate::Empty | Fate::Blank | Fate::Copied(_));
+    let is_one_left = fates.values().filter(is_out).count() + 1 == fates.len();
     fates.iter().all(|(&machine, fate)| {
         let is_only_machine = cluster.machines(cluster.voters()) == [machine].into();
         let disks = cluster.nodes.values().filter(|it| it.machine == machine).count();
@@ -140,7 +142,7 @@ fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
             Fate::Copied(_) => !is_only_machine,
             // Its two disks may be all that knew of the third's replacement.
             Fate::RolledBack(_) if disks > 1 && has_retired => false,
-            Fate::RolledBack(age) if old_machines == 1 && cluster.had_most(machine, *age) => {
+            Fate::RolledBack(age) if is_one_left && cluster.had_most(machine, *age) => {
                 !is_only_machine
             }
             Fate::RolledBack(_) => !is_only_machine && lost <= disks.max(spare),
