@@ -139,8 +139,8 @@ impl World {
             || (*role == Role::Follower && self.map.formats.in_use >= Format::V0_4)
     }
 
-    /// Whether no replica on some machine has kept running, and all the host's folders elsewhere are in doubt. If
-    /// its voters are all on that machine, those are the folders of its witnesses.
+    /// Whether a machine has most of the voters, none of its replicas has kept running, and the folders elsewhere are all
+    /// in doubt. If it has every voter, those are the folders of its witnesses.
     fn rests_on_one_restarted_machine(&self, host: HostId) -> bool {
         let holders = Vec::from_iter(self.map.holders(host));
         holders.iter().any(|node| {
@@ -156,9 +156,11 @@ impl World {
                 let voters = it.voters.iter().filter(|it| !self.are_apart([*it, node]));
                 2 * voters.count() > it.voters.len()
             };
-            !here.iter().any(|it| self.is_current(&it.role))
-                && ((here.iter().any(has_most) && are_in_doubt(&holders))
-                    || (here.iter().any(has_all) && are_in_doubt(&self.nodes())))
+            let is_alone = |it: &ReplicaStatus| {
+                (has_most(it) && are_in_doubt(&it.voters))
+                    || (has_all(it) && are_in_doubt(&self.nodes()))
+            };
+            here.iter().any(is_alone) && !here.iter().any(|it| self.is_current(&it.role))
         })
     }
 
