@@ -230,19 +230,22 @@ impl<'a> Knowledge<'a> {
 
     /// Whether a confirmed commit could be lost if this replica took part, and no operator has accepted that.
     pub fn risks_loss(&self) -> bool {
-        // If no replica has a log, there is nothing to go on from.
-        let has_log = |(_, shown)| matches!(shown, Shown::Copy | Shown::Unchecked | Shown::Current);
-        (self.is_in_lost_quorum() || self.rests_on_one_disk())
-            && self.replicas().any(has_log)
+        // If no replica has a log, there is nothing to go on from. But one disk may be from before it had any.
+        ((self.is_in_lost_quorum() && self.has_log()) || self.rests_on_one_disk())
             && self.waived.is_empty()
             && (self.own != Shown::Blank || rules::BlankVotersAwaitOperator.kept())
             && rules::LostMajorityAwaitsOperator.kept()
     }
 
+    /// Whether any replica has shown a log.
+    pub fn has_log(&self) -> bool {
+        self.replicas().any(|it| matches!(it.1, Shown::Copy | Shown::Unchecked | Shown::Current))
+    }
+
     /// Whether all the answers that count are from one restarted machine, and those from elsewhere are from lost logs.
     /// The machine's replicas then wait if they could elect a leader, and so do those that it would rebuild.
     fn rests_on_one_disk(&self) -> bool {
-        let Assignment { machines, witnesses, has_newcomers, .. } = self.assignment;
+        let Assignment { machines, witnesses, has_newcomers, is_unborn, .. } = self.assignment;
         let all =
             || self.others.iter().map(|(&it, &shown)| (it, shown)).chain([(self.me, self.own)]);
         let Some((sound, _)) = all().find(|&(node, shown)| !self.is_lost(node, shown)) else {
@@ -256,6 +259,7 @@ impl<'a> Knowledge<'a> {
             self.is_lost(node, shown) && !(may_be_new && shown == Shown::Blank)
         };
         (!is_there(self.me) || witnesses.has_majority(self.voters))
+            && !is_unborn
             && !elsewhere.is_empty()
             && elsewhere.iter().all(is_lost)
             && all().all(|(_, shown)| shown != Shown::Current)

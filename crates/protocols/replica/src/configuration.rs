@@ -42,6 +42,8 @@ pub struct Assignment {
     pub settled: Configuration,
     /// Whether some of those may never have had a log, as the followers of a joiner's host have none at first.
     pub has_newcomers: bool,
+    /// Whether the host is still being made, and so has had no commit.
+    pub is_unborn: bool,
     /// Where they should be, the home first.
     pub replicas: Vec<NodeId>,
     /// Every node that an unfinished order has named, and that has not been dismissed. Any of them
@@ -76,6 +78,7 @@ impl Assignment {
             has_newcomers: at == Point::default()
                 && host != HostId::DIRECTORY
                 && Some(&host) > map.name_hosts.last(),
+            is_unborn: map.hosting.unborn.contains_key(&host),
             replicas: map.wanted(host).to_vec(),
             visited: match rules::LoneReplicaAsksAllVisited.kept() {
                 true => map.holders(host).filter(|&node| !map.has_dismissed(node)).collect(),

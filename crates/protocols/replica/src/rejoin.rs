@@ -532,10 +532,14 @@ impl Replica {
     }
 
     pub(super) fn role_as_non_leader(&self) -> Role {
-        let end = self.end();
+        let (end, knowledge) = (self.end(), self.knowledge());
+        // No word of an operator's could give the host a log.
+        let is_blank = knowledge.risks_loss() && !knowledge.has_log();
+        let has_answers = || !matches!(knowledge.verdict(), Verdict::Wait(_));
         match self.rejoin.phase {
+            Phase::Asking | Phase::Behind if is_blank && has_answers() => Role::Blank,
             Phase::Asking if self.leader().is_some() => Role::CatchingUp,
-            Phase::Asking => Role::Waiting(match self.knowledge().verdict() {
+            Phase::Asking => Role::Waiting(match knowledge.verdict() {
                 Verdict::TakePart => Vec::new(),
                 Verdict::Wait(nodes) => Vec::from_iter(nodes),
                 Verdict::NeedsOperator { has_rival, risks_loss } => {

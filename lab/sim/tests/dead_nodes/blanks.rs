@@ -1,6 +1,7 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::placement::Wish;
 use tessel_wire::replica::Message;
 use tessel_wire::worker::Request;
 use tessel_wire::{Format, Standing};
@@ -147,4 +148,20 @@ fn known_issue_nor_if_both_then_restart() {
     assert!(both.iter().all(|&node| replica(world, node).role == Role::Follower));
     happen(world, both.into_iter().flat_map(|node| restart(node, Comeback::Intact)), 10_000);
     assert!(world.leader(HOST).is_some(), "the host waits for an operator");
+}
+
+/// Its folder is still being rebuilt, and is the new host's only one on a second machine.
+#[test]
+fn a_host_is_made_though_the_second_machine_is_being_rebuilt() {
+    holds(&Hardware { layout: "aab", ..Hardware::plain(3, 1) }, |world| {
+        world.hold(|packet| is_for(packet, C));
+        world.restart_on_copy(C);
+        world.run_for(ms(1000));
+        world.wish(Wish::Own(1));
+        world.run_until("the new host to be led", |world| {
+            world.map().hosts.contains_key(&NEW) && world.leader(NEW).is_some()
+        })?;
+        world.release();
+        Ok(())
+    });
 }
