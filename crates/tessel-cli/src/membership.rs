@@ -141,7 +141,7 @@ impl Remove {
 
     fn run_with(self, heir: Option<NodeId>) -> Result<()> {
         let standing = if self.gone { Standing::Gone } else { Standing::Leaving };
-        self.check_hosts(self.subject.client.survey()?)?;
+        self.check_hosts()?;
         let goal = if self.gone && heir.is_none() { Goal::Dismissed } else { Goal::Removed };
         self.subject.order(goal, |map, node| {
             if self.gone { check_not_second(map, node) } else { check_room(map, node) }?;
@@ -153,13 +153,24 @@ impl Remove {
 
     /// Fails if the order could never finish. A host with no leader cannot be moved, and a host
     /// that needs a gone node will never have a leader.
-    fn check_hosts(&self, mut survey: Survey) -> Result<()> {
-        let node = NodeId(self.subject.node);
-        if self.gone {
-            survey.nodes.remove(&node);
-        }
-        let stuck: Vec<_> =
-            survey.map.replicas_on(node).filter(|&host| survey.elected(host).is_none()).collect();
+    fn check_hosts(&self) -> Result<()> {
+        let (node, client) = (NodeId(self.subject.node), &self.subject.client);
+        let deadline = Instant::now() + client.timeout;
+        let stuck = loop {
+            let mut survey = client.survey()?;
+            let leaderless = |survey: &Survey| {
+                let hosts = survey.map.replicas_on(node);
+                Vec::from_iter(hosts.filter(|&host| survey.elected(host).is_none()))
+            };
+            // An election follows a death or an override, and takes a moment.
+            if leaderless(&survey).is_empty() || Instant::now() >= deadline {
+                if self.gone {
+                    survey.nodes.remove(&node);
+                }
+                break leaderless(&survey);
+            }
+            thread::sleep(LOOK_EVERY);
+        };
         ensure!(
             stuck.is_empty(),
             "nothing was changed, since {} would not be served without node {node}; if it is \

@@ -176,3 +176,16 @@ fn a_node_that_was_declared_gone_is_logged_out_at_once() {
     rig.wait_until_served(PATIENCE).unwrap();
     assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");
 }
+
+/// Scripts give the two commands back to back, so the second may come before the elections that the first allows.
+#[test]
+fn a_node_is_declared_gone_though_its_hosts_have_yet_to_elect_leaders() {
+    let mut rig = Rig::new(3);
+    rig.kill_all();
+    (0..2).for_each(|index| rig.node_mut(index).restart().unwrap());
+    rig.tessel(&["remove", "3", "--gone", "--timeout", "1"]).fails_with("would not be served");
+    let removal = rig.tessel(&["remove", "3", "--gone", "--no-wait", "--timeout", "60"]);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    override_until_served(&rig, &["--gone", "3"]);
+    removal.ok();
+}
