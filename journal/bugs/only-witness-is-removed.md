@@ -10,6 +10,9 @@ cut off, on a copy from before the growth. It served an old value, and confirmed
 **The fix.** Nothing can be done as the old disk starts, since its bytes and its command are those of a cluster that never grew. So the start that drops the last witness is refused
 (`tessel-server/src/first_machine.rs`). A folder is marked while the directory is all on its machine, so no other node is affected. The manual now says to list another node in a removed one's place.
 
-**The cost.** Such a node needs `--peers` for good, unless its operator deletes the mark. A list that is changed, and first used with the old disk, is not caught. Nor is a cluster that grew under release 0.3, which is a known issue.
+**The cost.** Such a node needs `--peers` for good, unless its operator deletes the mark. A list that is changed, and first used with the old disk, is not caught.
+
+Release 0.3 made no marks. So until its upgrade is finalised, a folder is marked if all the founders that are left are on its machine, and starts are refused only from then on.
+That also marks the last founder of a cluster that began on several machines. The test is `nor_once_a_cluster_that_grew_under_the_last_release_is_finalised`.
 
 **The test.** `a_first_machine_does_not_start_once_its_only_witness_is_off_the_list`.
