@@ -62,8 +62,9 @@ A disk that is rolled back in place looks like one that was not. Each case below
 
 | case | it looks like | why waiting for an operator would not do |
 | --- | --- | --- |
-| A quorum's disks are rolled back in place, or one is while another is lost. | a power cut, with at most one lost disk | Every power cut would need an operator. P1 excludes it. |
-| Of two machines, the one with two replicas is rolled back, and the other starts on a retired folder. | a power cut | The same, or else one lost disk among three replicas would need an operator. |
+| A quorum's disks are rolled back in place, or among three machines one is while another is lost. | a power cut, with at most one lost disk | Every power cut would need an operator. P1 excludes it. |
+| Of two machines, the one with two replicas is rolled back, and the other starts on a retired folder. | a power cut | The same. |
+| A first machine is rolled back in place, and the only other in its `--peers` was down while the hosts left. | a power cut of two machines | The same. This is a known issue. |
 | An override is given to an old disk, which has forgotten a replacement. | an override to a sound disk | The host did wait, and the operator ended the wait. Only the skipped node knew. The command now names this risk. |
 | Two of five disks are rolled back in place to when they were a pair. | a pair's power cut | Every such power cut would need an operator. A pair does not wait for its third member, so it hears of no later one. |
 | A pair's machine is resumed twice from a memory snapshot. | a pause | No process starts, so there is no moment at which to wait. |

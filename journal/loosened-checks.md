@@ -61,8 +61,8 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `8b13e8d9`, `f558dfd4`, `28bcd920` | The outside check accepts a loss only when it is due, and `FeedLost` only with its cause. | **Stricter,** with one gap: an order to override excuses later losses even if it was refused. |
 | `3446deec`, read again | Interrupted calls gained closes and saves. | **As strict, with two gaps.** No test of a save asserts that a doubt was reached. The Rust test of a narrow counter has a struct in place of its map. The number of calls has since been raised, so that each way is tried as often as before. |
 | the table of failures | The two pairs of a crashing node, with a spare, and a power cut became an expected failure. | **Narrower.** [The bug](bugs/power-cut-forgets-crashes.md) has since been fixed, and both pairs are back. This row is by the author of the change. |
-| `698d9912`, a move | The simulator's operator accepts a loss for any moving host with two doubtful folders. Seeds had failed, and the manual gained this wait in `f16496a9`. | **Looser, and the system is partly at fault.** The wait is safe, and a lost commit still fails the run. But the planner may itself choose a node that is being rebuilt, so a host that has lost one disk waits for a person. O2 promises otherwise, and no expected failure keeps the case. |
-| `698d9912`, a pair or a witness | It also accepts a loss for a pair in format 0.3 whose partner has kept running, and for a host on one machine with no sound witness. | **Looser, but right in kind.** Format 0.3 cannot show that a partner has kept running, and an emptied witness [had caused a loss](bugs/emptied-witness-vouches.md). The second excuse is too wide, since it does not ask whether that machine has restarted. |
+| `698d9912`, a move | The simulator's operator accepts a loss for any moving host with two doubtful folders. Seeds had failed, and the manual gained this wait in `f16496a9`. | **Looser, and the system is partly at fault.** The wait is safe, and a lost commit still fails the run. But the planner may itself choose a node that is being rebuilt, so a host that has lost one disk waits for a person. O2 promises otherwise. The system [has since been fixed](bugs/move-to-a-folder-being-rebuilt.md) and the excuse removed, and an expected failure keeps what is left. |
+| `698d9912`, a pair or a witness | It also accepts a loss for a pair in format 0.3 whose partner has kept running, and for a host on one machine with no sound witness. | **Looser, but right in kind.** Format 0.3 cannot show that a partner has kept running, and an emptied witness [had caused a loss](bugs/emptied-witness-vouches.md). The second excuse was too wide, and now asks whether that machine has restarted. It also covers [a host on two machines](bugs/emptied-joiner-follows-an-old-disk.md), which now waits on purpose. The first has an expected failure. |
 | `f16496a9` | The search of recoveries gained a witness with no replica. An empty folder no longer counts all its peers as heard. | **Stricter.** A real node too begins with its peers unheard. The case that still loses a write is an expected failure. |
 | `b0aeee2b` | Five stories of wakeups beside a large commit run in format 0.3. The expected failure of a small commit became a plain test. | **Narrower.** Their limits are the same, and their rules must fail only where entries travel whole. But format 0.4 still sends some entries whole, and the five no longer time anything in that format. The small commit has 0.5 s in place of 2. |
 | `032b64c9` | The expected failure of a wakeup behind a large answer became a plain test. It has one round in place of three, and allows a fifth of the read's time if that is over a second. | **Looser than P4.** A wakeup that waits for the whole answer still fails. But the three rounds were there because the old code could pass one by chance. |

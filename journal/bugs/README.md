@@ -38,6 +38,10 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Restarts waited for a member that should have been logged out](restart-waits-for-a-dead-member.md).
 - [A new host waited for a seed that had been removed](new-host-waits-for-a-removed-seed.md).
 - [An emptied witness vouched for an old disk, which then wiped the majority](emptied-witness-vouches.md). **Open** in part.
+- [An emptied second machine is rebuilt from the first one's old disk](emptied-joiner-follows-an-old-disk.md).
+- [An emptied joiner leads its host on an old configuration](emptied-joiner-leads-an-old-configuration.md).
+- [A host that had lost one disk asked for a loss to be accepted](move-to-a-folder-being-rebuilt.md). **Open** in part.
+- [`remove --gone` was refused during an election](remove-gone-refused-in-an-election.md).
 - [An old disk served once its only witness had been removed](only-witness-is-removed.md).
 - [A slow replica was kept while it received a snapshot](slow-snapshot-was-excused.md).
 - [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
@@ -451,8 +455,6 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Groups do not take turns within a transaction](groups-take-no-turns-in-a-batch.md). **Open.**
 - [A write by release 0.3 hides an orphaned copy from later writers](old-writer-hides-an-orphan.md). **Open.**
 - [An override loses a copy that its root still lists](override-loses-a-listed-copy.md). **Open.**
-- [An emptied joiner leads its host on an old configuration](emptied-joiner-leads-an-old-configuration.md). **Open.**
-- [An emptied second machine is rebuilt from the first one's old disk](emptied-joiner-follows-an-old-disk.md). **Open.**
 - [A move's line in `status` left out a node that lacked `--peers`](status-missed-an-unseeded-node.md).
 - [The stored folders of 0.4 were served only under the boot that made them](sample-needed-its-boot.md).
 - [A node that moved renamed the neighbour that stayed](moved-node-renamed-its-neighbour.md).

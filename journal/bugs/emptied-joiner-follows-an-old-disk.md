@@ -5,6 +5,21 @@
 **How it showed.** A cluster grew from two machines to five replicas. Cut off from the rest, the first machine was rolled back in place to when it had two of each host's three replicas.
 The second started empty, with its usual `--join`. They served old values, and confirmed writes that were then lost. In one run two replicas diverged.
 
-**The cause,** from reading. [The rules for emptied witnesses](emptied-witness-vouches.md) cover a host that is all on one machine. For this layout they only wait for strangers in the emptied node's own `--peers`, and it names none.
+**The cause.** [The rules for emptied witnesses](emptied-witness-vouches.md) covered a host that is all on one machine. For this layout they only waited for strangers in the emptied node's own `--peers`, and it named none.
+The search of recoveries gave a joiner every peer, and took a rolled-back machine beside a lost disk for a fault that no rule could survive.
 
-**No fix has been tried.** No test shows it yet.
+**The fix.** One restarted machine neither serves nor rebuilds anyone without an operator, if all that answers it from elsewhere is a lost log (`rests_on_one_disk` in `replica/src/admission.rs`).
+That replaces the wait for strangers. Three things that looked optional are not:
+
+- The old machine's replicas must wait too. Otherwise they elect a leader, which then counts as having kept running.
+- The emptied replica must not join, even if no one has a log. It would stop asking, and so never ask the host's true replicas what it has forgotten.
+- A replica that has led counts as current until it restarts. Answers cannot say so in format 0.3, and a machine that had kept running would otherwise have rebuilt no one.
+
+**The cost.** If a host is on two machines, and one restarts before the other's lost disk is rebuilt, the host needs an override. That includes a power cut that destroys a disk, a joiner's host that is made on the running machine
+meanwhile, and a refounded host. Hosts on three machines still mend one lost disk by themselves. A host that the directory is still making is exempt, since it has no commit, and no override can name it.
+In format 0.3, a joiner's host is not protected by a disk from before its first election, since its followers then look emptied anyway.
+
+**The tests.** In the search, a joiner now names only the first node, growth may go unlisted, and a machine may go back while all the others are lost or away. It finds the loss with `OneDiskRebuildsNoOne` off:
+`it_finds_one_that_rebuilds_the_only_other_machine_that_it_knows`. `one_restarted_machine_rebuilds_no_other` is a story in both formats, and
+`one_restarted_machine_rebuilds_the_other_only_once_an_operator_accepts_the_risk` has real processes. The reported faults, on machines in network namespaces, gave an old value, a lost write and diverged replicas before the fix.
+After it every host waited, and the cluster was healthy with no operator once the network was mended.

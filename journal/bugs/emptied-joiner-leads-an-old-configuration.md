@@ -4,6 +4,8 @@
 
 **How it showed.** After the faults of [the bug beside this one](emptied-joiner-follows-an-old-disk.md), with a disk from just after the join, the joiner's host was still unserved 50 s after the network was mended. That showed in 4 runs of 11.
 
-**The cause,** from reading. It has not been traced. By its log, the joiner led on the old configuration, and never promoted the true voters. Whether it can overwrite their history has not been tested.
+**The cause.** The joiner's host had its two followers on the old disk, which rebuilt the joiner. The three then had a history of their own, in terms that the true replicas had used too.
+In one run the true replicas were then reported as diverged. The joiner also counted as rebuilt, and so vouched for the hosts that were still on the first machine alone, which served old values.
 
-**No fix has been tried.** No test shows it yet.
+**The fix** is [the other bug's](emptied-joiner-follows-an-old-disk.md). The joiner is not rebuilt, so it neither leads nor vouches. So are the tests.
+With a disk from just after the join, real processes left the host unserved before the fix, and were healthy after it.

@@ -11,15 +11,17 @@ A leap tells other replicas that an operator has accepted the loss of their hist
 **The fix.** All three rules are in `replica/src/admission.rs` and `lost_terms.rs`.
 
 - A host on one machine needs an operator if every witness elsewhere is on a folder that is being rebuilt.
-- A replica that is to be rebuilt from one restarted machine first hears the addresses in its own `--peers` that the map does not know. That covers a host of which a had two replicas, but [only if there is such an address](emptied-joiner-follows-an-old-disk.md).
+- A replica that was to be rebuilt from one restarted machine first heard the strangers in its own `--peers`. [A stricter rule](emptied-joiner-follows-an-old-disk.md) has replaced that.
 - A copy whose log counts never causes a leap.
 
 **The cost.** If a cluster has two machines, and one restarts while the other is being rebuilt, each host that is wholly on the first needs an override.
 
 **What is open.** A witness that does not know of its own loss still vouches. One that was rolled back in place cannot know, and the two machines are then, byte for byte, a small cluster after a power cut.
 One that was emptied knows, but format 0.3 gives it no way to say so, and it must keep to the format of the map that it was given. It could withhold its answer,
-but then one lost disk among two machines would never mend itself. A second witness in `--peers` closes both cases.
+but a leader needs that answer to give it a replica. Its new claim in the map would show the loss, but so would a change of address, and a node with a host's only replica makes none.
+The search found a third case. A witness that was down while the hosts left has a sound folder and an old map, which is again a small cluster after a power cut. Only refusing the repair that replaces it could prevent that.
+A second witness in `--peers` closes all three.
 
 **The tests.** The search of recoveries now has a witness with no replica, and growth that the first machine's `--peers` do not follow. It finds the loss with the rule switched off:
-`a_witness_whose_folder_is_empty_or_a_copy_vouches_for_no_old_disk`, and the two tests after it, of which the first is an expected failure.
+`a_witness_whose_folder_is_empty_or_a_copy_vouches_for_no_old_disk`, and the two expected failures after it.
 `copies_of_a_host_that_is_all_on_one_machine_do_not_leap` is a story.

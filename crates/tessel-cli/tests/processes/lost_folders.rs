@@ -79,6 +79,18 @@ fn so_do_two_folders_whose_logs_are_damaged() {
     });
 }
 
+#[test]
+fn one_restarted_machine_rebuilds_the_other_only_once_an_operator_accepts_the_risk() {
+    let mut rig = Rig::on_machines(&["a", "a", "b"]);
+    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.kill_all();
+    fs::remove_dir_all(rig.node(2).dir()).unwrap();
+    (0..3).for_each(|index| rig.node_mut(index).restart().unwrap());
+    expect_refusal(&rig);
+    override_until_served(&rig, &[]);
+    assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");
+}
+
 /// Spreads every host from the first `count` nodes to three machines. Those nodes then come back on
 /// their old folders, while the other machines are down.
 fn grow_and_go_back(mut rig: Rig, count: usize) {
