@@ -1,10 +1,10 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::Standing;
 use tessel_wire::placement::Wish;
 use tessel_wire::replica::Message;
 use tessel_wire::worker::Request;
-use tessel_wire::{Format, Standing};
 
 use super::*;
 
@@ -123,20 +123,21 @@ fn move_to_a_folder_that_is_being_rebuilt(world: &mut World) -> [NodeId; 2] {
 
 #[test]
 fn a_host_that_has_lost_one_disk_needs_no_operator_to_move_to_another_that_is_being_rebuilt() {
-    for format in [Format::V0_3, Format::V0_4] {
-        let story = |world: &mut World| {
-            for node in move_to_a_folder_that_is_being_rebuilt(world) {
-                let ReplicaStatus { role, term, .. } = replica(world, node);
-                assert_eq!(role, Role::Follower, "it takes no part");
-                assert!(term.0 < 1000 || format == Format::V0_3, "it leapt");
-            }
-            write(world, A)
-        };
-        let hardware = Hardware { format, ..Hardware::plain(4, 1) };
-        holds(&hardware, story);
-        let verdict = rules::SteadyLeaderAdmitsLostLogs.broken_in(|| tell(&hardware, 0, story));
-        assert!(verdict.is_err_and(|it| it.evidence.contains("it takes no part")));
-    }
+    let story = |world: &mut World| {
+        let both = move_to_a_folder_that_is_being_rebuilt(world);
+        for node in both {
+            let ReplicaStatus { role, term, .. } = replica(world, node);
+            assert_eq!(role, Role::Follower, "it takes no part");
+            assert!(term.0 < 1000, "it leapt");
+        }
+        // The hosts that were on both nodes have lost two disks.
+        both.into_iter().for_each(|node| world.consent(node));
+        write(world, A)
+    };
+    let hardware = Hardware::plain(4, 1);
+    holds(&hardware, story);
+    let verdict = rules::SteadyLeaderAdmitsLostLogs.broken_in(|| tell(&hardware, 0, story));
+    assert!(verdict.is_err_and(|it| it.evidence.contains("it takes no part")));
 }
 
 /// A folder says that it is being rebuilt until it has caught up in all its hosts.

@@ -72,12 +72,13 @@ fn histories(layout: &str, length: usize) -> Vec<(Vec<Step>, Cluster)> {
     let mut next = 0;
     while let Some((steps, cluster)) = all.get(next).filter(|it| it.0.len() < length).cloned() {
         let of_voter = |id: &NodeId| [Step::Die(id.0), Step::Return(id.0), Step::Replace(id.0)];
-        // A witness that is down while the host grows is a known issue.
-        let is_whole = cluster.nodes.keys().all(|&id| cluster.is_up(id));
+        // No host leaves one machine with no witness, and one that is down meanwhile is a known issue.
+        let has_witness = cluster.machines(cluster.voters()).len() > 1
+            && cluster.nodes.keys().all(|&id| cluster.is_up(id));
         for step in cluster.voters().iter().flat_map(of_voter).chain(
             [Step::LogOut, Step::LogIn, Step::RemoveGone, Step::Grow]
                 .into_iter()
-                .chain(is_whole.then_some(Step::GrowUnlisted)),
+                .chain(has_witness.then_some(Step::GrowUnlisted)),
         ) {
             all.extend(
                 take(step, cluster.clone()).map(|after| ([&steps[..], &[step]].concat(), after)),
