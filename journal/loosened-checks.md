@@ -88,4 +88,18 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `20feeca7` | `dispatch` times no wakeup from a restart of every node until every host is served. | **Sound, but wide.** Only the new option has this excuse. It also covers a host that came back sooner. |
 | `f4d75fdd`, `2c9def9d` | A dead job's line in a test's dump gained `last_try`. Tests of continuous backups wait for a first checkpoint. | **As strict.** Both follow a fix, and new tests have a dump without that mark and a folder without a checkpoint. |
 | `4d211532` | The simulator asks a worker where a reader's view starts, and no longer infers that from its messages. A seed had failed. | **As strict for P2, but less independent.** The timestamp only limits which orders are tried. A run still passes only if one order replays every read and agrees with real time. A new test has the case that was misjudged. |
-| the seeds of spreading | Without `DelaysAreCopiedAsDelays`, a seed must show an entry that expires late, and no longer one that expires early. | **As strict, by its author.** The reprieve after a freeze now hides the early ones, and the rule is still shown to be needed. |
+| `64f33bc3` | Without `DelaysAreCopiedAsDelays`, a seed must show an entry that expires late, and no longer one that expires early. | **As strict for the rule, but narrower.** It searches the same seeds, and the one that it finds must pass with the rule. But no test now shows that the simulator would notice an early expiry. |
+| `c575286d` | The simulator's operator accepts a pair's loss though a member of an earlier pair has kept running. A seed had failed. | **Looser by one case, and sound.** That member cannot know what the later pair confirmed, so the host must wait. A wait beside a running partner still fails the run, and a story has the new case. |
+| `14a369f9` | The frozen dump of 0.3 was written anew, with more kinds. | **Stricter.** That commit follows `ebe86946` directly, and changes none of the product's source. Apart from its header and one random id, every old line is still there. It has not changed since. |
+| `0c4fdeb0` | A pair that loses a disk in a power cut must now ask for a loss to be accepted, and one on other machines for the operator's word. The stories of a partner that vouches, and of hardware with the same digest, are gone. | **Looser in availability, on purpose.** Going on unasked had lost commits, and the two mechanisms were removed. The stories assert exactly which word is needed. The expected failure of a clone has one seed, but now names its own symptom. |
+| `26bc04fe` | In runs with spreads, the last entries have 90 s more to expire. | **As strict elsewhere, but wide.** Only the new option has this excuse. It does not ask for how long a spread was held up, so those runs would miss an expiry that is a minute late. |
+| `68cfa289`, `5efe7aee` | The check of deferrals counts a pop of a body's own item as a read. Only a deposed leader's answer excuses a range's needless wakeup. | **As strict, and stricter.** Such a pop does ask its host, and it now counts on both sides of the deferral. |
+| `97098b37` | The history ignores a confirmed read that belongs to no call, where it had panicked. The story of a deposed leader's validation has its variable on another host. | **As strict.** Every call's reads are still judged, and the story still fails without its rule. |
+| `stories/jobs.rs`, `world/membership.rs`, `check/timers.rs` | These lost other lines after `ebe86946`. | **As strict.** The rows above cover each change to an assertion or an excuse. The rest are new signatures, shared set-up and a flag that nothing reads now. |
+| `675a2226`, the history | The check that a commit is evaluated once accepts the same results again without their references. | **Looser by one case.** An old record now has that form, and the bytes must still be the same. But the check does not ask whether the worker is gone, so it would miss references that were dropped too soon. A story times that for a dead worker. |
+| `675a2226`, `50f7cea9` | Expected failures of a doubt's item and of a listed key became plain tests. | **Stricter in Python, and narrower in Rust.** There the key is refused, where the old test wanted it to find its entry. Expected failures keep a key from an earlier transaction, and the variable of an old doubt's item. |
+| `b015f220`, the search | A power cut that destroys a disk of a host on two machines must now leave it waiting. It had to mend itself. The test of an emptied node that hears its own peers is gone, and the search for a retired folder lost its case of an emptied partner. | **Looser in availability, on purpose, and stricter in safety.** The manual lists the new wait, and it is asserted both ways. The search has more faults and fewer peers, and a new test has the faults of the one that is gone. A witness that was down while its hosts left is kept out of the search, and has an expected failure. |
+| `b015f220`, `ce96ba78`, `d6f4aa47` | The simulator's operator accepts a loss for a host that rests on one restarted machine, and no longer for one that is moving. | **Stricter for moves and witnesses, and looser for hosts on two machines.** The excuse follows the new rule, and ends if one of that machine's replicas has kept running. |
+| `cc8b7d36` | The new story of a move to a folder that is being rebuilt no longer runs in format 0.3, and accepts other hosts' losses before its last write. | **Narrower.** Both replicas must still rejoin before any loss is accepted. But nothing tests that fix before finalising. |
+| `99272a7e` | The repeated set-up of some tests was folded into functions. | **As strict.** Their limits, workloads and assertions are the same. |
+| `4416454a`, `bee38b4d`, `7b0a8a12` | The expected failure of a large cluster's restart has 120 nodes in place of 240, and is no longer ignored. Other tests gained cases, or say that they were skipped. | **Stricter.** The new expected failure of a health check times one second on real processes, so a busy machine could fail it without its bug. |
