@@ -299,7 +299,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Delayed jobs were not listed soonest first](delayed-jobs-out-of-order.md).
 - [Jobs got tries past their last](tries-past-the-last.md).
 - [A new priority took a job from its timer](new-priority-disarms-a-timer.md).
-- [A new priority turned a delay into a date](priority-turns-a-delay-into-a-date.md). **Open.**
+- [A new priority turned a delay into a date](priority-turns-a-delay-into-a-date.md).
 - [Three counts of jobs were wrong](wrong-counts-of-jobs.md).
 - [The lease of an unreachable queue never ran out](lease-of-an-unreachable-queue.md).
 - [A job that others kept looking up kept its lease](looked-up-job-keeps-its-lease.md).

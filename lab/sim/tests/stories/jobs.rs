@@ -591,8 +591,7 @@ fn a_job_that_is_given_the_priority_that_it_has_is_not_written() {
 }
 
 #[test]
-#[should_panic(expected = "the delay went by the wall clock")]
-fn known_issue_a_delay_that_is_given_a_priority_still_ignores_the_wall_clock() {
+fn a_delay_that_is_given_a_priority_still_ignores_the_wall_clock() {
     let (mut world, queue) = queue_in(Format::NEWEST);
     let [_, timer] = [1, 2].map(|number| {
         transact(&mut world, async move |tx| queue.put_later(tx, &job(number), ms(10_000).into()))

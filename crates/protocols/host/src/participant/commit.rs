@@ -211,9 +211,8 @@ impl Participant {
         let variable = step.state().variable(key.var).expect("a valid part's variables exist");
         let effect = match write {
             Write::Expect(..) => return None,
-            Write::Set(_, cell) if variable.timer().is_some() => {
-                variable.effect(&Write::Set(key, self.timer_clocks.start(cell)), timestamp)?
-            }
+            Write::Set(_, cell) if let Some(old) = variable.timer() => variable
+                .effect(&Write::Set(key, self.timer_clocks.rewrite(old, cell)), timestamp)?,
             Write::Set(_, cell)
                 if variable.map().is_some()
                     && let Some(started) = self.timer_clocks.start_expiry(cell) =>

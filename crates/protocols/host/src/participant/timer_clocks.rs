@@ -167,11 +167,22 @@ impl TimerClocks {
         let Some(delivery) = Delivery::of(cell) else { return cell.clone() };
         let schedule = match delivery.schedule {
             Schedule::Unstarted(span, length) => self.start_span(span, length),
-            // No library writes these two. They are taken as format 0.2 took the same bytes.
+            // No library starts these two. They are taken as format 0.2 took the same bytes.
             Schedule::ByWallClock { length, .. } => self.start_span(Span::Delay, length),
             Schedule::At(time) | Schedule::Running { expected: time, .. } => Schedule::At(time),
         };
         Delivery { schedule, ..delivery }.to_cell()
+    }
+
+    /// As [`Self::start`], for a timer that holds `old`. A running span that is written back goes on as it was,
+    /// since the write changes only the item.
+    pub(super) fn rewrite(&mut self, old: &Value, cell: &Value) -> Value {
+        match Schedule::of(cell) {
+            running @ Some(Schedule::Running { .. }) if running == Schedule::of(old) => {
+                cell.clone()
+            }
+            _ => self.start(cell),
+        }
     }
 
     /// Logs a reading in the entry of a transaction that has started a delay or lease, unless the last
