@@ -1,6 +1,9 @@
 package tessel
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 func add[N Integer](t *testing.T, c *Client, from N, amount int64) (N, error) {
 	v := must(Atomically(t.Context(), c, func(tx *Tx) (Var[N], error) { return NewVar(tx, from) }))
