@@ -302,7 +302,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A new priority turned a delay into a date](priority-turns-a-delay-into-a-date.md).
 - [Three counts of jobs were wrong](wrong-counts-of-jobs.md).
 - [The lease of an unreachable queue never ran out](lease-of-an-unreachable-queue.md).
-- [A job that others kept looking up kept its lease](looked-up-job-keeps-its-lease.md).
+- [A job that others kept looking up kept its lease](looked-up-job-keeps-its-lease.md). **Open** for claims.
 - [`tessel jobs list` missed some jobs and repeated others](jobs-list-reads-four-states.md).
 - [A queue's depth hid a group's backlog](depth-hides-a-groups-backlog.md).
 - [The feed missed some changes to jobs](feed-misses-jobs.md).

@@ -764,6 +764,30 @@ fn the_model_notices_a_group_that_is_out_of_order_or_over_its_limit() {
     assert!(judge(&[first, second]).unwrap_err().contains("its group was at its limit"));
 }
 
+/// Starts commits across hosts that keep looking up the job "x" for three seconds. Returns a cell for how long it
+/// takes them to find it ready.
+fn keep_looking_up(world: &mut World, queue: WorkQueue) -> Rc<Cell<Option<Duration>>> {
+    let (began, freed) = (world.now(), Rc::new(Cell::new(None)));
+    for reader in 0..16 {
+        let freed = freed.clone();
+        world.spawn(0, async move |context| {
+            while context.now() < began + ms(3000) {
+                let look = async |tx: &Tx, _: &_| {
+                    let found = queue.job(tx, "x").await?.unwrap();
+                    let stamp = format!("{:?}", context.now());
+                    tx.write(C.var.at(200 + reader), Value::from(stamp.as_bytes()))?;
+                    Ok(found.state)
+                };
+                if context.call_with_timer_events(look, ms(20_000)).await == Some(State::Ready) {
+                    freed.set(freed.get().or(Some(context.now() - began)));
+                }
+            }
+        });
+        world.run_for(Duration::from_micros(170));
+    }
+    freed
+}
+
 #[test]
 fn a_lease_runs_out_while_commits_across_hosts_keep_looking_its_job_up() {
     let (mut world, queue) = queue_in(Format::NEWEST);
@@ -772,24 +796,30 @@ fn a_lease_runs_out_while_commits_across_hosts_keep_looking_its_job_up() {
         queue.submit(tx, &job(1), &options).await?;
         Ok(queue.claim(tx, ms(500)).await?.lease)
     });
-    let (claimed, freed) = (world.now(), Rc::new(Cell::new(None)));
-    for reader in 0..16 {
-        let freed = freed.clone();
-        world.spawn(0, async move |context| {
-            while context.now() < claimed + ms(3000) {
-                let look = async |tx: &Tx, _: &_| {
-                    let found = queue.job(tx, "x").await?.unwrap();
-                    let stamp = format!("{:?}", context.now());
-                    tx.write(C.var.at(200 + reader), Value::from(stamp.as_bytes()))?;
-                    Ok(found.state)
-                };
-                if context.call_with_timer_events(look, ms(20_000)).await == Some(State::Ready) {
-                    freed.set(freed.get().or(Some(context.now() - claimed)));
-                }
-            }
-        });
-        world.run_for(Duration::from_micros(170));
-    }
+    let freed = keep_looking_up(&mut world, queue);
     world.run_for(ms(4000));
     assert!(freed.get().is_some_and(|it| it < ms(700)), "{lease:?} lasted {:?}", freed.get());
+}
+
+#[test]
+#[should_panic(expected = "the urgent job was passed over")]
+fn known_issue_a_job_is_claimed_first_though_commits_across_hosts_keep_looking_it_up() {
+    let claims_before_it = |is_looked_up| {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        transact(&mut world, async move |tx| {
+            (0..50).try_for_each(|_| queue.put(tx, &job(0)))?;
+            let options = JobOptions { id: Some("x".into()), priority: 9, ..JobOptions::default() };
+            queue.submit(tx, &job(1), &options).await
+        });
+        if is_looked_up {
+            keep_looking_up(&mut world, queue);
+        }
+        let mut claim = || {
+            world.run_for(ms(20));
+            transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job
+        };
+        (0..50).take_while(|_| claim() != job(1)).count()
+    };
+    assert_eq!(claims_before_it(false), 0);
+    assert_eq!(claims_before_it(true), 0, "the urgent job was passed over");
 }
