@@ -41,6 +41,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [An emptied second machine is rebuilt from the first one's old disk](emptied-joiner-follows-an-old-disk.md).
 - [An emptied joiner leads its host on an old configuration](emptied-joiner-leads-an-old-configuration.md).
 - [A host that had lost one disk asked for a loss to be accepted](move-to-a-folder-being-rebuilt.md). **Open** in part.
+- [The simulator took a blank voter for rebuilt](simulator-missed-a-vote.md).
 - [`remove --gone` was refused during an election](remove-gone-refused-in-an-election.md).
 - [An old disk served once its only witness had been removed](only-witness-is-removed.md).
 - [A slow replica was kept while it received a snapshot](slow-snapshot-was-excused.md).

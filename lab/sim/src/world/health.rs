@@ -103,12 +103,23 @@ impl World {
             let mut voting = replicas.iter().filter(|hosted| self.has_vote(hosted.host, id));
             voting.all(|hosted| matches!(hosted.replica.role, Role::Follower | Role::Leader))
         });
-        let epoch = self.map.epoch;
+        let (epoch, may_owe) = (self.map.epoch, self.may_have_unseen_vote(id));
         let machine = self.machine(id);
         let is_informed = machine.disk.durable_state.map.epoch == epoch;
-        let is_rebuilt = caught_up && !machine.disk.durable_state.predecessors.is_rebuilding();
+        let is_rebuilt =
+            caught_up && !may_owe && !machine.disk.durable_state.predecessors.is_rebuilding();
         machine.suspect &= !(is_rebuilt && is_informed && machine.disk.is_idle());
         !caught_up || self.is_out(id)
+    }
+
+    /// Whether a doubtful node lags in a host that is moving to it, while a node that may have given it a vote is down.
+    fn may_have_unseen_vote(&self, id: NodeId) -> bool {
+        let node = self.node(id).filter(|_| self.machines[id.0 as usize - 1].suspect);
+        node.into_iter().flat_map(|node| node.status().copies).any(|hosted| {
+            self.map.moves.get(&hosted.host).is_some_and(|it| it.visited.contains(&id))
+                && !matches!(hosted.replica.role, Role::Follower | Role::Leader)
+                && self.map.holders(hosted.host).any(|other| self.node(other).is_none())
+        })
     }
 
     fn is_out(&self, id: NodeId) -> bool {
