@@ -210,3 +210,107 @@ fn a_write_reaches_a_copy_that_an_override_has_made_its_root_forget() {
     assert_eq!(reads(), [true; 2], "the worker read a copy that no write reaches");
     assert_eq!(tessel_sim::rules::WritesListOrphans.broken_in(reads), [false; 2]);
 }
+
+/// A variable has its root on host 2. Host 6 gains a copy, which worker 5 reads. Then `lost` comes back from two disks
+/// that are older than that.
+fn lose_a_new_copy_at(lost: HostId) -> (World, Copied) {
+    let mut world = World::ready(7, 7, 0).unwrap();
+    // As in a spread, a worker makes calls of its own.
+    world.expect_spreads();
+    let var = transact_as(&mut world, 4, async |tx| {
+        let var = Copied::create(tx, B.host(), &[], &b"old"[..].into())?;
+        tx.write(B, Value::new(b"", vec![var.0])).map(|()| var)
+    });
+    world.run_for(ms(500));
+    let nodes = world.map().hosts[&lost].to_vec();
+    nodes[1..].iter().for_each(|&node| world.inflict(Fault::BackUp(node)));
+    for _ in 0..2 {
+        read_beside_host_6(&mut world, 5, var);
+    }
+    assert_eq!(listed(&mut world, var).len(), 2);
+    nodes.iter().for_each(|&node| world.inflict(Fault::Kill(node)));
+    nodes[1..].iter().for_each(|&node| world.inflict(Fault::Restart(node, Comeback::OldAnyway)));
+    world.run_for(ms(4000));
+    for host in (0..=7).map(HostId) {
+        world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: nodes[0] });
+    }
+    world.run_for(ms(5000));
+    (world, var)
+}
+
+fn read_beside_host_6(world: &mut World, worker: usize, var: Copied) -> Value {
+    transact_as(world, worker, async move |tx| {
+        let beside = VarId::root(HostId(6)).head();
+        tx.read(beside).await?;
+        let value = var.read(tx).await?;
+        tx.write(beside, value.clone()).map(|()| value)
+    })
+}
+
+fn listed(world: &mut World, var: Copied) -> Vec<HostCopy> {
+    let root = transact_as(world, 4, async move |tx| tx.read(var.0.head()).await);
+    Copies::listed_in(&root).unwrap().all().to_vec()
+}
+
+fn write_as_release_0_3_beside_an_orphan() -> (World, Copied) {
+    let (mut world, var) = lose_a_new_copy_at(B.host());
+    let [copy] = listed(&mut world, var)[..] else { panic!("the root has not forgotten a copy") };
+    transact_as(&mut world, 4, async move |tx| {
+        tx.add(copy.stamp, 1).and(tx.write(copy.value, b"by 0.3"[..].into()))
+    });
+    (world, var)
+}
+
+#[test]
+#[should_panic(expected = "the worker read its orphan")]
+fn known_issue_a_write_by_release_0_3_reaches_an_orphan() {
+    let (mut world, var) = write_as_release_0_3_beside_an_orphan();
+    assert_eq!(
+        read_beside_host_6(&mut world, 5, var).bytes(),
+        b"by 0.3",
+        "the worker read its orphan"
+    );
+}
+
+#[test]
+fn a_write_reaches_an_orphan_though_release_0_3_has_written_first() {
+    let (mut world, var) = write_as_release_0_3_beside_an_orphan();
+    transact_as(&mut world, 4, async move |tx| var.write(tx, b"new"[..].into()).await);
+    assert_eq!(read_beside_host_6(&mut world, 5, var).bytes(), b"new");
+
+    // Later writes ask no host that has no copy.
+    world.hold(|packet| {
+        let Some(Request::Query(_, query)) = packet.request() else { return false };
+        query.asks().iter().any(|ask| ![2, 6].contains(&ask.key.host().0))
+    });
+    for value in [b"1", b"2"] {
+        transact_as(&mut world, 4, async move |tx| var.write(tx, value[..].into()).await);
+    }
+}
+
+#[test]
+fn a_listed_copy_that_an_override_has_lost_stops_no_call_and_is_made_again() {
+    for (first_reader, value) in [(None, b"new"), (Some(5), b"old"), (Some(3), b"old")] {
+        let (mut world, var) = lose_a_new_copy_at(HostId(6));
+        let world = &mut world;
+        // A body that has read the root goes by that, and not by its session's list.
+        let read = transact_as(world, 2, async move |tx| {
+            let _ = tx.read_many(&[var.0.head(), VarId::root(HostId(6)).head()]).await?;
+            var.read(tx).await
+        });
+        assert_eq!(read.bytes(), b"old");
+        if first_reader.is_none() {
+            transact_as(world, 4, async move |tx| var.write(tx, value[..].into()).await);
+        }
+        for _ in 0..5 {
+            assert_eq!(read_beside_host_6(world, first_reader.unwrap_or(5), var).bytes(), value);
+            world.run_for(ms(1100));
+        }
+        // The collector must know that the root refers to the new copy.
+        world.run_for(ms(300_000));
+        let [_, copy] = listed(world, var)[..] else { panic!("host 6 has no copy") };
+        assert_eq!(transact_as(world, 4, async move |tx| tx.read(copy.value).await).bytes(), value);
+        transact_as(world, 4, async move |tx| var.write(tx, b"last"[..].into()).await);
+        assert_eq!(read_beside_host_6(world, 5, var).bytes(), b"last");
+    }
+}

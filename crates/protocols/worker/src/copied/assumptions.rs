@@ -127,7 +127,7 @@ impl State {
         self.copied
             .iter()
             .find(misled)
-            .inspect(|it| worker.copied().forget_copies(it.var))
+            .inspect(|it| worker.copied().note_lost(it.var, missing.host))
             .is_some()
     }
 

@@ -50,6 +50,8 @@ struct Entry {
     /// The copies to use, and all that the root had when it was last read.
     copies: Option<Copies>,
     listed: Option<Copies>,
+    /// The host of a copy that has been found missing since the root was last read.
+    lost: Option<HostId>,
     latest: Option<Stamped>,
     /// Whether the value last had references. Only a read in an attempt's view protects those.
     has_refs: bool,
@@ -76,6 +78,12 @@ impl Cache {
     /// Has the next read fetch the list of copies again.
     pub fn forget_copies(&mut self, var: Copied) {
         self.entry(var).copies = None;
+    }
+
+    /// The same, since the copy on `host` is missing. It is then left out, even if the root still lists it.
+    pub(super) fn note_lost(&mut self, var: Copied, host: HostId) {
+        let entry = self.entry(var);
+        (entry.copies, entry.lost) = (None, Some(host));
     }
 
     /// Leaves just the copies on these `hosts` out of the list. Returns whether there may be another.
@@ -181,11 +189,13 @@ impl Tx {
         };
         // Only the root keeps the copies, and no later call need go to its host.
         self.worker().enrol_hold(var.0).await?;
-        let copies = Copies::listed_in(&root);
         let mut cache = self.worker().copied();
-        let entry = cache.entry(var);
-        (entry.copies, entry.listed) = (copies.clone(), copies.clone());
-        Ok(copies)
+        let Entry { copies, listed, lost, .. } = cache.entry(var);
+        *listed = Copies::listed_in(&root);
+        let others =
+            lost.take().and_then(|host| listed.as_ref()?.without(|it| it.stamp.host() == host));
+        *copies = others.or_else(|| listed.clone());
+        Ok(copies.clone())
     }
 
     /// Fetches the value into the cache, if it is one that may be cached.

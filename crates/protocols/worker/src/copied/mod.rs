@@ -8,7 +8,7 @@
 //!   reads the root, so it conflicts with the adding of a copy.
 //! - A stamp only rises, and does so exactly when the value changes. So any copy's stamp shows
 //!   whether a value that a session has [cached](cache) is current.
-//! - A copy is never removed. So a reader may use an old list of them, or a part of one.
+//! - Only an override removes a copy. So a reader may use an old list of them, or a part of one.
 //! - A copy's id follows from its root's and its host's. So a reader can find it while the root is away.
 //!
 //! A body that has asked no host anything yet is given the cached value, as an
@@ -91,6 +91,12 @@ impl Copies {
         self.0.get(at).copied().filter(|copy| copy.stamp.host() == host)
     }
 
+    /// The other copies, if some are left out and some are not.
+    fn without(&self, is_left_out: impl Fn(HostCopy) -> bool) -> Option<Self> {
+        let rest = Vec::from_iter(self.0.iter().copied().filter(|&copy| !is_left_out(copy)));
+        (1..self.0.len()).contains(&rest.len()).then(|| Self(rest.into()))
+    }
+
     fn has_stamp(&self, key: Key) -> bool {
         self.on(key.host()).is_some_and(|copy| copy.stamp == key)
     }
@@ -105,9 +111,6 @@ impl Copies {
 impl Copied {
     /// The most copies. A write involves them all, and this leaves its request room for other hosts.
     pub const MAX_COPIES: usize = limits::HOSTS - 24;
-
-    /// The most that one change adds to a stamp. This leaves room for a million million changes.
-    const MAX_STEP: u64 = 1 << 24;
 
     /// Makes a variable with its root on `home`, and a copy there and on each of `hosts`, as far as
     /// [`Self::MAX_COPIES`] allows.
@@ -154,30 +157,36 @@ impl Copied {
     }
 
     async fn read_nearest(self, tx: &Tx) -> Result<Value, Stop> {
-        let copies = match tx.cached_copies(self).await? {
+        let mut copies = match tx.cached_copies(self).await? {
             Some(copies) => match tx.assume_afresh(self, &copies).await? {
                 Some(value) => return Ok(value),
                 None => copies,
             },
             None => self.copies(tx).await?,
         };
-        let copy = tx.with(|state| {
-            let is_read = |copy: &HostCopy| state.attempt.view.known(copy.value).is_some();
-            let read = state.hosts_in_use().filter_map(|host| copies.on(host)).find(is_read);
-            Ok(read.unwrap_or_else(|| copies.nearest(state.hosts_in_use(), tx.home())))
-        })?;
-        tx.note_reading(self, copies)?;
-        tx.read(copy.value).await.inspect(|value| tx.worker().copied().note_value(self, value))
+        loop {
+            let copy = tx.with(|state| {
+                let is_read = |copy: &HostCopy| state.attempt.view.known(copy.value).is_some();
+                let read = state.hosts_in_use().filter_map(|host| copies.on(host)).find(is_read);
+                Ok(read.unwrap_or_else(|| copies.nearest(state.hosts_in_use(), tx.home())))
+            })?;
+            tx.note_reading(self, copies.clone())?;
+            match (tx.read(copy.value).await, copies.without(|it| it == copy)) {
+                // The root lists a copy that an override has lost.
+                (Err(Stop::Error(Error::NotFound(_))), Some(others)) => copies = others,
+                (read, _) => return read.inspect(|it| tx.worker().copied().note_value(self, it)),
+            }
+        }
     }
 
     /// Sets every copy. Returns the cell of one whose old value the attempt has read.
     pub async fn write(self, tx: &Tx, value: Value) -> Result<Key, Stop> {
-        let copies = self.copies_to_write(tx).await?;
+        let (copies, mark) = self.copies_to_write(tx).await?;
         check_total(&value, copies.all().len())?;
         let near = copies.nearest([self.0.host], tx.home()).value;
         // Because it reads the stamps, a rerun locks them exclusively, and so readers wait for it.
         let stamps = Vec::from_iter(copies.all().iter().map(|copy| copy.stamp));
-        let step = 1 + (tx.worker().session().names.random() % Self::MAX_STEP) as i64;
+        let random = tx.worker().session().names.random();
         tx.hold(value.refs());
         tx.run(|attempt| {
             attempt.require_known(near, &stamps)?;
@@ -188,7 +197,7 @@ impl Copied {
             let is_change = differ || attempt.read_stored(near)? != value;
             for (copy, stamp) in copies.all().iter().zip(stored) {
                 attempt.write(copy.value, value.clone())?;
-                let rise = if is_change { highest - stamp + step } else { 0 };
+                let rise = if is_change { highest - stamp + mark.step(highest, random) } else { 0 };
                 attempt.changes.change(copy.stamp, Change::Add(rise));
             }
             Ok(())
@@ -198,10 +207,13 @@ impl Copied {
         Ok(near)
     }
 
-    /// Gives `host` a copy, unless it has one or there is no room for more.
+    /// Gives `host` a copy, unless it has one or there is no room for more. One that it has lost is only unlisted.
     pub(crate) async fn extend_to(self, tx: &Tx, host: HostId) -> Result<(), Stop> {
         let copies = self.copies(tx).await?;
-        if copies.on(host).is_some() || copies.all().len() >= Self::MAX_COPIES {
+        if let Some(copy) = copies.on(host) {
+            let read = tx.count(copy.stamp).await;
+            return read.map(drop).or_else(|stop| self.unlist_if_missing(tx, &copies, stop));
+        } else if copies.all().len() >= Self::MAX_COPIES {
             return Ok(());
         }
         let source = copies.nearest([self.0.host], tx.home());
