@@ -16,6 +16,7 @@ the attempt's own job ahead of an earlier one of its strict group. There were tw
 - The attempt relied on a later version of the queue's head than its front was made from.
 - Its bound on the unseen jobs ignored those that other attempts had reserved.
 
-A wrong order is worse than a slow one, so hosts choose again. The model stays, in `lab/sim/tests/stories/runs_of_claims.rs`, and still has no second user.
+A wrong order is worse than a slow one, so hosts choose again. The model stays, in `lab/sim/tests/stories/runs_of_claims.rs`. Beside it,
+`a_bodys_own_job_waits_for_an_earlier_one_of_its_strict_group` has a second user, who commits or reserves the earlier job.
 
 **The expected failure** is `known_issue_claims_that_alternate_with_the_ends_of_earlier_leases_carry_a_few_writes`.

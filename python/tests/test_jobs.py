@@ -160,12 +160,7 @@ def test_a_leased_job_is_kept_for_dead_letters_that_have_a_name(lone):
             assert not lone.is_collected(id)
 
 
-class TurnMissed(Exception):
-    """One group was served again and again while another waited."""
-
-
-@pytest.mark.xfail(strict=True, raises=TurnMissed)
-def test_known_issue_groups_take_turns_though_each_job_ends_as_it_is_claimed(t):
+def test_groups_take_turns_though_each_job_ends_as_it_is_claimed(t):
     def work(tx):
         claim = jobs.claim(tx, 99)
         claim.lease.finish(tx)
@@ -173,5 +168,4 @@ def test_known_issue_groups_take_turns_though_each_job_ends_as_it_is_claimed(t):
 
     jobs = t.work_queue(3)
     t.atomically(lambda tx: [jobs.submit(tx, it, group=it) for it in "aaaabb"])
-    if "b" not in [t.atomically(work) for _ in range(4)]:
-        raise TurnMissed
+    assert "".join(t.atomically(work) for _ in range(6)) == "ababaa"

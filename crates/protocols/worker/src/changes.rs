@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use tessel_wire::deferred::Returned;
 use tessel_wire::jobs::{Job, JobKey, TALLY, bag_of, dead_letters_of};
-use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write};
+use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Timestamp, Value, VarId, Write};
 
 use super::Items;
 use super::deferred::{Deferred, Later, Step};
@@ -42,10 +42,20 @@ impl Traffic {
     }
 }
 
+/// The attempt's latest claim of one job.
+#[derive(Clone)]
+struct LastClaim {
+    moment: u32,
+    lease: u64,
+    /// The leased record without its payload, if the host has not seen the job.
+    of_new_job: Option<Value>,
+}
+
 enum Undo {
     Create(VarId),
     Change(Key, Option<Change>),
     Order(Key, Option<u32>),
+    Claim(Key, Option<LastClaim>),
     Put(Items),
     TakeStored(Items),
     TakeOwn(Items),
@@ -66,6 +76,7 @@ pub struct Changes {
     work_queues: SmallMap<VarId, ()>,
     /// The [moments](Self::moment) of the writes that send a job to the back, or that may make it dead.
     job_order: SmallMap<Key, u32>,
+    claims: SmallMap<Key, LastClaim>,
     pub deferred: Deferred,
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
@@ -200,6 +211,49 @@ impl Changes {
         self.job_order.get(&key).copied().unwrap_or(0)
     }
 
+    /// Writes the `record` of a job that has just been claimed. Groups take turns in the order of such writes.
+    pub fn claim_job(&mut self, key: Key, record: Value, lease: u64) {
+        let new = Job::of(&record).filter(|job| job.place.0 == Timestamp::NEVER);
+        let of_new_job = new.map(|job| job.without_payload().to_value());
+        let before =
+            self.claims.insert(key, LastClaim { moment: self.moment(), lease, of_new_job });
+        self.log(Undo::Claim(key, before));
+        self.change_job(key, record);
+    }
+
+    /// The index at which to say that [claims follow](JobKey::CLAIMS_FOLLOW), if one of those in `bag` has ended.
+    fn sign_of_claims(&self, bag: VarId) -> Option<u64> {
+        let is_leased = |key| {
+            let job = self.cells.get(key).and_then(Change::value).and_then(Job::of);
+            job.is_some_and(|it| it.stage.lease().is_some())
+        };
+        let mut claims = self.claims.iter_from(bag.head()).take_while(|it| it.0.var == bag);
+        let (_, ended) = claims.find(|it| !is_leased(it.0))?;
+        Some(JobKey::Generated.at(ended.lease | JobKey::CLAIMS_FOLLOW))
+    }
+
+    /// Puts writes to a `bag` in the order of their jobs' claims, after those to other jobs. A new job that has been
+    /// claimed and then changed gets its lease too, since nothing else would show that its group has had a turn.
+    pub fn in_order_of_claims(
+        &self,
+        bag: VarId,
+        mut writes: Vec<(u64, Value)>,
+    ) -> Vec<(u64, Value)> {
+        let claim = |index| self.claims.get(&bag.at(index));
+        writes.sort_by_cached_key(|it| claim(it.0).map(|claim| claim.moment));
+        let first_claim = writes.partition_point(|it| claim(it.0).is_none());
+        if first_claim < writes.len()
+            && let Some(index) = self.sign_of_claims(bag)
+        {
+            writes.insert(first_claim, (index, Value::default()));
+        }
+        let with_lease = |(index, record): (u64, Value)| {
+            let leased = claim(index).and_then(|it| it.of_new_job.clone());
+            leased.filter(|it| *it != record).into_iter().chain([record]).map(move |it| (index, it))
+        };
+        writes.into_iter().flat_map(with_lease).collect()
+    }
+
     pub fn has_ordered_jobs(&self) -> bool {
         !self.job_order.is_empty()
     }
@@ -259,7 +313,7 @@ impl Changes {
             Undo::Put(items) | Undo::TakeStored(items) | Undo::TakeOwn(items) => {
                 Some(items.var().head())
             }
-            Undo::Order(..) | Undo::Defer | Undo::Provide(_) => None,
+            Undo::Order(..) | Undo::Claim(..) | Undo::Defer | Undo::Provide(_) => None,
         });
         self.looks() > looks && keys.any(|key| latest.get(&key).is_some_and(|&look| look > looks))
     }
@@ -280,6 +334,8 @@ impl Changes {
                 Undo::Change(key, None) => drop(self.cells.remove(&key)),
                 Undo::Order(key, Some(before)) => _ = self.job_order.insert(key, before),
                 Undo::Order(key, None) => _ = self.job_order.remove(&key),
+                Undo::Claim(key, Some(before)) => _ = self.claims.insert(key, before),
+                Undo::Claim(key, None) => _ = self.claims.remove(&key),
                 Undo::Put(items) => drop(self.traffic_mut(items).puts.pop()),
                 // Had the step been run, its branch might have ended in another way.
                 Undo::Defer => self.deferred.abandon(),
@@ -343,7 +399,7 @@ impl Changes {
             parts.entry(var.host).or_default().creates.push((var, shape));
         }
         let mut write = |host, write| parts.entry(host).or_default().writes.push(write);
-        let mut ordered = Vec::new();
+        let (mut claimed, mut ordered) = (Vec::new(), Vec::new());
         for (&key, change) in &self.cells {
             let is_in_shape = match self.created(key.var) {
                 Some(Shape::One(_)) => !self.may_close_cycle(change),
@@ -354,6 +410,9 @@ impl Changes {
                 Change::Set(value) if self.work_queues.contains_key(&key.var) => {
                     match self.moment_of(key) {
                         _ if value.weight() == 0 && JobKey::of(key.index) == JobKey::Lease => {}
+                        0 if let Some(claim) = self.claims.get(&key) => {
+                            claimed.push((claim.moment, Write::Job(key, value.clone())))
+                        }
                         0 => write(key.host(), Write::Job(key, value.clone())),
                         moment => ordered.push((moment, Write::Job(key, value.clone()))),
                     }
@@ -362,6 +421,12 @@ impl Changes {
                 Change::Add(amount) => write(key.host(), Write::Add(key, *amount)),
             }
         }
+        for sign in self.work_queues.keys().filter_map(|&it| Some(it.at(self.sign_of_claims(it)?)))
+        {
+            write(sign.host(), Write::Job(sign, Value::default()));
+        }
+        claimed.sort_by_key(|it| it.0);
+        claimed.into_iter().for_each(|(_, it)| write(it.cell().host(), it));
         for (items, traffic) in &self.traffic {
             let var = items.var();
             let stored = view.known(var.head()).map_or(&[][..], |known| &known.items);

@@ -27,8 +27,8 @@ async fn fill(worker: &Tessel) {
     submit("later\n", None, HOUR).await;
     let work = async |tx: &Tx| {
         jobs.claim(tx, HOUR).await?.lease.finish(tx).await?;
-        jobs.claim(tx, HOUR).await?.lease.fail(tx, "jammed", HOUR).await?;
         tx.register("lease", &jobs.claim(tx, HOUR).await?.lease).await?;
+        jobs.claim(tx, HOUR).await?.lease.fail(tx, "jammed", HOUR).await?;
         tx.register("jobs", &jobs).await
     };
     worker.atomically(work).await.unwrap();

@@ -62,6 +62,11 @@ impl JobKey {
     /// This bit is set in the numbers that workers draw. A plain item's number is its index.
     pub const DRAWN: u64 = 1 << (Self::BITS - 1);
 
+    /// An empty write to an unused `Generated` index with these bits says that the rest of its commit's writes to
+    /// ready jobs are claims. A claim that ends in its own commit would otherwise look like a cancellation, which
+    /// does not use a group's turn. Release 0.3 ignores it.
+    pub const CLAIMS_FOLLOW: u64 = Self::DRAWN | Self::DRAWN >> 1;
+
     pub fn of(index: u64) -> Self {
         match index >> Self::BITS {
             4 => Self::Generated,

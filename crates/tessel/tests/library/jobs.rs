@@ -112,6 +112,94 @@ async fn claims_go_by_priority_and_then_by_turns_within_each_groups_limit() {
     .await;
 }
 
+/// Each group has a backlog, so nothing but its turn keeps it from the next claim.
+#[tokio::test]
+async fn groups_take_turns_however_many_jobs_a_transaction_claims_or_finishes() {
+    let (tessel, _folder) = alone().await;
+    for seed in 0..36 {
+        let (batch, finishes_in_4) = ([1, 2, 3, 7, 10, 40][seed % 6], [4, 0, 2][seed / 6 % 3]);
+        let (queue, are_records): (Queue, _) = (tessel.work_queue(9).await.unwrap(), seed >= 18);
+        let (mut ready, mut served, mut held) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        for (group, first) in [1, 0, 60, 2, 30].into_iter().zip((0..).step_by(30)) {
+            let name = (group > 0).then(|| group.to_string());
+            let options = JobOptions { group: name, limit: group.max(1), ..Default::default() };
+            let fill = async |tx: &Tx| {
+                for job in first..first + 30 {
+                    match group > 0 || are_records {
+                        true => _ = queue.submit(tx, job, &options).await?,
+                        false => queue.put(tx, job)?,
+                    }
+                }
+                Ok(())
+            };
+            tessel.atomically(fill).await.unwrap();
+            ready
+                .insert(group, BTreeSet::from_iter((first..first + 30).map(|it| (Reverse(0), it))));
+        }
+        for first in (200..320).step_by(batch) {
+            let work = async |tx: &Tx| {
+                let mut model = Model { ready: ready.clone(), served: served.clone(), out: vec![] };
+                let mut rng = Rng::with_seed(first.into());
+                for lease in &held {
+                    Lease::finish(lease, tx).await?;
+                }
+                for step in (first..).take(batch) {
+                    let Some((job, group)) = model.claim(step) else { break };
+                    let claim = queue.claim(tx, HOUR).await?;
+                    assert_eq!(claim.job.unwrap(), job, "seed {seed}, step {step}");
+                    match rng.u8(..4) < finishes_in_4 {
+                        true => claim.lease.finish(tx).await?,
+                        false => model.out.push((group, claim.lease)),
+                    }
+                }
+                Ok(model)
+            };
+            let model = in_time(tessel.atomically(work)).await.unwrap();
+            held = model.out.into_iter().map(|it| it.1).collect();
+            (ready, served) = (model.ready, model.served);
+        }
+    }
+}
+
+#[tokio::test]
+async fn groups_take_turns_in_the_transaction_that_submits_their_jobs() {
+    let (tessel, _folder) = alone().await;
+    let (queue, jobs): (Queue, _) = (tessel.work_queue(9).await.unwrap(), [10, 11, 12, 20, 21, 30]);
+    let body = async |tx: &Tx| {
+        for job in jobs {
+            let options = JobOptions { group: Some((job / 10).to_string()), ..Default::default() };
+            queue.submit(tx, job, &options).await?;
+        }
+        let mut order = Vec::new();
+        for _ in jobs {
+            let claim = queue.claim(tx, HOUR).await?;
+            claim.lease.finish(tx).await?;
+            order.push(claim.job.unwrap());
+        }
+        Ok(order)
+    };
+    assert_eq!(in_time(tessel.atomically(body)).await.unwrap(), [10, 20, 30, 11, 21, 12]);
+}
+
+#[tokio::test]
+async fn a_group_keeps_its_turn_when_its_first_job_is_cancelled() {
+    let (tessel, _folder) = alone().await;
+    let queue: Queue = tessel.work_queue(9).await.unwrap();
+    for job in [10, 11, 12, 13, 20, 21] {
+        let [id, group] = [job, job / 10].map(|it| Some(it.to_string()));
+        let options = JobOptions { id, group, ..Default::default() };
+        tessel.atomically(async |tx| queue.submit(tx, job, &options).await).await.unwrap();
+    }
+    for (cancelled, next) in [("10", 11), ("12", 20), ("none", 13)] {
+        let work = async |tx: &Tx| {
+            queue.cancel(tx, cancelled).await?;
+            let claim = queue.claim(tx, HOUR).await?;
+            claim.lease.finish(tx).await.map(|()| claim.job.unwrap())
+        };
+        assert_eq!(in_time(tessel.atomically(work)).await.unwrap(), next);
+    }
+}
+
 /// Later claims of a long transaction use jobs that were reserved with earlier ones.
 #[tokio::test]
 async fn many_claims_in_one_transaction_keep_to_priorities_and_groups_whatever_comes_between() {

@@ -167,6 +167,82 @@ fn each_claim_of_a_long_transaction_gets_a_job_that_the_model_allows() {
     assert_eq!((0..200).find(|&seed| wrong_claims_with(seed) > 0), None);
 }
 
+/// Worker 0 claims `fillers` jobs, submits one to a strict group, and claims all that it can. After `pause` claims, worker 1
+/// commits an earlier job of that group, or else reserves one for a while. Returns the group's first job to be claimed.
+fn first_claim_in_a_group_beside_a_rival(
+    fillers: usize,
+    pause: usize,
+    reserves: bool,
+) -> Option<Value> {
+    let mut world = World::ready(3, 2, 1).unwrap();
+    let queue = transact(&mut world, async |tx| {
+        let queue = WorkQueue::create(tx, B.host(), 2)?;
+        tx.write(A, Value::new(b"", vec![queue.root])).map(|()| queue)
+    });
+    let submit = async move |tx: &Tx, job: &[u8], group: Option<&str>| {
+        let priority = i32::from(reserves && group.is_some());
+        let options = JobOptions { priority, group: group.map(Into::into), ..Default::default() };
+        queue.submit(tx, &job.into(), &options).await.map(drop)
+    };
+    transact(&mut world, async move |tx| {
+        for _ in 0..fillers {
+            submit(tx, b"filler", None).await?;
+        }
+        if reserves { submit(tx, b"earlier", Some("strict")).await } else { Ok(()) }
+    });
+    let (has_paused, first) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(None)));
+    let (pauses, told) = (has_paused.clone(), first.clone());
+    world.spawn(1, async move |context| {
+        while !reserves && !has_paused.get() {
+            context.sleep(ms(1)).await;
+        }
+        let rival = async |tx: &Tx, _: &_| {
+            if !reserves {
+                return submit(tx, b"earlier", Some("strict")).await;
+            }
+            let undone = async {
+                queue.claim(tx, HOUR).await?;
+                context.sleep(ms(80)).await;
+                Err(tx.retry())
+            };
+            tx.or_else(undone, async { Ok(()) }).await
+        };
+        context.call_with_timer_events(rival, ms(20_000)).await.unwrap();
+    });
+    world.run_for(ms(5));
+    world.spawn(0, async move |context| {
+        let body = async |tx: &Tx, _: &_| {
+            for step in 0.. {
+                if step == pause && !pauses.replace(true) {
+                    context.sleep(ms(20)).await;
+                }
+                if step == fillers {
+                    submit(tx, b"own", Some("strict")).await?;
+                }
+                let claim = async { queue.claim(tx, HOUR).await.map(|it| Some(it.job)) };
+                match tx.or_else(claim, async { Ok(None) }).await? {
+                    Some(job) if job.bytes() == b"filler" => {}
+                    other => return Ok(other),
+                }
+            }
+            unreachable!("the fillers run out")
+        };
+        told.set(context.call_with_timer_events(body, ms(20_000)).await.unwrap());
+    });
+    world.run_for(ms(1000));
+    first.take()
+}
+
+#[test]
+fn a_bodys_own_job_waits_for_an_earlier_one_of_its_strict_group() {
+    for (fillers, reserves) in (0..10).flat_map(|it| [(it, false), (it, true)]) {
+        for pause in 0..=fillers {
+            let first = first_claim_in_a_group_beside_a_rival(fillers, pause, reserves);
+            assert_eq!(first, Some(b"earlier"[..].into()), "{fillers}, {pause}, {reserves}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "each claim asked a question")]
 fn known_issue_claims_that_alternate_with_the_ends_of_earlier_leases_carry_a_few_writes() {

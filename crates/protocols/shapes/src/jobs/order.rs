@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 
 use imbl::{OrdMap, OrdSet};
-use tessel_wire::jobs::{Counts, Cursor, Job, Rank, Stage};
+use tessel_wire::jobs::{Counts, Cursor, Job, JobKey, Rank, Stage};
 use tessel_wire::{Cell, Content, Schedule, Span, Timestamp, WallTime};
 
 use super::ZERO;
@@ -50,13 +50,16 @@ pub(super) struct Group {
     pub ready: Ready,
     /// How many are out, and the version at which the group last changed.
     pub out: Cell,
-    /// The version of its last claim. This is not stored, so a restart may change whose turn it is.
-    pub served: Timestamp,
+    /// When it last used its turn. This is not stored, so a restart may change whose turn it is.
+    pub served: Moment,
 }
+
+/// A version, and a number that orders the changes which share it.
+pub(super) type Moment = (Timestamp, u64);
 
 impl Default for Group {
     fn default() -> Self {
-        Self { ready: Ready::default(), out: ZERO.clone(), served: Timestamp::NEVER }
+        Self { ready: Ready::default(), out: ZERO.clone(), served: (Timestamp::NEVER, 0) }
     }
 }
 
@@ -65,14 +68,15 @@ impl Default for Group {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Turn {
     priority: Reverse<i32>,
-    waiting_since: Timestamp,
+    waiting_since: Moment,
     pub first: Rank,
     pub group: u64,
 }
 
 impl Turn {
-    pub fn new(group: u64, first: Rank, served: Timestamp) -> Self {
-        Self { priority: first.priority, waiting_since: first.committed.max(served), first, group }
+    pub fn new(group: u64, first: Rank, served: Moment) -> Self {
+        let waiting_since = (first.committed, 0).max(served);
+        Self { priority: first.priority, waiting_since, first, group }
     }
 }
 
@@ -88,14 +92,21 @@ impl Group {
         (room > 0).then(|| (Turn::new(index, first, self.served), room))
     }
 
-    fn replace(&mut self, index: u64, old: Option<&Job>, new: Option<&Job>, now: Timestamp) {
+    fn replace(
+        &mut self,
+        index: u64,
+        old: Option<&Job>,
+        new: Option<&Job>,
+        now: Moment,
+        is_claim: bool,
+    ) {
         let is_ready = |job: &&Job| job.stage == Stage::Ready;
         old.filter(is_ready).inspect(|job| self.ready.remove(job.rank(index)));
         new.filter(is_ready).inspect(|job| self.ready.insert((job.rank(index), job.limit)));
         let [was, is] = [old, new].map(|job| i64::from(job.is_some_and(|it| it.stage.is_out())));
         let content = Content::Count(self.out().cast_signed() + is - was);
-        self.out = Cell { version: now, content };
-        if is > was {
+        self.out = Cell { version: now.0, content };
+        if is > was || (is_claim && old.filter(is_ready).is_some()) {
             self.served = now;
         }
     }
@@ -110,6 +121,10 @@ pub struct Order {
     /// The jobs that have no group take turns as one group, which has no limit and is not in `turns`.
     pub(super) loose: Group,
     pub(super) turns: OrdSet<Turn>,
+    /// How many cells have been replaced. A commit's claims are applied in the order in which they were made.
+    changes: u64,
+    /// The version of the last commit to have said that [claims follow](JobKey::CLAIMS_FOLLOW).
+    claiming: Option<Timestamp>,
     /// How many jobs of the `groups` can be claimed.
     room: u64,
     /// How many jobs are in each state.
@@ -140,14 +155,27 @@ impl Order {
         let [was, is] = [old, new].map(|cell| value_of(cell).and_then(Job::of));
         was.inspect(|job| self.list(index, job, old.version, false));
         is.inspect(|job| self.list(index, job, new.version, true));
+        self.changes += 1;
+        let (now, is_claim) = ((now, self.changes), self.claiming == Some(now));
+        if was.is_none() && JobKey::of(index) == JobKey::Generated {
+            match index & JobKey::CLAIMS_FOLLOW {
+                JobKey::CLAIMS_FOLLOW => self.claiming = Some(now.0),
+                JobKey::DRAWN => {}
+                // A plain item's record is written as the item is claimed, even if it is empty.
+                _ if is_claim => self.loose.served = now,
+                _ => {}
+            }
+        }
         let is_in_group = |job: &&Job| job.stage == Stage::Ready || job.stage.is_out();
         match (was.as_ref().filter(is_in_group), is.as_ref().filter(is_in_group)) {
             (Some(was), Some(is)) if was.group != is.group => {
-                self.change_group(was, |group| group.replace(index, Some(was), None, now));
-                self.change_group(is, |group| group.replace(index, None, Some(is), now));
+                self.change_group(was, |group| {
+                    group.replace(index, Some(was), None, now, is_claim)
+                });
+                self.change_group(is, |group| group.replace(index, None, Some(is), now, is_claim));
             }
             (was @ Some(job), is) | (was, is @ Some(job)) => {
-                self.change_group(job, |group| group.replace(index, was, is, now))
+                self.change_group(job, |group| group.replace(index, was, is, now, is_claim))
             }
             (None, None) => {}
         }

@@ -48,7 +48,7 @@ impl Items {
             }
         }
         let (mut listed, mut last) = (order.turns.get_min().copied(), None::<(Turn, u64)>);
-        let mut served = Timestamp::LIMIT;
+        let mut served = (Timestamp::LIMIT, 0);
         from_fn(move || {
             if let Some((turn @ Turn { group, first, .. }, before)) = last {
                 if listed == Some(turn) {
@@ -62,7 +62,7 @@ impl Items {
                         .filter(|&(_, limit)| has_room(group, before + 1, limit))
                         .map(|it| it.0),
                 };
-                served = served.next();
+                served.1 += 1;
                 others.extend(next.map(|it| Reverse((Turn::new(group, it, served), before + 1))));
             }
             last = match (listed, others.peek()) {

@@ -143,7 +143,7 @@ impl Attempt {
         let last = if let About::Item(index) = about { index } else { JobKey::Lease.at(0) - 1 };
         let own = self.changes.sets_from(key.var.at(first)).take_while(|it| it.0 <= last);
         let own = own.map(|(index, record)| (index, bare(record).unwrap_or_default())).collect();
-        let question = Question { about, own };
+        let question = Question { about, own: self.changes.in_order_of_claims(key.var, own) };
         if let Some(shape) = self.changes.created(key.var) {
             let new = Variable::new(shape.clone(), Timestamp::NEVER);
             let around = Surroundings { variable: &|_| None, timers: &ArmedTimers::default() };
@@ -204,7 +204,7 @@ impl Attempt {
         let key = bag.at(index);
         self.job_use.runs.entry(bag).or_insert_with(|| Claims::new(key)).add(key, &job, offers);
         let (record, claim) = job.claim(key, terms);
-        self.changes.change_job(key, record);
+        self.changes.claim_job(key, record, terms.lease);
         self.job_use.granted.insert(bag.at(terms.lease), key.index);
         Ok(Some(claim))
     }
