@@ -15,5 +15,4 @@ dates when it is listed as a new part. No stored expiry changes.
 
 **Test.** `a_renewal_outlasts_a_freeze_however_that_ends`, which fails without `RenewalsOutlastFreezes`.
 
-**What it leaves.** The reprieve is in the leader's memory. A failover in those two seconds ends it, and an entry can then
-expire as it can in any outage that outlasts it.
+The reprieve was at first only in the leader's memory, so [a failover ended it](failover-ends-a-reprieve.md).

@@ -17,7 +17,8 @@ pub struct Freeze {
     pub frozen: Vec<VarId>,
     /// Drawn at random by whoever froze them.
     pub token: u64,
-    /// It rises with each write. A freeze that is not written for a few seconds ends by itself.
+    /// It rises with each write. A freeze that is not written for a few seconds ends by itself. A leader sets
+    /// this to zero once the calls that waited for the last freeze have had time to commit.
     pub writes: u64,
     /// The latest variables to have been deleted. Moving a frozen one here deletes it.
     pub deleted: Vec<VarId>,

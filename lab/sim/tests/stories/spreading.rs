@@ -173,7 +173,7 @@ fn a_parked_call_leaves_a_part_whose_deletion_its_host_has_forgotten() {
 /// The entry has 200 ms to live, and is renewed every 20 ms. The first renewal after the freeze is slow.
 #[test]
 fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
-    let survives = || {
+    let survives = |stall: u64, lingers: u64| {
         let world = &mut World::ready(3, 1, 1).unwrap();
         let map @ [whole, old, _] = map_of_one(world);
         let is_there = Rc::new(Cell::new(true));
@@ -184,7 +184,7 @@ fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
                 tx.layout_generation()?;
                 let cell = tx.read(whole.head()).await?.refs()[0].at(ENTRY);
                 if cell.var != old && !has_lingered.replace(true) {
-                    context.sleep(ms(300)).await;
+                    context.sleep(ms(lingers)).await;
                 }
                 Ok(tx.read(cell).await?.weight() > 0
                     && tx.expire(cell, Due::After(ms(200))).is_ok())
@@ -195,15 +195,102 @@ fn an_entry_does_not_expire_because_its_renewal_waits_for_a_freeze() {
             told.set(false);
         });
         stall_in_freeze(world, map);
+        world.run_for(ms(stall - 400));
         world.release();
         world.run_for(ms(3000));
         assert!(state(world, old.host).variable(old).is_none());
         is_there.get()
     };
-    assert_eq!([survives(), rules::FreezesStopDelays.broken_in(survives)], [true, false]);
+    assert!(survives(400, 300));
+    // Only the mover's extension covers a renewal that is slower than the host's reprieve.
+    let outlasts_reprieve = || survives(1800, 2400);
+    assert_eq!(
+        [outlasts_reprieve(), rules::FreezesStopDelays.broken_in(outlasts_reprieve)],
+        [true, false]
+    );
 }
 
-/// As above, but with a date for the expiry, or with a mover that is killed.
+/// The mover stands still for 3.5 s, at each millisecond of its last steps in turn.
+#[test]
+fn a_renewal_outlasts_a_mover_that_is_held_up_near_its_end() {
+    for millis in 0.. {
+        let world = &mut World::ready(3, 2, 1).unwrap();
+        let map @ [whole, old, _] = map_of_one(world);
+        let renew = |world: &mut World| {
+            transact_as(world, 1, async move |tx| {
+                let cell = tx.read(whole.head()).await?.refs()[0].at(ENTRY);
+                Ok(tx.read(cell).await?.weight() > 0
+                    && tx.expire(cell, Due::After(ms(200))).is_ok())
+            })
+        };
+        let has_switched = |world: &World| state(world, old.host).variable(old).is_none();
+        assert!(renew(world));
+        stall_in_freeze(world, map);
+        world.release();
+        world.run_for(ms(millis));
+        world.inflict(Fault::PauseWorker(0));
+        world.run_for(ms(100));
+        if has_switched(world) {
+            return assert!(millis > 0);
+        }
+        world.run_for(ms(3400));
+        world.inflict(Fault::ResumeWorker(0));
+        world.run_until("the switch", has_switched).unwrap();
+        world.run_for(ms(300));
+        assert!(renew(world), "it expired after a pause at {millis} ms");
+    }
+}
+
+/// The entry's time passes during the freeze. Its host then changes its leader before the renewal comes.
+#[test]
+fn a_renewal_that_waited_for_a_freeze_outlasts_failovers() {
+    for (is_killed, failovers) in [(false, 1), (true, 1), (false, 3)] {
+        let world = &mut World::ready(5, 5, 1).unwrap();
+        let map @ [whole, old, new] = map_of_one(world);
+        let part = if is_killed { old } else { new };
+        let is_there = |world: &mut World, due: Option<Due>| {
+            transact_as(world, 4, async move |tx| {
+                let cell = tx.read(whole.head()).await?.refs()[0].at(ENTRY);
+                Ok(tx.read(cell).await?.weight() > 0
+                    && due.is_none_or(|it| tx.expire(cell, it).is_ok()))
+            })
+        };
+        let soon = |world: &mut World| Some(Due::At(world.wall_time(NodeId(5)) + ms(200)));
+        let fail_over = |world: &mut World| {
+            let leader = world.leader(part.host).unwrap();
+            world.inflict(Fault::Kill(leader));
+            world.run_until("a new leader", |it| it.leader(part.host).is_some()).unwrap();
+            world.inflict(Fault::Restart(leader, tessel_sim::Comeback::Intact));
+        };
+        let due = soon(world);
+        assert!(is_there(world, due));
+        stall_in_freeze(world, map);
+        if is_killed {
+            world.inflict(Fault::KillWorker(0));
+        }
+        world.release();
+        let record = |world: &World| state(world, old.host).version(Freeze::key(old.host));
+        let frozen = record(world);
+        world.run_until("the freeze to end", |world| record(world) != frozen).unwrap();
+        for _ in 0..failovers {
+            world.run_for(ms(1000));
+            fail_over(world);
+        }
+        world.run_for(ms(300));
+        let due = soon(world);
+        assert!(is_there(world, due), "it expired before its renewal could commit");
+
+        // A later failover gives no reprieve.
+        world.run_for(ms(300));
+        assert!(is_there(world, Some(Due::After(ms(4000)))));
+        world.run_for(ms(3900));
+        fail_over(world);
+        world.run_for(ms(1000));
+        assert!(!is_there(world, None));
+    }
+}
+
+/// The expiry is a date, or the mover is killed.
 #[test]
 fn a_renewal_outlasts_a_freeze_however_that_ends() {
     let survives = |is_date: bool, is_killed: bool| {

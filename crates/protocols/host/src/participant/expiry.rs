@@ -30,7 +30,7 @@ impl Participant {
                 Some((TimerClock::Unassigned, _)) => {
                     part.writes.push(Write::Set(key, cell.clone()))
                 }
-                Some((clock, _)) if self.frozen.has_reprieve(key.var, clock, step.now) => {}
+                Some(_) if self.frozen.has_reprieve(key.var, step.now) => {}
                 Some((clock, at_us)) if at_us <= now.of(clock) => {
                     part.writes.push(Write::Set(key, Value::default()));
                     counts.extend(pointers_in(cell).map(|(_, index)| key.var.at(index)));

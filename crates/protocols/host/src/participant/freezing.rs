@@ -13,9 +13,10 @@
 //! - A snapshot that has a deleted part keeps all that the part referred to.
 //! - A part that handles may name leaves a [forward](tessel_wire::forward), which only the collector deletes.
 //! - Renewals wait for a freeze. However it ends, they get a while to commit before their entries expire.
+//! - The log says when that while is over. Until then a new leader starts it afresh, for all its tables.
 
 use tessel_base::Time;
-use tessel_state::{Displaced, State, TimerClock};
+use tessel_state::{Displaced, State};
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
@@ -32,23 +33,36 @@ pub struct Frozen {
     /// No validity interval starts before this.
     pub floor: Timestamp,
     lapses: Option<Time>,
-    /// The tables whose freezes have just ended, each with a clock by which it expires nothing, and until when.
-    reprieves: Vec<(VarId, TimerClock, Time)>,
+    /// When to log that the reprieves after the last freeze are over, by counting no `writes` in the record.
+    settles: Option<Time>,
+    /// No entry expires before this, since an earlier leader may have left a reprieve unfinished.
+    inherited_reprieve: Option<Time>,
+    /// The tables whose freezes have just ended, each with the time until which it expires nothing.
+    reprieves: Vec<(VarId, Time)>,
 }
 
 impl Frozen {
+    /// What a new leader starts with.
     pub fn of(host: HostId, state: &State, now: Time) -> Self {
+        let stored = Self::stored(host, state, now);
+        let is_owed = stored.record.writes > 0 && rules::RenewalsOutlastFreezes.kept();
+        Self { inherited_reprieve: is_owed.then(|| now + timing::EXPIRY_REPRIEVE), ..stored }
+    }
+
+    fn stored(host: HostId, state: &State, now: Time) -> Self {
         let Some(Cell { version, content: Content::Value(value) }) = state.cell(Freeze::key(host))
         else {
             return Self::default();
         };
         let Some(record) = Freeze::stored_in(value) else { return Self::default() };
         let lapses = (!record.frozen.is_empty()).then(|| now + timing::FREEZE_LIFE);
-        Self { record, version: *version, floor: *version, lapses, ..Self::default() }
+        let settles =
+            (lapses.is_none() && record.writes > 0).then(|| now + timing::EXPIRY_REPRIEVE);
+        Self { record, version: *version, floor: *version, lapses, settles, ..Self::default() }
     }
 
     pub fn next_timer(&self) -> Time {
-        self.lapses.unwrap_or(Time::NEVER)
+        self.lapses.or(self.settles).unwrap_or(Time::NEVER)
     }
 
     /// A timestamp after every change to `var`, if it has been deleted in this way.
@@ -62,15 +76,16 @@ impl Frozen {
         self.deletion_of(missing).or(has_forgotten.then_some(self.version))
     }
 
-    /// Whether the entries of `table` that are due by `clock` are to stay for now.
-    pub(super) fn has_reprieve(&self, table: VarId, clock: TimerClock, now: Time) -> bool {
-        self.reprieves.iter().any(|&(var, by, until)| (var, by) == (table, clock) && now < until)
+    /// Whether the entries of `table` that are due are to stay for now.
+    pub(super) fn has_reprieve(&self, table: VarId, now: Time) -> bool {
+        self.reprieves.iter().any(|&(var, until)| var == table && now < until)
+            || self.inherited_reprieve.is_some_and(|until| now < until)
     }
 
-    fn reprieve(&mut self, table: VarId, clock: TimerClock, now: Time) {
+    fn reprieve(&mut self, table: VarId, now: Time) {
         self.reprieves.retain(|&(.., until)| now < until);
         if rules::RenewalsOutlastFreezes.kept() {
-            self.reprieves.push((table, clock, now + timing::EXPIRY_REPRIEVE));
+            self.reprieves.push((table, now + timing::EXPIRY_REPRIEVE));
         }
     }
 
@@ -129,7 +144,9 @@ impl Participant {
     /// Follows a change of the record.
     pub(super) fn on_freeze_written(&mut self, step: &mut Step) {
         let reprieves = std::mem::take(&mut self.frozen.reprieves);
-        let new = Frozen { reprieves, ..Frozen::of(self.host, step.state(), step.now) };
+        let stored = Frozen::stored(self.host, step.state(), step.now);
+        let new =
+            Frozen { reprieves, inherited_reprieve: self.frozen.inherited_reprieve, ..stored };
         let Freeze { mut frozen, forward, .. } = std::mem::replace(&mut self.frozen, new).record;
         frozen.retain(|&var| self.frozen.deletion_of(var).is_some() && !var.is_inborn());
         frozen
@@ -137,18 +154,20 @@ impl Participant {
             .for_each(|part| delete_part(part, forward.clone(), self.frozen.version, step));
     }
 
-    /// The commit that lists new parts writes the record and their lengths. Their dates get a reprieve then.
-    /// The mover has already extended their delays.
+    /// The commit that lists new parts writes the record and their lengths. They get a reprieve then. The mover
+    /// has extended their delays already, but may have been held up since.
     pub(super) fn follow_new_parts(&mut self, changed: &[Key], version: Timestamp, now: Time) {
         if self.frozen.version == version && changed.contains(&Freeze::key(self.host)) {
             let lengths = changed.iter().filter(|key| key.index == Shape::TURNOVER);
-            lengths.for_each(|key| self.frozen.reprieve(key.var, TimerClock::Wall, now));
+            lengths.for_each(|key| self.frozen.reprieve(key.var, now));
         }
     }
 
-    /// Ends a freeze whose mover has fallen silent. Returns the record's key if it did.
+    /// Ends a freeze whose mover has fallen silent, or the reprieves after one. Returns the record's key if it did.
     pub fn thaw_if_lapsed(&mut self, step: &mut Step) -> Option<Key> {
-        let (key, lapses) = (Freeze::key(self.host), self.frozen.lapses.as_mut()?);
+        let (key, writes) =
+            (Freeze::key(self.host), self.frozen.lapses.map_or(0, |_| self.frozen.record.writes));
+        let lapses = self.frozen.lapses.as_mut().or(self.frozen.settles.as_mut())?;
         if step.now < *lapses {
             return None;
         }
@@ -157,11 +176,11 @@ impl Participant {
             return None;
         }
         for table in self.frozen.record.frozen.clone() {
-            self.frozen.reprieve(table, TimerClock::Wall, step.now);
-            self.frozen.reprieve(table, TimerClock::Delays, step.now);
+            self.frozen.reprieve(table, step.now);
         }
         let thawed =
-            Freeze { frozen: Vec::new(), forward: None, ..self.frozen.record.clone() }.to_value();
+            Freeze { frozen: Vec::new(), forward: None, writes, ..self.frozen.record.clone() }
+                .to_value();
         let version = self.clock.next(Timestamp::NEVER, step.now);
         self.clock.raise(version, step);
         let cell = Cell { version, content: Content::Value(thawed) };
