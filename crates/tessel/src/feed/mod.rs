@@ -296,14 +296,17 @@ impl Feed {
         if reader.ready.front().is_some_and(|it| reader.selection.is_switch_of_0_3(it)) {
             return Err(Error::FeedLost(Loss::Respread));
         }
+        let mut converted = Vec::new();
         if let Some(switch) = reader.ready.pop_front_if(|it| reader.selection.is_switch(it)) {
             reader.follower =
                 self.0.tessel.link().worker.follow(&self.0.name, None, switch.position);
             (reader.is_placed, reader.ready) = (false, VecDeque::new());
+            let (position, gone) = (switch.position, reader.selection.absorbed_by(switch));
+            converted
+                .extend(convert(gone, &reader.selection).inspect(|_| reader.returned = position));
         }
         let selection = &reader.selection;
-        let (mut converted, mut changes, mut position) =
-            (Vec::new(), 0, reader.follower.position());
+        let (mut changes, mut position) = (0, reader.follower.position());
         while changes < CHANGES_AT_ONCE
             && let Some(next) = reader.ready.pop_front_if(|it| !selection.is_switch(it))
         {

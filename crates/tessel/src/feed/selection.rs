@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel_wire::forward::Moved;
-use tessel_wire::{Content, Freeze, Key, VarId, feed as wire, frame};
+use tessel_wire::{Content, Freeze, VarId, feed as wire, frame};
 use tessel_worker::{Copies, WorkQueue, Worker};
 use twox_hash::XxHash64;
 
@@ -38,14 +38,22 @@ pub(super) struct Selection {
     roles: BTreeMap<VarId, Vec<(Id, Role)>>,
     /// The variables that list the parts of the chosen collections.
     lists: BTreeSet<VarId>,
+    /// For each copy that is followed, the one that a client of 0.3 would follow.
+    first_copies: BTreeMap<VarId, VarId>,
     pub has_everything: bool,
 }
 
 impl Selection {
     pub async fn of(tessel: &Tessel, handles: Vec<AnyHandle>, everything: bool) -> Result<Self> {
         let handles = BTreeMap::from_iter(handles.into_iter().map(|it| (it.id(), it)));
-        let mut roles = BTreeMap::<_, Vec<_>>::new();
+        let (mut roles, mut first_copies) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (id, handle) in handles.clone() {
+            if id.kind == Kind::Copied {
+                let handle = handle.clone();
+                let [own, first] =
+                    tessel.atomically(async move |tx| copies_of(tx, &handle).await).await?;
+                first_copies.insert(own, first);
+            }
             for (var, role) in
                 tessel.atomically(async move |tx| stored_in(tx, &handle).await).await?
             {
@@ -54,7 +62,7 @@ impl Selection {
         }
         let has_everything = everything || handles.is_empty();
         let lists = handles.keys().filter(|id| can_be_respread(id.kind)).map(|id| id.var).collect();
-        Ok(Self { has_everything, handles, roles, lists })
+        Ok(Self { has_everything, handles, roles, lists, first_copies })
     }
 
     /// The variables to ask the hosts for, or `None` for all.
@@ -114,6 +122,28 @@ impl Selection {
         })
     }
 
+    /// What a consumer is told of a `switch`. If it follows everything, it has been given the new parts as variables
+    /// of their own. Those end here, since their later changes count as the chosen collection's.
+    pub fn absorbed_by(&self, switch: wire::Transaction) -> wire::Transaction {
+        let new_parts = |change: &wire::Change| {
+            let wire::Change::Cell { key, new, .. } = change else { return None };
+            let Content::Value(list) = &new.content else { return None };
+            let id =
+                self.handles.keys().find(|id| id.var == key.var && can_be_respread(id.kind))?;
+            Some(layout_in(id.kind, list)?.parts)
+        };
+        let end = |Id { kind, var, extent }| {
+            let form = match kind {
+                Kind::VarArray => wire::Form::VarArray { len: extent as u32 },
+                Kind::CounterArray => wire::Form::CounterArray { len: extent as u32 },
+                _ => wire::Form::Table,
+            };
+            wire::Change::Free(var, form)
+        };
+        let parts = switch.changes.iter().filter(|_| self.has_everything).filter_map(new_parts);
+        wire::Transaction { changes: parts.flatten().map(end).collect(), ..switch }
+    }
+
     /// Whether this is a switch that ends a freeze which the mover of release 0.3 began.
     pub fn is_switch_of_0_3(&self, transaction: &wire::Transaction) -> bool {
         let ends_such_a_freeze = |change: &wire::Change| {
@@ -131,7 +161,9 @@ impl Selection {
     pub fn digest(&self) -> Digest {
         let ids = self.handles.keys().filter(|_| !self.has_everything);
         let chosen = ids.fold(0, |seed, id| XxHash64::oneshot(seed, id.to_string().as_bytes()));
-        let stored = XxHash64::oneshot(0, &frame::encode(&self.stored()));
+        let in_0_3 = |var| self.first_copies.get(&var).copied().unwrap_or(var);
+        let stored = self.stored().map(|vars| BTreeSet::from_iter(vars.into_iter().map(in_0_3)));
+        let stored = XxHash64::oneshot(0, &frame::encode(&stored));
         Digest { chosen: chosen as u32, stored: stored as u32 }
     }
 }
@@ -173,7 +205,7 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
     let id = tx.admit(handle)?;
     Ok(match id.kind {
         Kind::Var | Kind::Counter | Kind::MVar | Kind::Sem => vec![(id.var, Role::Cell(id.extent))],
-        Kind::Copied => vec![(own_copy(tx, id.var.head()).await?, Role::Cell(0))],
+        Kind::Copied => vec![(copies_of(tx, handle).await?[0], Role::Cell(0))],
         Kind::WorkQueue => vec![(WorkQueue { root: id.var, max_tries: 1 }.ready(), Role::WHOLE)],
         Kind::Chan => {
             let why = format!("a feed cannot follow the channel {id}; read a `dup` of it instead");
@@ -185,11 +217,12 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
     })
 }
 
-/// The value of the copy that is beside a copied variable's root. The variable has always had that one.
-async fn own_copy(tx: &Tx, root: Key) -> Attempt<VarId> {
+/// The value of the copy that is beside a copied variable's root, which the variable has always had. Then that of its first copy.
+async fn copies_of(tx: &Tx, handle: &AnyHandle) -> Attempt<[VarId; 2]> {
+    let root = tx.admit(handle)?.var.head();
     let copies = Copies::listed_in(&tx.core.read(root).await?).ok_or(Error::Mislabelled(root))?;
     let own = copies.all().iter().find(|it| it.value.host() == root.host());
-    Ok(own.unwrap_or(&copies.all()[0]).value.var)
+    Ok([own, None].map(|it| it.unwrap_or(&copies.all()[0]).value.var))
 }
 
 /// It reads the list, since the one that the connection remembers may be out of date.

@@ -226,6 +226,39 @@ async fn a_consumer_outlasts_spreads_whether_it_is_open_or_not() {
 }
 
 #[tokio::test]
+async fn a_feed_of_everything_ends_the_new_parts_of_a_chosen_collection_at_its_switch() {
+    use tessel::feed::{Op, Options};
+
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let tessel = cluster.worker(0).await;
+    let create = async |tx: &Tx| {
+        let map = tx.spread_map::<i64, i64>(FIRST)?;
+        map.insert(tx, 1, 1).await?;
+        Ok((tx.spread_array(FIRST, 9, 0_i64)?, map))
+    };
+    let (array, map) = tessel.atomically(create).await.unwrap();
+    let of = vec![map.erase(), array.erase()];
+    let options = Options { of: of.clone(), everything: true, ..Options::default() };
+    let (feed, mut parts) = (tessel.feed_with(options).await.unwrap(), Vec::new());
+    for collection in &of {
+        spread(&tessel, collection, &tessel.hosts().await.unwrap()).await;
+        parts.extend(parts_of_spread(&tessel, collection).await.unwrap());
+    }
+    tessel.atomically(async |tx| map.insert(tx, 2, 2).await).await.unwrap();
+    let mut changes = Vec::<tessel::feed::Change>::new();
+    while !changes.iter().any(|it| it.variable == map.id()) {
+        changes.extend(in_time(feed.next()).await.unwrap().into_iter().flat_map(|it| it.changes));
+    }
+    for part in parts {
+        let own =
+            Vec::from_iter(changes.iter().filter(|it| it.variable.variable() == part.variable()));
+        let (first, last) = (own[0], own[own.len() - 1]);
+        assert_eq!((first.op, last.op, last.variable), (Op::Create, Op::Reclaim, first.variable));
+    }
+}
+
+#[tokio::test]
 async fn a_call_that_finds_several_parts_missing_at_once_runs_again() {
     let cluster = Cluster::start();
     cluster.settle().await;
