@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tessel::feed::{Change, Consumer, Feed, Op, Options, Position, Transaction};
 use tessel::{AnyHandle, Error, Id, Kind, Tessel, binding};
 use tokio::time::timeout;
@@ -59,6 +59,17 @@ impl Stop {
             signal_hook::flag::register(signal, flag.clone())?;
         }
         Ok(Self(flag))
+    }
+
+    /// Has a hangup ask too, unless the process ignores those, as under `nohup`. A terminal that closes may send two.
+    pub fn or_hangup(self) -> Result<Self> {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+        let ignored = ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+        if ignored.is_some_and(|mask| mask & 1 << (SIGHUP - 1) == 0) {
+            signal_hook::flag::register(SIGHUP, self.0.clone())?;
+        }
+        Ok(self)
     }
 
     pub fn is_asked(&self) -> bool {

@@ -65,6 +65,30 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
     Ok(Some(Identity { id, part_of: found.filter(|it| it.kind != id.kind()) }))
 }
 
+/// The copied variable that has `var` as the stamp or the value of a copy, whether or not a name leads to it.
+pub fn root_of_copy(var: VarId, client: &Client) -> Result<Option<Id>> {
+    let survey = client.survey()?;
+    let silent = || format!("a host did not say what refers to {var}; see `tessel status`");
+    let mut inspector = Inspector::of(&survey, client.timeout).with_context(silent)?;
+    // A copy is a counter and the variable just after it. Nothing else needs the hosts to search.
+    let mut is = |offset, outline| {
+        let var = VarId { serial: var.serial.wrapping_add_signed(offset), ..var };
+        inspector.outline_waking(var) == Some(outline)
+    };
+    if ![-1, 0].into_iter().any(|at| is(at, Outline::Counter) && is(at + 1, Outline::Var)) {
+        return Ok(None);
+    }
+    let answers = survey.why(var, client.timeout).into_iter().filter_map(|it| it.1.ok());
+    for (referrer, _) in answers.flat_map(|why| why.referrers) {
+        if let Some(Found::Value(root)) = inspector.read(referrer.head())
+            && Copies::listed_in(&root).is_some()
+        {
+            return Ok(Some(id(Kind::Copied, referrer, 0)));
+        }
+    }
+    Ok(None)
+}
+
 /// The id that a [forward](tessel_wire::forward) had as a part of the array `whole`, which holds `root`.
 fn id_of_first_part(var: VarId, whole: Id, root: &Value) -> Option<Id> {
     let parts = Moved::stored_in(root)?.first;

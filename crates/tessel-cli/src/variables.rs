@@ -9,7 +9,7 @@ use tessel::{
 use tessel_wire::{HostId, VarId};
 
 use crate::client::Client;
-use crate::identify::{Identity, identify};
+use crate::identify::{Identity, identify, root_of_copy};
 use crate::json::from_json;
 use crate::output::{say, table};
 use crate::path::{Path, Root, Step};
@@ -200,6 +200,9 @@ impl Set {
                     whole.path,
                     whole.kind
                 );
+            }
+            if let Some(root) = root_of_copy(id.variable(), &self.client)? {
+                bail!("{id} is a part of {root}, and cannot be set alone");
             }
             let is_plain = matches!(id.kind(), Kind::Var | Kind::MVar | Kind::Counter | Kind::Sem);
             ensure!(

@@ -73,7 +73,7 @@ impl Backup {
         let (mut cut, contents) = cut(&self.client).context("no backup was taken")?;
         let held_ms = cut.held.as_secs_f64() * 1e3;
         // The first signal fails the write, which then deletes its file.
-        let (stop, format) = (Stop::on_signals()?, cut.format);
+        let (stop, format) = (Stop::on_signals()?.or_hangup()?, cut.format);
         let parts = cut
             .parts()
             .map(|part| if stop.is_asked() { Err(anyhow!("it was stopped")) } else { part });

@@ -276,8 +276,7 @@ fn a_base_that_no_checkpoint_follows_is_not_restored_as_a_moment() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a partial file is left")]
-async fn known_issue_a_backup_leaves_no_file_after_a_hangup() {
+async fn a_backup_leaves_no_file_after_a_hangup() {
     let rig = Rig::new(1);
     let (worker, mut ballast) = (rig.worker(0).await, Vec::new());
     for _ in 0..40 {

@@ -105,8 +105,7 @@ async fn the_bare_id_of_an_arrays_first_part_outlasts_a_spread() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one copy was set alone")]
-async fn known_issue_set_refuses_one_copy_of_a_variable_that_has_no_name() {
+async fn set_refuses_one_copy_of_a_variable_that_has_no_name() {
     let rig = Rig::new(2);
     let worker = rig.worker(0).await;
     let _limit = worker.copied(5).await.unwrap();
