@@ -449,13 +449,19 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
 - [Restores and dumps reordered timers](restores-reordered-timers.md).
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
+- [A failover expired an entry whose renewal had waited for a spread](failover-ends-a-reprieve.md).
+- [A spread that was held up near its end let renewed entries expire](held-up-mover-expires-entries.md).
+- [A hangup left a backup's partial file](hangup-leaves-a-partial-backup.md).
+- [`tessel set` overwrote one copy of a variable that had no name](set-overwrites-a-nameless-copy.md).
+- [A consumer of a copied variable was lost on going back to 0.3](consumer-of-a-copy-cannot-go-back.md).
+- [A feed of everything never ended a spread's new parts](feed-keeps-new-parts.md).
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
 - [Three seeds with deferred operations fail](three-deferred-seeds.md). **Open.**
 - [After an `expire`, a restart wakes a parked call](restart-forgets-renewals.md). **Open.**
-- [Groups do not take turns within a transaction](groups-take-no-turns-in-a-batch.md). **Open.**
-- [A write by release 0.3 hides an orphaned copy from later writers](old-writer-hides-an-orphan.md). **Open.**
-- [An override loses a copy that its root still lists](override-loses-a-listed-copy.md). **Open.**
+- [Groups did not take turns within a transaction](groups-take-no-turns-in-a-batch.md).
+- [A write by release 0.3 hid an orphaned copy from later writers](old-writer-hides-an-orphan.md).
+- [An override lost a copy that its root still listed](override-loses-a-listed-copy.md).
 - [A move's line in `status` left out a node that lacked `--peers`](status-missed-an-unseeded-node.md).
 - [The stored folders of 0.4 were served only under the boot that made them](sample-needed-its-boot.md).
 - [A node that moved renamed the neighbour that stayed](moved-node-renamed-its-neighbour.md).

@@ -14,4 +14,5 @@ A feed of one element follows that element's forward.
 **A feed of everything still has the copy.** That feed reports stored variables, and the new parts are such variables. A replay that lacked the copy would lose the collection at the switch, and continuous backups replay this feed.
 
 **Still open: parked calls rerun once.** No fix was tried. A worker could move the park without the body. It would have to read each old key in the new parts, compare the answers, and park there, as it does for ranges.
-A length or a page has no one key in the new parts. The expected failure is `known_issue_a_spread_does_not_rerun_a_parked_call`.
+That is possible for a key, so this is no proof. But it cannot cover every call: a spread changes the order of a map's pages and their cursors, so a body that has read those must rerun.
+Only a map's own code knows a key's new part, and a park that was moved wrongly would lose a wakeup, where the rerun does no harm. The expected failure is `known_issue_a_spread_does_not_rerun_a_parked_call`.
