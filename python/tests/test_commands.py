@@ -1,19 +1,17 @@
-"""Open bugs of the `tessel` command. docs/known-issues.md describes them."""
+"""The `tessel` command, on variables that Python has made."""
 
 import json
 import subprocess
 from contextlib import suppress
 
 from conftest import BUILD, PATIENCE
-from machines import StillBroken, known_issue
 
 import tessel
 
 PATIENTLY = ["--timeout", str(PATIENCE)]
 
 
-@known_issue
-def test_known_issue_set_leaves_the_copies_of_a_variable_with_no_name_equal(lone):
+def test_set_leaves_the_copies_of_a_variable_with_no_name_equal(lone):
     def copies():
         dump = subprocess.check_output(
             [BUILD / "tessel", "dump", "--address", lone.address, *PATIENTLY]
@@ -26,5 +24,4 @@ def test_known_issue_set_leaves_the_copies_of_a_variable_with_no_name_equal(lone
         one, other = copies()
         with suppress(subprocess.CalledProcessError):
             lone.ask("set", one, "7", *PATIENTLY)
-        if (stored := copies())[one] != stored[other]:
-            raise StillBroken(f"the copies differ: {stored}")
+        assert copies() == {one: 5, other: 5}
