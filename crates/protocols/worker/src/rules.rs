@@ -120,6 +120,13 @@ tessel_base::rules! {
     DeferredStepsComeLast,
     /// A body is rerun if its deferred operations have lost to another commit, and no host runs them soon.
     LosersRerun,
+    /// A call whose deferred operations were refused is as good as parked. It asks again soon after an outage, and
+    /// its body reruns before it waits for locks.
+    RefusedStepsAreUrgent,
+    /// A take that no host will run, though it has an item, waits for that item only in a rerun of its body.
+    TakesQueueUpInReruns,
+    /// A commit does not stand if it has an update, since its host would not watch that key.
+    OnlyLoneTakesStand,
     /// A commit whose results hold references is released only on a connection that its decider has enrolled.
     ReleasesFollowHolds,
     /// The request that withdraws a claim is cancelled before that claim's commit is released.

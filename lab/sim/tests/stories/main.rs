@@ -20,6 +20,7 @@ mod old_copies;
 mod outages;
 mod passed_over;
 mod preloading;
+mod refused_takes;
 mod runs_of_claims;
 mod slow_machines;
 mod spreading;

@@ -5,7 +5,8 @@
 //! in place, and then commits or parks as any attempt does. So progress rests on nothing here.
 //!
 //! If one of those commits has lost to another, something that the attempt waits for has changed. The steps are
-//! then run in place by a rerun of the body, so that it neither parks nor waits for locks without having woken.
+//! then run in place by a rerun of the body, so that it neither parks nor waits for locks without having woken. So
+//! they are if a take has an item that no host will give it.
 //!
 //! A take whose supplies are on two hosts is sent to one of them at a time. The first host's supplies are
 //! the guard of the second's.
@@ -15,12 +16,15 @@ use std::mem;
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
 use tessel_wire::worker::{Reason, Response};
-use tessel_wire::{Bounds, Query, ReadCondition, Refusal, Write};
+use tessel_wire::{
+    Answer, Ask, Bounds, Found, Lock, Query, ReadCondition, Refusal, Timestamp, Want, Write,
+};
 
 use super::commit::{Parts, Sent};
 use super::{Call, Finish};
 use crate::attempt::Attempt;
 use crate::deferred::{Action, Step, Store, Supply};
+use crate::fetch::Asks;
 use crate::prefetch::Prefetch;
 use crate::tx::State;
 use crate::{Error, Later, Lease, Stop, Worker, rules, timing};
@@ -102,8 +106,10 @@ impl Call {
         });
         let guard = guard.first().map(|it| it.var());
         let began = self.worker.0.driver.now();
-        // A host wakes a claim for any key that it has read.
+        // A host wakes a claim for its sources and for any key that it has read, but not for those of other operations.
+        let is_lone = attempt.changes.deferred.operations().count() == 1;
         let may_stand = !self.locks().may_hold
+            && (is_lone || !rules::OnlyLoneTakesStand.kept())
             && !attempt.view.has_unwatched()
             && !steps.iter().any(|step| step.is_in_branch);
         let patience = attempt.changes.deferred.patience.unwrap_or(MAX_PATIENCE);
@@ -115,7 +121,11 @@ impl Call {
         let mut is_owed_rerun = false;
         for sends in 0..MAX_SENDS {
             let parts = self.deferred_parts(attempt, aim, until);
-            let refusal = match self.send(attempt, parts).await? {
+            let sent = self.send(attempt, parts).await?;
+            if let Sent::Refused(_) | Sent::Stuck(_) = sent {
+                self.become_urgent();
+            }
+            let refusal = match sent {
                 Sent::InDoubt(doubt) => return Ok(Some(Finish::InDoubt(doubt))),
                 Sent::Committed(response) => {
                     let Response::Returned(returns) = response else {
@@ -139,7 +149,7 @@ impl Call {
                     return Ok(Some(Finish::Done));
                 }
                 Sent::Refused(refusal) => refusal,
-                Sent::Stuck(_) => break,
+                Sent::Stuck(_) => Refusal::Unmet(Unmet::Unfit),
             };
             aim = match refusal {
                 Refusal::Unmet(Unmet::Retry) if aim == Aim::Guard => last,
@@ -165,7 +175,12 @@ impl Call {
                     conflicts += 1;
                     if aim == Aim::Guard { aim } else { last }
                 }
-                _ => break,
+                Refusal::Unmet(Unmet::Retry) => break,
+                _ => {
+                    is_owed_rerun = is_owed_rerun
+                        || (rules::LosersRerun.kept() && self.has_item(attempt).await?);
+                    break;
+                }
             };
             let has_lost = match refusal {
                 Refusal::NotEnrolled | Refusal::Unmet(Unmet::Elsewhere) => false,
@@ -182,6 +197,21 @@ impl Call {
         Ok(is_owed_rerun.then(|| self.rerun_in_place()))
     }
 
+    /// Until it may defer steps again, the call may owe a wakeup. So its requests are set aside only briefly, and its
+    /// body reruns before its locks are asked for.
+    fn become_urgent(&mut self) {
+        if self.urgent.is_none() && rules::RefusedStepsAreUrgent.kept() {
+            let priority = self.locks().priority;
+            self.worker.session().urgent.insert(*self.urgent.insert(priority));
+        }
+    }
+
+    pub(super) fn end_urgency(&mut self) {
+        if let Some(priority) = self.urgent.take() {
+            self.worker.session().urgent.remove(&priority);
+        }
+    }
+
     fn was_prompt(&self, began: Time) -> bool {
         self.worker.0.driver.now() - began < timing::KEEPALIVE
     }
@@ -193,6 +223,27 @@ impl Call {
             (Some(Step { action: Action::Take(_), .. }), None)
         ) && self.worker.0.driver.now() + timing::KEEPALIVE < until
             && self.worker.session().may_stand()
+    }
+
+    /// Whether a bag or queue that the attempt takes from has an item. To take that in place may mean a long wait behind
+    /// other consumers. The answer is only advice, and waits for none of them.
+    async fn has_item(&mut self, attempt: &Attempt) -> Result<bool, Error> {
+        let supplies = attempt.changes.deferred.operations().flat_map(|step| match &step.action {
+            Action::Take(supplies) if rules::TakesQueueUpInReruns.kept() => &supplies[..],
+            _ => &[],
+        });
+        let some = Bounds { min: 1, ..Bounds::ANY };
+        let asks = (supplies.filter(|it| matches!(it, Supply::Items(_)))).map(|it| Ask {
+            key: it.var().head(),
+            want: Want::Within(some),
+            lock: Lock::None,
+        });
+        let queries = Asks::new(asks.collect()).queries(Timestamp::NEVER);
+        let (priority, attempt) = (self.locks().priority, self.locks().attempt);
+        let answers = Box::pin(self.worker.query(priority, attempt, queries, Vec::new())).await?;
+        Ok(answers.iter().any(|answer| {
+            matches!(answer, Answer::Read { seen, .. } if seen.iter().any(|it| it.found == Found::Within))
+        }))
     }
 
     /// The answer is only advice, so it need not wait for any host's log as a confirmation would.

@@ -111,6 +111,8 @@ pub struct Call {
     own_results: Vec<crate::Later>,
     /// Whether this attempt's deferred steps have been run in place, after a host would not run them.
     has_stood: bool,
+    /// The call's priority, from when a host refuses its deferred steps. See [`Self::become_urgent`].
+    urgent: Option<tessel_wire::Priority>,
     /// Whether the commit that was last sent has a take.
     stands: bool,
     /// The prefetched answers that came with the wakeup.
@@ -194,6 +196,7 @@ impl Worker {
             unchecked: Unchecked::default(),
             own_results: Vec::new(),
             has_stood: false,
+            urgent: None,
             stands: false,
             commit: None,
             doubt: None,
@@ -236,6 +239,10 @@ impl Call {
         let expected = (locks.attempt == 1 && may_assume).then_some(expected);
         let may_defer = !mem::take(&mut self.runs_in_place) && locks.attempt < IN_PLACE_FROM;
         self.has_stood = false;
+        let was_urgent = self.urgent.is_some();
+        if may_defer {
+            self.end_urgency();
+        }
         let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer);
         let tx = self.tx.insert(tx);
         if let Some(reader) = reader {
@@ -257,7 +264,9 @@ impl Call {
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
                 (Some((asks, answers)), _) => tx.hand_over(asks, answers),
                 // A body that retried must be rerun in time, however long its locks take.
-                (None, prefetch) if self.retried => tx.prefetch_at_first_read(prefetch),
+                (None, prefetch) if self.retried || was_urgent => {
+                    tx.prefetch_at_first_read(prefetch)
+                }
                 (None, prefetch) => Box::pin(tx.prefetch(prefetch)).await,
             };
             tx.resume(0);
@@ -327,7 +336,7 @@ impl Call {
         } else if finish == Finish::Rerun {
             self.consider_cut(&attempt, was_slow_reader);
             self.plan_rerun(&attempt, noted.is_none(), may_pop_again);
-            self.runs_in_place = !attempt.may_defer;
+            self.runs_in_place = !attempt.may_defer || self.urgent.is_some();
         } else if finish == Finish::Done {
             self.on_done(&attempt, succeeded);
         }
@@ -448,6 +457,7 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         self.commit = None;
+        self.end_urgency();
         self.forget_unchecked();
         if self.tx.is_none() && self.locks.is_none() && self.next.is_none() {
             return;

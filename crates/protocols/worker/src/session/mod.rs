@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 use tessel_base::Time;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
-use tessel_wire::{ClusterId, Format, HostId, Refusal, RequestId, VarId, limits};
+use tessel_wire::{ClusterId, Format, HostId, Priority, Refusal, RequestId, VarId, limits};
 
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
@@ -77,6 +77,8 @@ pub struct Session {
     pub node_format: Format,
     /// The first of the guard of the session's last claim, if that seemed to have a backlog.
     pub stocked_guard: Option<VarId>,
+    /// The calls that are as good as parked, since a host has refused their deferred operations.
+    pub urgent: BTreeSet<Priority>,
     /// A format that the cluster is known to have reached.
     pub format: Option<tessel_wire::Format>,
     /// Whether the cluster is known to use a format that has snapshots.
@@ -139,6 +141,7 @@ impl Session {
             welcome: None,
             node_format: Format::NEWEST,
             stocked_guard: None,
+            urgent: BTreeSet::new(),
             format: None,
             has_snapshots: false,
             closed: false,
@@ -200,7 +203,7 @@ impl Session {
         }
         self.credits.end_reservation();
         self.last_id.0 += 1;
-        self.open.insert(self.last_id, Open::new(request, enrolled_at, need));
+        self.open.insert(self.last_id, Open::new(request, enrolled_at, need, &self.urgent));
         self.unsent.push_back(self.last_id);
         Ok(self.last_id)
     }

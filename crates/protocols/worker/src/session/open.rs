@@ -1,11 +1,12 @@
 //! One request, from when a call makes it until the call collects its response.
 
+use std::collections::BTreeSet;
 use std::task::Waker;
 use std::time::Duration;
 
 use tessel_wire::deferred::Unmet;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, Format, HostId, Part, Query, Refusal, RequestId, TxId};
+use tessel_wire::{Answer, Format, HostId, Part, Priority, Query, Refusal, RequestId, TxId};
 
 use super::holds::Holds;
 use super::room::Need;
@@ -30,7 +31,8 @@ pub struct Open {
     pub stands: bool,
     /// The second request for its outcome, if its call was dropped while it stood.
     pub withdrawal: Option<RequestId>,
-    had_operations: bool,
+    /// Whether a wakeup would be late if it were set aside for long.
+    delays_wakeup: bool,
     /// Whether a call still wants the response. Only a commit outlives its call.
     pub wanted: bool,
     pub waker: Option<Waker>,
@@ -43,13 +45,26 @@ pub enum Stage {
 }
 
 impl Open {
-    pub fn new(request: Request, enrolled_at: Vec<HostId>, need: Option<Need>) -> Self {
-        let had_operations = request.parts().any(Part::has_operations);
+    pub fn new(
+        request: Request,
+        enrolled_at: Vec<HostId>,
+        need: Option<Need>,
+        urgent: &BTreeSet<Priority>,
+    ) -> Self {
+        let delays_wakeup = match &request {
+            Request::Query { priority, queries, .. } => {
+                urgent.contains(priority) || matches!(queries[..], [(_, Query::Enrol(_)), ..])
+            }
+            Request::Commit { priority, .. } => {
+                urgent.contains(priority) || request.parts().any(Part::has_operations)
+            }
+            _ => false,
+        };
         Self {
             need,
             stands: request.may_stand(),
             withdrawal: None,
-            had_operations,
+            delays_wakeup,
             request,
             enrolled_at,
             stage: Stage::Unsent,
@@ -110,11 +125,7 @@ impl Open {
 
     /// How long it is set aside once the gateway has handed it back.
     pub fn pause_if_stuck(&self) -> Duration {
-        let delays_wakeup = match &self.request {
-            Request::Query { queries, .. } => matches!(queries[0].1, Query::Enrol(_)),
-            _ => self.had_operations,
-        };
-        if delays_wakeup { timing::BRIEF_SET_ASIDE_PAUSE } else { timing::SET_ASIDE_PAUSE }
+        if self.delays_wakeup { timing::BRIEF_SET_ASIDE_PAUSE } else { timing::SET_ASIDE_PAUSE }
     }
 
     /// Whether it is to wait for a connection however long that takes.
