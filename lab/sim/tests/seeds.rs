@@ -59,8 +59,7 @@ fn so_do_they_while_hosts_are_made_and_moved() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 1965: Woken: attempt (1490, 0) stood")]
-fn known_issue_so_do_they_there_with_every_kind_of_call() {
+fn so_do_they_there_with_every_kind_of_call() {
     let grows = Options { grows: true, ..Options::default() };
     let with_all = Options { deferred: true, kinds: true, snapshots: true, ..grows };
     check_many_seeds(SEEDS / 2, with_all, &["deferred: run by a host", "snapshot: taken"]);
@@ -255,8 +254,7 @@ fn seeds_with_deferred_operations_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 329: Reclaimed: no one can reach")]
-fn known_issue_so_do_those_beside_snapshots() {
+fn so_do_those_beside_snapshots() {
     check_many_seeds(
         SEEDS / 5,
         Options { deferred: true, snapshots: true, ..Options::default() },
@@ -265,8 +263,7 @@ fn known_issue_so_do_those_beside_snapshots() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 163: Woken: attempt (188, 0) stood")]
-fn known_issue_so_do_those_that_are_handed_back() {
+fn so_do_those_that_are_handed_back() {
     check_many_seeds(
         SEEDS / 5,
         Options { deferred: true, hand_backs: true, ..Options::default() },

@@ -366,3 +366,33 @@ fn known_issue_snapshots_in_a_row_open_promptly_beside_a_starved_node() {
         Ok(())
     });
 }
+
+/// Host 3 is told to keep its outcomes for a cut, and never hears that the cut has been given up. The outcome of a
+/// deferred take then has the last reference to a variable.
+#[test]
+fn a_cut_that_has_lost_its_link_keeps_no_garbage() {
+    let is_reclaimed = || {
+        let pace = tessel_base::Pace(ms(200));
+        let world = &mut World::ready_on(Hardware { pace, ..Hardware::plain(3, 3) }, 0).unwrap();
+        let jobs = Items::Bag(world.create(2, [Create(C.host(), Shape::Bag)]).unwrap()[0]);
+        world.complete(2, [Make(C.host())]).unwrap();
+        let var = world.history().handles[0].var;
+        world.complete(2, [Post(0, jobs), Discard(0)]).unwrap();
+        world.hold(|it| matches!(message(it), Some(Message::Order(_, Order::HoldAndTell))));
+        world.snapshot(0, [Read(A), Read(C)]);
+        world.run_for(ms(20));
+        assert!(!world.held().is_empty());
+        world.inflict(Fault::Isolate(ONE));
+        world.inflict(Fault::KillWorker(0));
+        world.held().clear();
+        world.release();
+        world.run_for(ms(500));
+        world.inflict(Fault::Heal);
+        let take = tessel_sim::deferred::Deferred::Take(vec![jobs], Vec::new());
+        world.complete(2, [Later(take)]).unwrap();
+        world.complete(2, [Discard(0)]).unwrap();
+        world.run_for(15 * pace.0);
+        world.residence(var) == tessel_wire::reclaim::Residence::Gone
+    };
+    assert!(is_reclaimed() && !rules::PausesEndWithTheirLink.broken_in(is_reclaimed));
+}

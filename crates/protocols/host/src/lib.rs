@@ -145,6 +145,7 @@ impl Leader {
     /// Notes that messages to or from `node` may have been lost.
     pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
         self.watches.on_broken_link(node, now);
+        self.pause().on_broken_link(node, now);
         self.claims.drop_claims_of(node).into_iter().for_each(|it| self.reply(it, Reply::Dropped));
     }
 

@@ -138,6 +138,8 @@ tessel_base::rules! {
     BackupHoldsCommits,
     /// No host forgets a commit from before the first image until after the last.
     BackupKeepsRecords,
+    /// A snapshot's pauses end when the link to the node that makes its cut breaks.
+    PausesEndWithTheirLink,
     /// An image counts only if its host confirms a read afterwards, in the same term.
     CutProvesLead,
     /// No read passes the intents of a transaction whose prepare is in an image.

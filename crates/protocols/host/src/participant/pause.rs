@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use tessel_base::{ConnId, Time};
+use tessel_wire::NodeId;
 use tessel_wire::snapshot::CutId;
 
 use crate::rules;
@@ -87,6 +88,13 @@ impl Pause {
         has_lasted
     }
 
+    /// Ends the pauses of the cuts that `node` makes. It gives those up when its link breaks, and may fail to say so.
+    pub fn on_broken_link(&mut self, node: NodeId, now: Time) {
+        if rules::PausesEndWithTheirLink.kept() {
+            self.end(|it| matches!(it.owner, Owner::Snapshot(CutId(by, _)) if by == node), now);
+        }
+    }
+
     /// How long a snapshot should wait before it pauses commits.
     pub fn rest(&mut self, now: Time) -> Duration {
         self.end_lapsed(now);
@@ -127,8 +135,7 @@ fn snapshots_that_wait_for_each_rest_pause_commits_for_under_a_hundredth_of_the_
     for (length, nodes) in [(200, 1), (3_000, 1), (120_000, 1), (120_000, 5)] {
         let (mut pause, mut now) = (Pause::default(), Time(0));
         for number in 0..1000 {
-            let owners =
-                (0..nodes).map(|it| Owner::Snapshot(CutId(tessel_wire::NodeId(it), number)));
+            let owners = (0..nodes).map(|it| Owner::Snapshot(CutId(NodeId(it), number)));
             now = now + pause.rest(now);
             assert!(owners.clone().all(|it| pause.remember(it, now) && pause.hold(it, now)));
             now = now + Duration::from_micros(length);
