@@ -457,7 +457,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A feed of everything never ended a spread's new parts](feed-keeps-new-parts.md).
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
-- [Three seeds with deferred operations fail](three-deferred-seeds.md). **Open.**
+- [Five seeds with deferred operations failed](three-deferred-seeds.md).
+- [Slow answers cost a call its place in line](slow-answers-cost-a-call-its-place.md).
 - [After an `expire`, a restart wakes a parked call](restart-forgets-renewals.md). **Open.**
 - [Groups did not take turns within a transaction](groups-take-no-turns-in-a-batch.md).
 - [A write by release 0.3 hid an orphaned copy from later writers](old-writer-hides-an-orphan.md).

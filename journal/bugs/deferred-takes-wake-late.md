@@ -36,3 +36,19 @@ The first row is a release build, and the others are debug builds. The load aver
 
 Every miss of P6 in the last row was at the dock. Three were traced. One line moved slowly beside large commits. In the other two, a body had worked with its locks for about a second,
 and younger calls then passed it. That fits [the hold limit](../checking-deferred-operations.md#what-they-found).
+
+These are runs of a release build of `d8c6c786`. The load average on 32 cores was between 28 and 119, and 68 or more at the end of each.
+
+| seed | slowest wakeup in ms | missed |
+| --- | --- | --- |
+| 95102 | 1,152 | P4 twice, on slow links |
+| 5151 | 846 | P6 once |
+| 5152 | 644 | P6 once |
+| 73101 | 767 | P6 three times |
+| 73102 | 2,211 | P4 twice on slow links, and P6 nine times |
+| 73103 | 1,171 | P6 ten times |
+| 73104 | 695 | nothing |
+| 73105 | 1,153 | P6 twice |
+
+All but two misses of P6 were at the dock, and led to [a fix](slow-answers-cost-a-call-its-place.md). Each late wakeup was a take over two hosts. In 95102 those were
+under 1.2 s. In 73102 no put at their first host returned for two seconds, and the logs do not say why.

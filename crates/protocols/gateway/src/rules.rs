@@ -53,6 +53,9 @@ tessel_base::rules! {
     /// A park that saw an element empty reruns if it may since have been filled and emptied again.
     PurgeRerunsEarlierReaders,
 
+    /// A call does not use up its hold limit because its hosts are slow to answer.
+    SlowAnswersAreNotCharged,
+
     // Reclaiming.
 
     /// A variable that a commit stores is a root for as long as the commit's gateway does not know

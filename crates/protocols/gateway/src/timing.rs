@@ -42,6 +42,8 @@ pub const MOVE_HINT_PAUSE_EACH: Duration = SWEEP_INTERVAL;
 
 /// A call may at first hold locks for this long before its priority is reset.
 pub const INITIAL_HOLD_LIMIT: Duration = WAKE_DEADLINE;
+/// No more than this of each request's time counts towards that limit.
+pub const MAX_CHARGED_ROUND_TRIP: Duration = part(KEEPALIVE, 1, 4);
 /// How old a priority may be when a gateway first sees it.
 pub const MAX_CLAIMED_AGE: Duration = part(WAKE_DEADLINE, 1, 4);
 /// For this long after a failover, while workers move, a priority of any age is accepted.

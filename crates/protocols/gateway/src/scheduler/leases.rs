@@ -19,8 +19,8 @@ use tessel_wire::host::Request;
 use tessel_wire::{HostId, Priority, limits};
 
 use super::{Call, Occasion, Scheduler};
-use crate::timing;
 use crate::transport::Transport;
+use crate::{rules, timing};
 
 /// Some calls of one connection that are to lose their locks and their places in the wait queues.
 /// The gateway answers their open queries, and then calls [`Scheduler::evict`].
@@ -67,6 +67,10 @@ impl Scheduler {
     /// The calls that are past their hold limit or idle timeout.
     pub fn expired(&mut self, last_heard: impl Fn(ConnId) -> Time, now: Time) -> Vec<Eviction> {
         let keys_in_use = self.keys_in_use();
+        let charged = match rules::SlowAnswersAreNotCharged.kept() {
+            true => timing::MAX_CHARGED_ROUND_TRIP,
+            false => timing::KEEPALIVE,
+        };
         let (mut silent, mut overrun_keys) = (BTreeSet::new(), 0);
         let mut overrun = BTreeMap::<ConnId, BTreeSet<Priority>>::new();
         for (&claimed, call) in &mut self.calls {
@@ -74,8 +78,9 @@ impl Scheduler {
             if is_in_body && now - answered.max(last_heard(call.conn)) > call.idle_timeout {
                 silent.insert(call.conn);
             }
-            // Time in which other connections keep the call waiting does not count.
-            let is_over = if is_in_body || now - answered < timing::KEEPALIVE {
+            // Time in which other connections or a slow host keep the call waiting does not count. The start of each
+            // request does, or a body that reads for ever would never be over its limit.
+            let is_over = if is_in_body || now - answered < charged {
                 let is_over = call.charge(timing::KEEPALIVE);
                 overrun_keys |= if call.has_used_full_limit() { call.locks.keys } else { 0 };
                 is_over
