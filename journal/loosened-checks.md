@@ -100,6 +100,10 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `675a2226`, `50f7cea9` | Expected failures of a doubt's item and of a listed key became plain tests. | **Stricter in Python, and narrower in Rust.** There the key is refused, where the old test wanted it to find its entry. Expected failures keep a key from an earlier transaction, and the variable of an old doubt's item. |
 | `b015f220`, the search | A power cut that destroys a disk of a host on two machines must now leave it waiting. It had to mend itself. The test of an emptied node that hears its own peers is gone, and the search for a retired folder lost its case of an emptied partner. | **Looser in availability, on purpose, and stricter in safety.** The manual lists the new wait, and it is asserted both ways. The search has more faults and fewer peers, and a new test has the faults of the one that is gone. A witness that was down while its hosts left is kept out of the search, and has an expected failure. |
 | `b015f220`, `ce96ba78`, `d6f4aa47` | The simulator's operator accepts a loss for a host that rests on one restarted machine, and no longer for one that is moving. | **Stricter for moves and witnesses, and looser for hosts on two machines.** The excuse follows the new rule, and ends if one of that machine's replicas has kept running. |
-| `cc8b7d36` | The new story of a move to a folder that is being rebuilt no longer runs in format 0.3, and accepts other hosts' losses before its last write. | **Narrower.** Both replicas must still rejoin before any loss is accepted. But nothing tests that fix before finalising. |
+| `cc8b7d36` | The new story of a move to a folder that is being rebuilt left out format 0.3, and accepts other hosts' losses before its last write. | **As strict since `73d10889`,** which runs it in that format again, though not without its rule. Both replicas must rejoin before any loss is accepted. Its expected failure now asserts that both wait for an operator. |
 | `99272a7e` | The repeated set-up of some tests was folded into functions. | **As strict.** Their limits, workloads and assertions are the same. |
 | `4416454a`, `bee38b4d`, `7b0a8a12` | The expected failure of a large cluster's restart has 120 nodes in place of 240, and is no longer ignored. Other tests gained cases, or say that they were skipped. | **Stricter.** The new expected failure of a health check times one second on real processes, so a busy machine could fail it without its bug. |
+| `73d10889` | A simulated node stays in doubt while it lags in a host that is moving to it, and another of that host's nodes is down. A seed had failed. | **Sound, but fewer faults.** The simulator had spoilt a second disk before the first was rebuilt, and the host rightly waited. The longer doubt also lengthens the operator's excuses. No story keeps the case. |
+| `f7691204` | The need for `FreezesStopDelays` is shown by a longer freeze and a slower renewal. | **As strict.** The old case must still pass. A second mechanism now covers it too, so it cannot fail without that one rule. |
+| `cd93d86b` | The set-up of the tests of `tessel jobs` keeps its second claim and fails its third, where it did the reverse. | **As strict.** Groups now take turns, so the same jobs end in the same states. |
+| `ebf62ab0`, `cd93d86b`, `c088e42b`, `ab3e31e7` | Expected failures of a delay's priority, of turns, of a hangup and of nameless copies became plain tests. | **As strict, or stricter.** Two now assert the exact result. |
