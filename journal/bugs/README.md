@@ -448,6 +448,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [After a spread, a worker found a key missing for good](stale-layout-was-believed.md).
 - [The feed missed entries that expired during a spread](copy-expired-before-the-switch.md).
 - [Restores and dumps reordered timers](restores-reordered-timers.md).
+- [A snapshot just after a restore reordered the restored delays](snapshot-reorders-restored-delays.md).
 - [Entries expired while their renewals waited for a spread](renewals-lost-to-a-thaw.md).
 - [A failover expired an entry whose renewal had waited for a spread](failover-ends-a-reprieve.md).
 - [A spread that was held up near its end let renewed entries expire](held-up-mover-expires-entries.md).

@@ -7,6 +7,9 @@
 //! no other. The index is read in the order of deadlines, but a target need not wait for that to pass a
 //! mass of another's timers.
 //!
+//! The timers that are only to be put on a clock, as after a restore, share a backlog of their own. So they
+//! start soonest first even if the host is busy for a while, and come due in the order that they had.
+//!
 //! The index cannot say when a span of format 0.2 is due, so those are all taken at once, and are held
 //! until their ends or until the upgrade is finalised.
 //!
@@ -18,7 +21,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_state::{Armed, Deadline, Position, Readings, SpeculativeState, State, TimerClock};
-use tessel_wire::{Priority, RequestId, VarId};
+use tessel_wire::{HostId, Priority, RequestId, VarId};
 
 use super::participant::{TimerClocks, Unfired};
 use super::request::{Asker, Firing, Wait};
@@ -30,6 +33,8 @@ const SLICE_BYTES: usize = 256 << 10;
 const MAX_UNFLUSHED_SLICES: usize = 2;
 /// How many due timers one slice takes from the index.
 const MAX_TAKEN: usize = 4 * SLICE_FIRINGS;
+/// Stands for the target of the timers that are only to be put on a clock. It is no bag or queue.
+const RESTARTS: VarId = VarId::root(HostId::DIRECTORY);
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
@@ -59,6 +64,8 @@ pub struct Timers {
 #[derive(Clone, Copy, Debug)]
 struct DueTimer {
     deadline: Deadline,
+    /// Whose backlog it is in.
+    backlog: VarId,
     firing: Firing,
     asker: Asker,
     wait: Option<Wait>,
@@ -206,7 +213,7 @@ impl Timers {
 
     /// Notes that a timer did not fire. Returns where its firing is to wait, if anywhere.
     pub fn on_unfired(&mut self, timer: VarId, unfired: Unfired, now: Time) -> Option<Wait> {
-        let DueTimer { deadline, firing: Firing { target, .. }, .. } = *self.due.get(&timer)?;
+        let DueTimer { deadline, backlog: target, .. } = *self.due.get(&timer)?;
         let wait = if let Unfired::Wait(wait) = unfired { Some(wait) } else { None };
         self.set_wait(timer, wait);
         match unfired {
@@ -300,20 +307,22 @@ impl Timers {
             return;
         }
         // Putting a timer on a clock delivers nothing, so it does not wait behind a full target.
-        let target = if restarts { timer } else { target };
+        let (target, backlog) = if restarts { (timer, RESTARTS) } else { (target, target) };
         self.last_id += 1;
         let (firing, asker) =
             (Firing { timer, target, entry: None, priority }, RequestId(self.last_id));
         let asker = Asker { node: Asker::LEADER, id: asker };
-        self.due.insert(timer, DueTimer { deadline, firing, asker, wait: None });
-        self.update(target, |backlog| _ = backlog.untried.insert(deadline));
-        self.lengthened.extend((self.backlogs[&target].stalled > 0).then_some(target));
+        self.due.insert(timer, DueTimer { deadline, backlog, firing, asker, wait: None });
+        self.update(backlog, |it| _ = it.untried.insert(deadline));
+        if !restarts && self.backlogs[&target].stalled > 0 {
+            self.lengthened.insert(target);
+        }
     }
 
     /// Notes where a firing is waiting now.
     fn set_wait(&mut self, timer: VarId, wait: Option<Wait>) {
         let Some(due) = self.due.get_mut(&timer) else { return };
-        let (target, old) = (due.firing.target, std::mem::replace(&mut due.wait, wait));
+        let (target, old) = (due.backlog, std::mem::replace(&mut due.wait, wait));
         self.waiting = self.waiting + usize::from(wait.is_some()) - usize::from(old.is_some());
         let at_target =
             |wait: Option<Wait>| usize::from(wait.map(Wait::key) == Some(target.head()));
@@ -323,7 +332,7 @@ impl Timers {
     fn forget(&mut self, timer: VarId) -> Option<Asker> {
         self.set_wait(timer, None);
         let due = self.due.remove(&timer)?;
-        self.update(due.firing.target, |backlog| _ = backlog.untried.remove(&due.deadline));
+        self.update(due.backlog, |backlog| _ = backlog.untried.remove(&due.deadline));
         Some(due.asker)
     }
 }

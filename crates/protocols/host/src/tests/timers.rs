@@ -295,3 +295,24 @@ fn finalising_moves_a_crowd_of_old_spans_in_slices_and_none_is_early() {
     b.wait_ms(200);
     assert_eq!(items_in_bag(&b), 5000);
 }
+
+#[test]
+fn restored_delays_keep_their_order_though_a_cut_pauses_commits_while_they_start() {
+    let (mut b, _) = with_due_timers(Shape::Bag, 0);
+    let timers = Vec::from_iter((100..5100).map(|serial| VarId { serial, ..TIMER }));
+    for timer in &timers {
+        let left = ms(10_000) + Duration::from_micros(timer.serial.into());
+        let shape = Shape::Timer(cell(Schedule::Unstarted(Span::Delay, left)));
+        b.speculative.mutation(Mutation::Create(*timer, shape, Timestamp(1)));
+    }
+    fail_over(&mut b);
+    let cut = crate::Owner::Backup(tessel_base::ConnId(1));
+    assert!(b.leader.pause().remember(cut, b.now) && b.leader.pause().hold(cut, b.now));
+    b.wait_ms(2);
+    assert!(b.leader.pause().release(cut, b.now));
+    b.wait_ms(200);
+
+    let started = Vec::from_iter(b.speculative.state().timers().of_target(BAG.var, None));
+    assert!(started.iter().all(|it| it.clock == tessel_state::TimerClock::Delays));
+    assert!(started.iter().map(|it| it.timer).eq(timers), "they are due in another order");
+}
