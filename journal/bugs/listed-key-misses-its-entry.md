@@ -27,7 +27,7 @@ A refusal changes nothing, so it can lose nothing. It ends once the attempt has 
 
 **What is left.** In Rust and Go, a later transaction still misses the entry. To go on refusing would shut a process out of a key that it may rightly insert. Go notices only a difference in
 fields or nils, and not in the spelling of a time. Rust notices nothing in a snapshot's scan or the feed. In Python, a copy of the key has no note, and nor has a key with a handle in it. Java does not note the spelling
-of a time, and would not notice a change to a list inside a key.
+of a time.
 
 **The tests.** `aListedKeyFindsItsOwnEntry` in Java, the tests of listed keys in `test_declared_types.py` and `keys.rs`, and
 `TestAListedKeyThatWouldMissItsEntryIsRefusedUntilThatIsRemoved`. Rust has an expected failure for the later transaction.

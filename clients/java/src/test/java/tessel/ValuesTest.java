@@ -98,6 +98,19 @@ class ValuesTest {
   }
 
   @Test
+  void aListedKeyThatHasBeenChangedIsAnotherKey() {
+    record Place(List<String> path, Optional<String> lot) {}
+    TMap<Object, String> stored = tessel.atomically(tx -> tx.map(Object.class, String.class));
+    Object aisle = Map.of("path", List.of("aisle"));
+    tessel.run(tx -> stored.insert(tx, aisle, "the aisle"));
+    var places = stored.as(new TypeOf<TMap<Place, String>>() {});
+    Place key = tessel.atomically(places::entries).getFirst().getKey();
+    key.path().add("shelf");
+    assertEquals(Optional.empty(), tessel.atomically(tx -> places.insert(tx, key, "the shelf")));
+    assertEquals(Optional.of("the aisle"), tessel.atomically(tx -> stored.get(tx, aisle)));
+  }
+
+  @Test
   void aLoadKeepsUnknownFields() {
     record Older(int count) {}
     TMap<String, Object> stored = tessel.atomically(tx -> tx.map(String.class, Object.class));
