@@ -6,7 +6,7 @@ from ._maps import TRecordMap
 from ._native import Key
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
-from ._values.keys import conversions, converted, spelled_bound
+from ._values.keys import conversions, converted, is_prefix_as_given, spelled_bound
 
 if TYPE_CHECKING:
     from typing_extensions import TypedDict, Unpack
@@ -107,7 +107,7 @@ class TOrderedMap(TRecordMap[K, T]):
         }
         on_fields: list[Any] = []
         for name in given.keys() & _BOUNDS:
-            if name == "prefix" and isinstance(given[name], (str, bytes)):
+            if name == "prefix" and is_prefix_as_given(given[name]):
                 continue
             if "index" in given:
                 on_fields += conversions(given[name], self._type(1))

@@ -5,7 +5,7 @@ import itertools
 import pickle
 import random
 from dataclasses import dataclass, make_dataclass
-from datetime import date, datetime, timezone
+from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from multiprocessing.reduction import ForkingPickler
 from operator import eq, ge, gt, le, lt
@@ -308,6 +308,29 @@ def test_listed_keys_that_differ_in_nanoseconds_stay_apart_in_another_map(t, kin
         assert t.atomically(scans.get, key) == digit
         assert t.atomically(copy.insert, key, digit) is None
     assert sorted(t.atomically(scans.get, key) for key, _ in t.atomically(copy.items)) == [1, 2]
+
+
+@pytest.mark.parametrize("make", ["map", "spread_map"])
+@pytest.mark.parametrize("kind", [datetime, tuple[datetime, int], Scan, frozenset[datetime]])
+def test_a_listed_time_finds_the_entry_that_release_0_3_made_with_it(t, make, kind):
+    def key_at(at):
+        return {datetime: at, Scan: Scan(at, 0), frozenset[datetime]: {at}}.get(kind, (at, 0))
+
+    events, done = t.map(of=(kind, int)), getattr(t, make)(of=(kind, str))
+    t.atomically(events.of().insert, key_at(NANOSECOND), 1)
+    t.atomically(done.of().insert, key_at(TEN), "old")
+    [(key, _)] = t.atomically(events.items)
+    assert t.atomically(done.insert, key, "new") == "old"
+    assert t.atomically(done.len) == 1
+
+
+def test_a_day_is_a_prefix_of_its_times(t):
+    refunds = t.ordered_map(indexes={"at": ["at"]}, of=(datetime, Refund))
+    times = [TEN + timedelta(hours=hours) for hours in (-24, 0, 1, 24)]
+    t.load(refunds, {it: Refund(it) for it in times})
+    for index in (None, "at"):
+        found = t.atomically(refunds.range, index=index, prefix=TEN.date())
+        assert [key for key, _ in found] == times[1:3]
 
 
 def test_a_key_that_release_0_3_rounded_and_did_not_convert_is_found(t):

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from types import UnionType
 
 from .. import _native
+from .._handle import Handle
 from .._typing import Any
 from .bounds import serialized
 from .codecs import codec_for, mark_of_codec
@@ -24,7 +25,7 @@ from .overwriting import read_aside
 from .parts import attributes_of, walk
 from .simple import is_simple
 from .storing import Spellings
-from .unchanged import note_in_key, precise_form, precise_times, was_in_key
+from .unchanged import note_in_key, precise_form, precise_times, was_in_key, without_note
 
 
 def converted(value: Any, hint: Any) -> Any:
@@ -39,12 +40,23 @@ def spelled(key: Any, hint: Any) -> Any:
     """What to look a key up by. A new entry gets the converted key.
 
     An entry is also found if an earlier release has stored its key as it was given, or if another
-    language has stored the nanoseconds that the key was read with.
+    language has stored the nanoseconds that the key was read with. Release 0.3 dropped those from
+    any key. Until an upgrade is finalised, a new entry gets the last spelling but one.
     """
     precise, own = _precise(key), _unrounded(key, converted(key, hint))
+    if any(map(was_in_key, times := precise_times(key))):
+        return Spellings(_native.as_stored(key), key, own, _rounded(key, times), own)
     if precise is not key:
         return Spellings(precise, key, own)
     return key if key is own else Spellings(key, own)
+
+
+def _rounded(key: Any, times: list[Any]) -> Any:
+    """A copy of `key`, in which these `times` have lost their nanoseconds."""
+    from copy import deepcopy
+
+    kept = {id(it): it for it in walk(key) if isinstance(it, Handle) or codec_for(type(it))}
+    return deepcopy(key, kept | {id(it): without_note(it) for it in times})
 
 
 def _unrounded(given: Any, own: Any) -> Any:
@@ -103,6 +115,12 @@ def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
                 yield name, _precise(part), _precise(part)
             elif any(map(_is_uuid, walk(own))):
                 yield name, _precise(part), own if _is_mixed(field) else _with_texts(own)
+
+
+def is_prefix_as_given(prefix: Any) -> bool:
+    """Whether to convert a prefix would lengthen it. A day is the text that its times begin with."""
+    day = getattr(sys.modules.get("datetime"), "date", None)
+    return isinstance(prefix, (str, bytes)) or type(prefix) is day
 
 
 def _is_uuid(value: Any) -> bool:

@@ -89,6 +89,12 @@ def _restore_if_imported(note: Any, time: Any) -> Any:
     return time
 
 
+def without_note(time: Any) -> Any:
+    """An equal time that has no `precise_form`."""
+    kind, arguments = time.__reduce_ex__(4)[:2]
+    return kind(*arguments)
+
+
 def precise_form(time: Any) -> Any:
     """What this very object was read from, if that had nanoseconds."""
     return (entry := _precise.get(id(time))) and entry[1]
