@@ -305,7 +305,7 @@ class Tessel(Client):
                     attempt = _block(call.advance(None))
                     while attempt is not None:
                         tx = Tx(attempt)
-                        tx._drawn = drawn
+                        tx._drawn = drawn.for_next_attempt()
                         trace.start_attempt(tx)
                         result, error = _run(faster or body, tx, args, kwargs)
                         trace.end_attempt(error)

@@ -80,6 +80,12 @@ class Drawn(dict[int, _Entry]):
             return fresh
         raise Misuse("an attempt or a branch that was undone has used this iterator; pass a list")
 
+    def for_next_attempt(self) -> Drawn:
+        """A call may retry for ever, and each attempt may make new iterators."""
+        if self:
+            self.forget_unreachable()
+        return self
+
     def forget_unreachable(self) -> None:
         """Lets go of the iterators that the body made, which may hold its `tx`."""
         for key, entry in list(self.items()):

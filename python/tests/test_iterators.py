@@ -1,7 +1,9 @@
 """An iterator that an operation is given has the same items in every attempt and branch."""
 
+import asyncio
 import csv
 import sqlite3
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -108,3 +110,41 @@ def test_a_rerun_does_not_go_on_from_the_bad_row_of_an_iterator(t):
     with pytest.raises(tessel.Misuse):
         t.atomically(body)
     assert not t.atomically(prices.items)
+
+
+def test_a_call_lets_go_of_the_iterators_that_its_earlier_attempts_made(t):
+    version, made = t.var(0), []
+
+    def body(tx):
+        bins = (it for it in [version])
+        made.append(weakref.ref(bins))
+        [seen] = tx.read_many(bins)
+        if seen < 10:
+            pool.submit(t.atomically, version.write, seen + 1).result()
+            tx.retry()
+        return sum(it() is not None for it in made)
+
+    with ThreadPoolExecutor(1) as pool:
+        assert t.atomically(body) <= 2
+
+
+@asynchronous
+async def test_an_async_call_lets_go_of_the_iterators_that_its_earlier_attempts_made(t, cluster):
+    version, made = await t.var(0), []
+
+    async def body(tx):
+        bins = (it for it in [version])
+        made.append(weakref.ref(bins))
+        [seen] = await tx.read_many(bins)
+        if seen < 10:
+            changes.put_nowait(seen + 1)
+            tx.retry()
+        return sum(it() is not None for it in made)
+
+    async def change():
+        for _ in range(10):
+            await t.atomically(version.write, await changes.get())
+
+    changes = asyncio.Queue()
+    kept, _ = await asyncio.gather(t.atomically(body), change())
+    assert kept <= 2
