@@ -309,6 +309,7 @@ async def raise_lost_cancellation() -> None:
 
 def _wrap_gathering(original: Any) -> Any:
     def wait(gathering: Any) -> Any:
+        was_cancelled = gathering._cancel_requested
         try:
             results = yield from original(gathering)
         except (Exception, asyncio.CancelledError) as error:
@@ -319,7 +320,9 @@ def _wrap_gathering(original: Any) -> Any:
                     _raise_doubts(again, error, gathering)
                     raise
                 _raise_doubts(error, gathering)
-                if not isinstance(error, asyncio.CancelledError) and in_body():
+                # The body may have cancelled only its `gather`.
+                is_stopped = cancellations() if sys.version_info >= (3, 11) else not was_cancelled
+                if not isinstance(error, asyncio.CancelledError) and in_body() and is_stopped:
                     raise asyncio.CancelledError from error  # An error may go with its attempt.
             raise
         # With `return_exceptions`, a task that was cancelled by itself gives a new, plain error.

@@ -150,6 +150,25 @@ async def test_a_task_that_retries_is_not_taken_for_a_cancellation(t, way, clust
     assert await choice == "none"
 
 
+@asynchronous
+async def test_a_body_that_cancels_its_own_gather_may_catch_a_tasks_error(t, cluster):
+    async def fail_when_cancelled():
+        with suppress(asyncio.CancelledError):
+            await asyncio.Future()
+        raise OSError
+
+    async def body(tx):
+        both = asyncio.gather(await started(fail_when_cancelled()))
+        both.cancel()
+        with suppress(OSError):
+            await both
+        return "committed"
+
+    call = await started(t.atomically(body))
+    await asyncio.wait([call])
+    assert not call.cancelled() and call.result() == "committed"
+
+
 GEVENT_TIMEOUT = """
 from gevent import monkey
 monkey.patch_all()
