@@ -3,6 +3,8 @@
 import { Mark } from "./msgpack.js";
 
 const WHOLE_SECOND = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.000)?Z$/;
+/** Each spelling of a key costs a read. */
+const MOST_VARIED = 3;
 const ON_MANY_KEYS = ["map.get_many", "map.insert_many", "map.field_many"];
 
 /**
@@ -17,14 +19,23 @@ export function withSpellings(verb: string, args: readonly unknown[]): readonly 
 }
 
 function spell(key: unknown): unknown {
-  const others = ["Z", ".000Z"]
+  let times = 0;
+  respelled(key, () => (times++, "Z"), new Set());
+  if (times === 0) return key;
+  // Each bit pads one time. Any times past the last bit are spelled alike.
+  const bits = Math.min(times, MOST_VARIED);
+  const padding = (mask: number) => {
+    let nth = 0;
+    return () => ((mask >> Math.min(nth++, bits - 1)) & 1 ? ".000Z" : "Z");
+  };
+  const others = Array.from({ length: 2 ** bits }, (_, mask) => padding(mask))
     .map((end) => respelled(key, end, new Set()))
     .filter((it) => !Object.is(it, key));
-  return others.length === 0 ? key : [new Mark("o"), key, ...others, key];
+  return [new Mark("o"), key, ...others, key];
 }
 
 /** It leaves an array that holds itself for the encoder to refuse. */
-function respelled(key: unknown, end: string, within: Set<unknown>): unknown {
+function respelled(key: unknown, end: () => string, within: Set<unknown>): unknown {
   if (typeof key === "string") return WHOLE_SECOND.test(key) ? key.replace(/(\.000)?Z$/, end) : key;
   if (!Array.isArray(key) || within.has(key)) return key;
   const items = key.map((item) => respelled(item, end, within.add(key)));

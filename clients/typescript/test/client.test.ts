@@ -395,6 +395,27 @@ test("an iterator that is refilled does not give its old items", async () => {
   assert.deepEqual(added, [1, 1]);
 });
 
+test("an iterable that gives one batch at a time may end", async () => {
+  const added = await tessel.atomically(async (tx) => {
+    const [map, rows] = [tx.map<number, number>(), [1, 2, 3]];
+    const pairs = () => rows.splice(0, 2).map((it) => [it, it] as const);
+    const batch = { [Symbol.iterator]: () => pairs().values() };
+    const insert = () => map.insertMany(tx, batch);
+    return [await insert(), await insert(), await insert()];
+  });
+  assert.deepEqual(added, [2, 1, 0]);
+});
+
+test("each time in a key of an ordered map is found by either spelling", async () => {
+  const [padded, bare] = ["2031-01-01T00:00:00.000Z", "2031-01-02T00:00:00Z"];
+  const found = await tessel.atomically(async (tx) => {
+    const map = tx.orderedMap<string[], number>();
+    await map.insert(tx, [padded, bare], 1);
+    return map.get(tx, [padded, new Date(bare).toISOString()]);
+  });
+  assert.equal(found, 1);
+});
+
 test("a feed's timeout does not start again when another reader has got the batch", async () => {
   const timeouts: number[] = [];
   const ask = async (options?: { timeout?: number }): Promise<any> => {
