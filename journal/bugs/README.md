@@ -210,6 +210,12 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Prefixes and tuples missed in an index](bounds-on-an-index.md).
 - [Some times, decimals and wide integers sorted wrongly](order-is-not-by-value.md).
 - [One key made two entries](one-key-two-entries.md).
+- [A wrapped decimal made two entries during an upgrade](wrapped-decimal-during-an-upgrade.md).
+- [A changed Java key overwrote the entry that it was listed from](java-changed-key-overwrites.md).
+- [A listed time missed the entries that 0.3 had stored under it](listed-time-misses-entries-of-0-3.md).
+- [A day as a prefix found only its midnight](day-as-a-prefix.md).
+- [A parked Python call kept the iterators of all its attempts](parked-call-keeps-iterators.md).
+- [Small changes from 0.3, and the rest of TypeScript's two spellings](small-changes-from-0-3.md).
 - [Nil, or another tag, was read as the declared type](nil-read-as-any-type.md).
 - [Go rewrote nil as empty](go-rewrites-nil.md).
 - [An interruption hid the commit of a feed](feed-interrupted-in-python.md).

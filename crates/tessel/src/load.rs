@@ -8,6 +8,7 @@
 //! - Each range lies within one part of a spread map, so a transaction involves only one host.
 
 use std::borrow::Borrow;
+use std::collections::HashMap;
 use std::num::NonZero;
 use std::{panic, thread};
 
@@ -183,15 +184,32 @@ where
         }
     }
 
+    /// The hash by which a chunk is divided. Keys that find one entry must be stored in turn. So one that keeps the
+    /// spelling it was given goes with the first that had any of its spellings, as `firsts` has them.
+    fn hash_of(&self, key: &M::Key, firsts: &mut HashMap<u64, u64>) -> Result<u64> {
+        let cluster = self.tessel.cluster();
+        let Canonical { place, others, .. } = Canonical::in_cluster(cluster, key)?;
+        if others.first() != Some(&place.key) {
+            return Ok(place.index);
+        }
+        let hashes = others.iter().map(|it| Ok(Canonical::in_cluster(cluster, it)?.place.index));
+        let hashes = hashes.collect::<Result<Vec<_>>>()?;
+        let first = hashes.iter().find_map(|it| firsts.get(it)).copied().unwrap_or(place.index);
+        for hash in hashes {
+            firsts.entry(hash).or_insert(first);
+        }
+        Ok(first)
+    }
+
     fn store_chunk(&self, chunk: &[(M::Key, M::Value)], stop: &watch::Receiver<()>) -> Result<()> {
         let batch_len = how_many_fit(chunk, TRANSACTION);
         let threads = chunk.len().div_ceil(batch_len).clamp(1, THREADS);
         let count =
             if M::INSERTS_CONFLICT { self.parts } else { threads.next_multiple_of(self.parts) };
         let mut ranges = vec![Vec::new(); count];
+        let mut firsts = HashMap::new();
         for (key, value) in chunk {
-            let hash = Canonical::in_cluster(self.tessel.cluster(), key)?.place.index;
-            ranges[place_of(hash, count)].push((key, value));
+            ranges[place_of(self.hash_of(key, &mut firsts)?, count)].push((key, value));
         }
         ranges.retain(|range| !range.is_empty());
         let (threads, ranges) = (ranges.len().min(THREADS), Mutex::new(ranges));

@@ -27,7 +27,8 @@ pub(crate) const TUPLE: u8 = 34;
 /// store sort forms.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Collation {
-    /// Times sort by value only within one UTC day and the years 1 to 9999. Integers of 128 bits sort as bytes.
+    /// Times sort by value only within one UTC day and the years 1 to 9999. Integers of 128 bits sort as bytes,
+    /// and a decimal in a Rust wrapper is text.
     V0_3,
     /// All times and integers sort by value, and so do decimals in a field that is declared a number.
     V0_4,
@@ -77,6 +78,9 @@ impl Collation {
                     // A key must sort as it does once it has been stored, in its canonical spelling.
                     let stored = given.as_str().and_then(text::time).map(Dynamic::from);
                     self.write(stored.as_ref().unwrap_or(given), out)?
+                }
+                Some((Mark::WrappedDecimal, [text])) if self == Self::V0_3 => {
+                    self.write(text, out)?
                 }
                 Some((Mark::Decimal | Mark::WrappedDecimal, _)) => {
                     return unordered(

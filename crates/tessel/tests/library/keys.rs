@@ -262,3 +262,33 @@ async fn known_issue_a_key_that_an_earlier_transaction_listed_finds_its_entry() 
     let found = tessel.atomically(async |tx| stock.get(tx, &listed[0].0).await).await;
     assert_eq!(found.unwrap(), Some(10), "the key missed its own entry");
 }
+
+/// A whole second as TypeScript gives it to an ordered map. A new entry gets the spelling that ends in `end`.
+fn second(nth: u8, end: &str) -> Dynamic {
+    let other = if end == "Z" { ".000Z" } else { "Z" };
+    let spellings = [end, other, end].map(|end| format!("2031-01-01T00:00:{nth:02}{end}").into());
+    [tessel::binding::Mark::Spellings.to_dynamic()].into_iter().chain(spellings).collect()
+}
+
+#[tokio::test]
+async fn joined_inserts_of_one_instant_in_two_spellings_make_one_entry() {
+    let (tessel, _folder) = alone().await;
+    let map = tessel.ordered_map::<Dynamic, u8>(&tessel::Schema::new()).await.unwrap();
+    let body = async |tx: &Tx| {
+        let inserts = ["Z", ".000Z"].map(|end| map.insert(tx, second(0, end), 1));
+        futures_util::future::try_join_all(inserts).await?;
+        Ok((map.len(tx).await?, map.range(tx, tessel::Range::all()).await?.len()))
+    };
+    assert_eq!(tessel.atomically(body).await.unwrap(), (1, 1));
+}
+
+#[tokio::test]
+async fn a_load_keeps_the_last_value_of_an_instant_in_two_spellings() {
+    let (tessel, _folder) = alone().await;
+    let make = async |tx: &Tx| tx.spread_ordered_map(&[tx.home(); 4], &tessel::Schema::new());
+    let map: tessel::TOrderedMap<Dynamic, u8> = tessel.atomically(make).await.unwrap();
+    let entries = (0..30).flat_map(|nth| [(second(nth, "Z"), 1), (second(nth, ".000Z"), 2)]);
+    tessel.load(&map, entries, drop).await.unwrap();
+    let all = tessel.atomically(async |tx| map.range(tx, tessel::Range::all()).await).await;
+    assert_eq!(Vec::from_iter(all.unwrap().into_iter().map(|it| it.1)), [2; 30]);
+}

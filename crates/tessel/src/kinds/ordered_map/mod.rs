@@ -159,8 +159,12 @@ impl OrderedLayout {
     /// A key with its marks, as the record map has it.
     fn key(&self, key: &impl Serialize) -> Result<Dynamic> {
         let marked = range::marked(key)?;
+        let collation = self.orders[0].collation;
         let mut key = marked.clone();
-        wide::settle(self.orders[0].collation, &marked, &mut key);
+        wide::settle(collation, &marked, &mut key);
+        if collation == Collation::V0_3 {
+            key = spellings::as_in_0_3(&key);
+        }
         Ok(spellings::with_javascript_times(key))
     }
 

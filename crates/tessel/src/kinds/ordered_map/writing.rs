@@ -113,6 +113,11 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
             Ok(tx.core.plan_edits(edits).await?)
         });
         let plan = plan.await?;
+        for slot in &slots {
+            if slot.is_outdated()? {
+                return Box::pin(self.replace(tx, entries)).await;
+            }
+        }
         tx.all_or_nothing(|| {
             let mut old = Vec::with_capacity(slots.len());
             for ((slot, change), &(_, new)) in slots.iter().zip(changes).zip(entries) {

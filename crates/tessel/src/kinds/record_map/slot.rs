@@ -84,7 +84,10 @@ impl<'a> Slot<'a> {
         map: &AnyHandle,
         keys: &[impl Serialize],
     ) -> Attempt<Vec<Self>> {
-        Self::find(tx, map, keys, true).await
+        match crate::key::spellings::until_finalised(tx, keys.iter()).await? {
+            Some(keys) => Box::pin(Self::find(tx, map, &keys, true)).await,
+            None => Self::find(tx, map, keys, true).await,
+        }
     }
 
     async fn find(
@@ -128,6 +131,19 @@ impl<'a> Slot<'a> {
             written.extend(are_written.then(|| slot.hash()));
         }
         Ok(())
+    }
+
+    /// Whether a joined future has stored a record under another of the key's spellings since the slot was chosen.
+    pub fn is_outdated(&self) -> Attempt<bool> {
+        for key in &self.key.others {
+            let other = Self::new(self.tx, self.map, self.layout.clone(), key)?;
+            if other.cell != self.cell
+                && other.parse(&self.tx.core.reread(other.cell)?)?.0.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// As [`Self::new`], for a key that the program has given.
