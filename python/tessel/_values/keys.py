@@ -118,7 +118,7 @@ def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
 
 
 def is_prefix_as_given(prefix: Any) -> bool:
-    """Whether to convert a prefix would lengthen it. A day is the text that its times begin with."""
+    """Whether converting would lengthen a prefix. A day is how the text of its times begins."""
     day = getattr(sys.modules.get("datetime"), "date", None)
     return isinstance(prefix, (str, bytes)) or type(prefix) is day
 
