@@ -3,6 +3,7 @@
 //! A new entry gets its key's own spelling. An entry that an earlier release or another language has stored under
 //! one of the others is still found, and stays where it is.
 
+use std::any::type_name;
 use std::slice::from_ref;
 
 use serde::Serialize;
@@ -30,8 +31,11 @@ pub(crate) fn as_in_0_3(key: &Dynamic) -> Dynamic {
 }
 
 /// Whether release 0.3 would miss a new entry that got this key's own spelling.
-pub(crate) fn is_new(tx: &Tx, key: &impl Serialize) -> Result<bool> {
-    Ok(has(&marked(tx, key)?, Mark::WrappedDecimal))
+pub(crate) fn is_new<K: Serialize>(tx: &Tx, key: &K) -> Result<bool> {
+    // The usual keys need not be encoded to tell. A binding has its own rule for its keys.
+    let plain = [type_name::<Dynamic>(), type_name::<String>(), "str", "u32", "u64", "i32", "i64"];
+    let is_plain = plain.contains(&type_name::<K>().trim_start_matches('&'));
+    Ok(!is_plain && has(&marked(tx, key)?, Mark::WrappedDecimal))
 }
 
 /// What to insert in place of `keys`, if the upgrade is not finalised and any has a [new](is_new) spelling. A new entry
