@@ -107,4 +107,4 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `f7691204` | The need for `FreezesStopDelays` is shown by a longer freeze and a slower renewal. | **As strict.** The old case must still pass. A second mechanism now covers it too, so it cannot fail without that one rule. |
 | `cd93d86b` | The set-up of the tests of `tessel jobs` keeps its second claim and fails its third, where it did the reverse. | **As strict.** Groups now take turns, so the same jobs end in the same states. |
 | `ebf62ab0`, `cd93d86b`, `c088e42b`, `ab3e31e7` | Expected failures of a delay's priority, of turns, of a hangup and of nameless copies became plain tests. | **As strict, or stricter.** Two now assert the exact result. |
-| `47497820`, `9c14eef9` | The last three expected failures of seeds became plain tests. | **Stricter.** They have the same seeds, options and checks, and each cause has a story that fails without its rule. |
+| `9c14eef9` | The last three expected failures of seeds became plain tests. | **Stricter.** They have the same seeds, options and checks, and each cause has a story that fails without its rule. |
