@@ -108,3 +108,5 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `cd93d86b` | The set-up of the tests of `tessel jobs` keeps its second claim and fails its third, where it did the reverse. | **As strict.** Groups now take turns, so the same jobs end in the same states. |
 | `ebf62ab0`, `cd93d86b`, `c088e42b`, `ab3e31e7` | Expected failures of a delay's priority, of turns, of a hangup and of nameless copies became plain tests. | **As strict, or stricter.** Two now assert the exact result. |
 | `9c14eef9` | The last three expected failures of seeds became plain tests. | **Stricter.** They have the same seeds, options and checks, and each cause has a story that fails without its rule. |
+| `47497820`, `9c14eef9` | The last three expected failures of seeds became plain tests. | **Stricter.** They have the same seeds, options and checks, and each cause has a story that fails without its rule. |
+| a discarded log | The simulator's operator also accepts a loss for one doubtful folder, if an override has been given and another voter has no log. Seed 2327 of `--pairs --twins` had failed. | **Not yet read by another.** There, a recovery had one voter's earlier log discarded, and a second voter got an old folder before the first was rebuilt. |

@@ -15,8 +15,12 @@ That replaces the wait for strangers. Three things that looked optional are not:
 - The emptied replica must not join, even if no one has a log. It would stop asking, and so never ask the host's true replicas what it has forgotten.
 - A replica that has led counts as current until it restarts. Answers cannot say so in format 0.3, and a machine that had kept running would otherwise have rebuilt no one.
 
+**A gap.** An outside test of this fix began a move to a third machine first. The new replica had no entry yet, and was not lost either, so it passed for a sound answer from elsewhere, and the writes were lost as before.
+Such a replica now vouches for nothing in place of a lost voter (`nor_beside_a_replica_that_a_move_has_yet_to_fill`). One that has part of the log still counts, as any disk that was rolled back in place does.
+
 **The cost.** If a host is on two machines, and one restarts before the other's lost disk is rebuilt, the host needs an override. That includes a power cut that destroys a disk, a joiner's host that is made on the running machine
 meanwhile, and a refounded host. Hosts on three machines still mend one lost disk by themselves. A host that the directory is still making is exempt, since it has no commit, and no override can name it.
+In format 0.3 a follower cannot show that it has kept running, so the restart of one node of the machine is enough for that wait. Release 0.3 mended that by itself, and it is a known issue.
 In format 0.3, a joiner's host is not protected by a disk from before its first election, since its followers then look emptied anyway.
 
 **The tests.** In the search, a joiner now names only the first node, growth may go unlisted, and a machine may go back while all the others are lost or away. It finds the loss with `OneDiskRebuildsNoOne` off:

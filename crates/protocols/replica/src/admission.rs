@@ -245,10 +245,15 @@ impl<'a> Knowledge<'a> {
     /// Whether all the answers that count are from one restarted machine, and those from elsewhere are from lost logs.
     /// The machine's replicas then wait if they could elect a leader, and so do those that it would rebuild.
     fn rests_on_one_disk(&self) -> bool {
-        let Assignment { machines, witnesses, has_newcomers, is_unborn, .. } = self.assignment;
+        let Assignment { machines, witnesses, settled, has_newcomers, is_unborn, .. } =
+            self.assignment;
         let all =
             || self.others.iter().map(|(&it, &shown)| (it, shown)).chain([(self.me, self.own)]);
-        let Some((sound, _)) = all().find(|&(node, shown)| !self.is_lost(node, shown)) else {
+        // A replica that a move has yet to fill vouches for nothing, in place of a voter that has lost its log.
+        let is_unfilled =
+            |&(node, shown): &_| shown == Shown::Blank && !settled.voters.contains(&node);
+        let sound = all().filter(|&(node, shown)| !self.is_lost(node, shown));
+        let Some((sound, _)) = sound.min_by_key(is_unfilled) else {
             return false;
         };
         let is_there = |node| node == sound || machines.are_together(node, sound);
@@ -258,10 +263,12 @@ impl<'a> Knowledge<'a> {
         let is_lost = |&(node, shown): &_| {
             self.is_lost(node, shown) && !(may_be_new && shown == Shown::Blank)
         };
+        let has_lost_voter =
+            elsewhere.iter().any(|it| is_lost(it) && settled.voters.contains(&it.0));
         (!is_there(self.me) || witnesses.has_majority(self.voters))
             && !is_unborn
             && !elsewhere.is_empty()
-            && elsewhere.iter().all(is_lost)
+            && elsewhere.iter().all(|it| is_lost(it) || (has_lost_voter && is_unfilled(it)))
             && all().all(|(_, shown)| shown != Shown::Current)
             && rules::OneDiskRebuildsNoOne.kept()
     }

@@ -114,13 +114,20 @@ impl World {
 
     /// Whether the manual lets `host` wait for a loss to be accepted: two of its folders are in doubt now,
     /// or it is a pair now, one folder is in doubt, and the partner has restarted. Before format 0.4 a partner cannot
-    /// show that it has not. Or the host rests on one restarted machine.
+    /// show that it has not. Or the host rests on one restarted machine. A voter whose log was discarded after an override
+    /// counts as a second lost folder, until it has been rebuilt.
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
         let is_restarted_pair = self.is_restarted_pair(host);
+        let is_discarded = |node: NodeId| {
+            let is_blank = |it: ReplicaStatus| it.last_index == 0 && it.voters.contains(&node);
+            self.has_overridden
+                && !self.is_in_doubt(&node)
+                && self.replica_on(node, host).is_some_and(is_blank)
+        };
         match self.map.holders(host).filter(|it| self.is_in_doubt(it)).count() {
             _ if self.rests_on_one_restarted_machine(host) => true,
             0 => false,
-            1 => is_restarted_pair,
+            1 => is_restarted_pair || self.map.holders(host).any(is_discarded),
             _ => is_restarted_pair || self.has_lost_two,
         }
     }

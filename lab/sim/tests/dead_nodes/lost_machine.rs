@@ -5,6 +5,9 @@ use tessel_sim::{Order, Packet, rules};
 use tessel_wire::replica::Body;
 use tessel_wire::{Format, Standing};
 
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::Message;
+
 use super::*;
 
 const D: NodeId = NodeId(4);
@@ -192,4 +195,44 @@ fn spreads_though_a_node_lacks_peers(format: Format) -> bool {
 fn known_issue_no_host_leaves_a_machine_whose_nodes_lack_peers_before_finalising() {
     assert!(!spreads_though_a_node_lacks_peers(Format::V0_4));
     assert!(!spreads_though_a_node_lacks_peers(Format::V0_3), "the host has left");
+}
+
+/// As in [`one_restarted_machine_rebuilds_no_other`], while the host is moving to D, which has no entry yet.
+#[test]
+fn nor_beside_a_replica_that_a_move_has_yet_to_fill() {
+    let world = &mut World::ready_on(on("aab"), 0).unwrap();
+    world.hold(|it| {
+        it.to == D && matches!(it.message, PeerMessage::Replica(_, Message::Linked { .. }))
+    });
+    happen(world, [Fault::Order(Order::Join)], 2000);
+    assert_eq!(replica(world, D).last_index, 0);
+    happen(world, [A, B].map(Fault::BackUp), 0);
+    write(world, A).unwrap();
+    happen(world, [A, B, C, D].map(Fault::Kill), 0);
+    world.held().clear();
+    world.release();
+    happen(world, [Fault::Restart(C, Comeback::Empty), Fault::Restart(D, Comeback::Intact)], 0);
+    happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::OldAnyway)), 10_000);
+    assert_eq!(
+        [A, B, C].map(|node| replica(world, node).role),
+        [(); 3].map(|()| Role::Waiting(vec![Role::OPERATOR]))
+    );
+}
+
+#[test]
+#[should_panic(expected = "the host waits for an operator")]
+fn known_issue_a_replica_that_has_kept_running_rebuilds_another_before_finalising() {
+    let waits = |format| {
+        let world = &mut World::ready_on(Hardware { format, ..on("aab") }, 0).unwrap();
+        write(world, A).unwrap();
+        happen(world, [A, C].map(Fault::Kill), 1000);
+        happen(
+            world,
+            [Fault::Restart(A, Comeback::Intact), Fault::Restart(C, Comeback::Empty)],
+            10_000,
+        );
+        world.needs_consent(C)
+    };
+    assert!(!waits(Format::V0_4));
+    assert!(!waits(Format::V0_3), "the host waits for an operator");
 }
