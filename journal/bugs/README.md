@@ -263,6 +263,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A feed with a short timeout never gave anything](feed-never-found-its-parts.md).
 - [A consumer that ran through finalising still went on from a lost history](reader-through-finalising.md).
 - [A restore did not know that the nodes' clocks had differed](folder-never-showed-a-skew.md).
+- [A restore blamed a right clock for a follower that was held up](held-up-follower-blames-a-clock.md).
 - [Release 0.3 restored changes that it could not hold](old-restore-took-new-changes.md).
 - [A continuous backup stalled, and said nothing](follower-stalled-in-silence.md).
 - [A program whose node has no port was never finalised](lone-program-never-finalised.md).

@@ -130,17 +130,19 @@ impl<'a> Chain<'a> {
             return;
         }
         let (Chunk { transactions, end }, reached) = (chunk, self.reached.position);
+        let is_new = self.last_time.replace(end.time).is_some_and(|last| last != end.time);
+        // Until its first checkpoint, a follower repeats the time of its base.
+        if end.time != self.base.time && end.position >= reached {
+            self.reached.time = end.time;
+            // The follower had reached that time before it polled for these transactions.
+            let stamp = transactions.first().map_or(end.position, |it| it.position).stamp;
+            self.ready.extend(is_new.then_some(Event::Checkpoint(end.time, stamp)));
+        }
         self.ready.extend(
             transactions.into_iter().filter(|it| it.position > reached).map(Event::Transaction),
         );
         if end.position > reached {
             (self.reached.position, self.problem) = (end.position, None);
-        }
-        let is_new = self.last_time.replace(end.time).is_some_and(|last| last != end.time);
-        // Until its first checkpoint, a follower repeats the time of its base.
-        if end.time != self.base.time && end.position >= reached {
-            self.reached.time = end.time;
-            self.ready.extend(is_new.then_some(Event::Checkpoint(end.time, end.position.stamp)));
         }
     }
 }
@@ -189,4 +191,40 @@ fn a_base_that_a_wrong_clock_has_dated_goes_by_the_changes_after_it() {
             moment(0, expected).time
         );
     }
+}
+
+/// The follower is idle, and has not yet written its last checkpoint when it is held up for two seconds.
+#[test]
+fn a_follower_that_was_held_up_casts_doubt_only_on_a_wrong_clock() {
+    use tessel_store::changes::Start;
+    use tessel_wire::feed::Position;
+
+    let moment = |stamp, ms: u64| Moment {
+        position: Position::after(Timestamp(stamp)),
+        time: WallTime(ms * 1000),
+    };
+    let is_refused = |committed_ms, at_ms| {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, base) = (ChangeFolder(dir.path().into()), moment(5, 10_000));
+        let start = Start { after: base.position, base: Some(base) };
+        let mut file = folder.create(1, ClusterId(7), tessel_wire::Format::OLDEST, &start).unwrap();
+        let Moment { position, time } = moment(7, committed_ms);
+        for (stamp, ms) in [(5, 10_000), (6, 19_600), (7, 20_000), (8, 20_010), (9, 22_000)] {
+            let commit = (stamp == 7).then_some(Transaction { position, time, changes: vec![] });
+            let chunk = Chunk { transactions: Vec::from_iter(commit), end: moment(stamp, ms) };
+            file.append(&chunk).unwrap();
+        }
+        let mut timeline = super::timeline::Timeline::default();
+        for event in Chain::open(&folder, &[1]).unwrap().unwrap() {
+            match event {
+                Event::Transaction(transaction) => timeline.add_transaction(&transaction),
+                Event::Checkpoint(time, _) => timeline.add_checkpoint(time),
+                Event::Skew(_) | Event::Base => {}
+            }
+        }
+        timeline.choose(moment(0, at_ms).time).is_err()
+    };
+    assert!(!is_refused(21_500, 21_000), "a right clock was blamed");
+    assert!(is_refused(23_000, 21_000), "a clock that was ahead went unnoticed");
+    assert!(is_refused(19_300, 19_500), "a clock that was behind went unnoticed");
 }
