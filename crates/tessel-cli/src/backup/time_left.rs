@@ -273,3 +273,19 @@ fn a_reading_does_not_count_for_a_later_span_that_belies_it() {
         }
     }
 }
+
+/// A folder of release 0.3 has no readings, and nothing is heard in it from 101 s until 111 s.
+#[test]
+fn a_silence_is_not_charged_to_a_lease_from_before_it() {
+    let (host, time) = (HostId(1), |seconds: u64| WallTime(seconds * 1_000_000));
+    let mut clocks = HostClocks::new(time(100), &[host]);
+    for (seconds, stamp) in [(101, 5), (111, 8), (112, 9)] {
+        clocks.add_checkpoint(time(seconds), Timestamp(stamp));
+    }
+    for (span, version, left) in [(Span::Lease, 5, 28), (Span::Lease, 8, 18), (Span::Delay, 5, 18)]
+    {
+        let schedule = Schedule::Running { span, ends_us: 0, expected: time(130) };
+        let rest = clocks.rest_of(schedule, (host, Timestamp(version)), time(112));
+        assert_eq!(rest, Schedule::Unstarted(span, Duration::from_secs(left)));
+    }
+}
