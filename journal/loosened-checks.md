@@ -64,9 +64,9 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `698d9912`, a move | The simulator's operator accepts a loss for any moving host with two doubtful folders. Seeds had failed, and the manual gained this wait in `f16496a9`. | **Looser, and the system is partly at fault.** The wait is safe, and a lost commit still fails the run. But the planner may itself choose a node that is being rebuilt, so a host that has lost one disk waits for a person. O2 promises otherwise. The system [has since been fixed](bugs/move-to-a-folder-being-rebuilt.md) and the excuse removed, and an expected failure keeps what is left. |
 | `698d9912`, a pair or a witness | It also accepts a loss for a pair in format 0.3 whose partner has kept running, and for a host on one machine with no sound witness. | **Looser, but right in kind.** Format 0.3 cannot show that a partner has kept running, and an emptied witness [had caused a loss](bugs/emptied-witness-vouches.md). The second excuse was too wide, and now asks whether that machine has restarted. It also covers [a host on two machines](bugs/emptied-joiner-follows-an-old-disk.md), which now waits on purpose. The first has an expected failure. |
 | `f16496a9` | The search of recoveries gained a witness with no replica. An empty folder no longer counts all its peers as heard. | **Stricter.** A real node too begins with its peers unheard. The case that still loses a write is an expected failure. |
-| `b0aeee2b` | Five stories of wakeups beside a large commit run in format 0.3. The expected failure of a small commit became a plain test. | **Narrower.** Their limits are the same, and their rules must fail only where entries travel whole. But format 0.4 still sends some entries whole, and the five no longer time anything in that format. The small commit has 0.5 s in place of 2. |
-| `032b64c9` | The expected failure of a wakeup behind a large answer became a plain test. It has one round in place of three, and allows a fifth of the read's time if that is over a second. | **Looser than P4.** A wakeup that waits for the whole answer still fails. But the three rounds were there because the old code could pass one by chance. |
-| `a5146886` | In the test of saved turns, the flood uses thirty hosts and the light session four. Both used one. | **Looser.** `8da34322` broke the old case, and the workload was changed to suit. Beside a flood of one host, a light session may now only alternate. No promise forbids that, and it is [a recorded cost](bugs/rate-stays-low-at-a-hot-bin.md), but no test took over the case. |
+| `b0aeee2b` | Five stories of wakeups beside a large commit run in format 0.3. The expected failure of a small commit became a plain test. | **Narrower.** Their limits are the same, and their rules must fail only where entries travel whole. But format 0.4 still sends some entries whole, and the five no longer time anything in that format. The small commit has 0.5 s in place of 2. **Since mended:** each is now also timed in format 0.4, both preloaded and whole. Its rule is still switched off only in 0.3. |
+| `032b64c9` | The expected failure of a wakeup behind a large answer became a plain test. It has one round in place of three, and allows a fifth of the read's time if that is over a second. | **Looser than P4.** A wakeup that waits for the whole answer still fails. But the three rounds were there because the old code could pass one by chance. **Since undone:** it has three rounds of one second again. |
+| `a5146886` | In the test of saved turns, the flood uses thirty hosts and the light session four. Both used one. | **Looser.** `8da34322` broke the old case, and the workload was changed to suit. Beside a flood of one host, a light session may now only alternate. No promise forbids that, and it is [a recorded cost](bugs/rate-stays-low-at-a-hot-bin.md), but no test took over the case. **Since mended:** the old case is back, as an expected failure. |
 | `92eb18aa` | The test of threads that move stock uses the first three hosts. | **As strict.** It leaves out only hosts that other tests have added. |
 | `198063ac`, `57fa74cd` | The story of jobs in a failover levels the clocks first, and pauses its worker during the recovery. An expected failure of delays gives its override directly. | **As strict.** The order is still wrong without `VotesAreLogged`, so the story reaches the bug. It no longer has a receipt that races the recovery. The simulator's own override skips an emptied node. |
 | `2e351748` | The story of two timestamps runs in both formats. | **Stricter.** Format 0.3 asserts what it did, and 0.4 must give one timestamp. |

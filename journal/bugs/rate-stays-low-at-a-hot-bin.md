@@ -19,6 +19,7 @@ gets short. But no gateway's window at a node went below 8, so 24 gateways alway
 
 **Cost.** In a large cluster, a node that is slow for another reason is sent less, until the windows have raised their base delay.
 Among over twelve nodes, a flood of one host can now fill that node's window before the budget. A light session then alternates with it, and spends no saved turns.
+`known_issue_it_may_spend_them_at_one_nodes_window_too` shows that. Letting it spend them there was tried, and the rate at a hot bin then stayed low again.
 
 **What is left.** The cycle of reruns is still there. One seed in six stays at under two thirds of its rate, whether 2,600, 3,200 or 4,200 calls a second are offered.
 `known_issue_so_does_it_whichever_calls_are_made` tries seeds until it meets one.

@@ -76,10 +76,17 @@ async fn a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked
     in_time(async { join!(wait, transfer) }).await.0.unwrap();
 }
 
-/// The answer to the large read takes several seconds to cross the link. A busy machine slows the link,
-/// so the wakeup is allowed a fifth of the read's time, if that is over a second.
+/// The answer to the large read takes several seconds to cross the link. On a busy machine a wakeup may
+/// get ahead of it by chance, so there are three rounds.
 #[tokio::test]
 async fn a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
+    for _ in 0..3 {
+        let took = delay_of_wakeup_beside_a_large_read().await;
+        assert!(took.as_secs() < 1, "the wakeup waited behind the large answer, for {took:?}");
+    }
+}
+
+async fn delay_of_wakeup_beside_a_large_read() -> Duration {
     let (_place, node, cable, behind) = lone_node_behind(Cable::to).await;
     let flag = node.var(false).await.unwrap();
     let vars = try_join_all((0..4).map(|_| node.var("x".repeat(1_000_000)))).await.unwrap();
@@ -101,9 +108,7 @@ async fn a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
         join!(read, raise).1
     };
     let (rerun, committed) = in_time(async { join!(wait, commit) }).await;
-    let took = rerun.unwrap().saturating_duration_since(committed);
-    let limit = Duration::from_secs(1).max(committed.elapsed() / 5);
-    assert!(took < limit, "the wakeup waited behind the large answer, for {took:?}");
+    rerun.unwrap().saturating_duration_since(committed)
 }
 
 /// The call has read the flag, and parks just after a large commit has left.

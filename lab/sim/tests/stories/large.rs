@@ -1,6 +1,6 @@
 //! The largest legal values and transactions, on links of limited speed.
 
-use tessel_base::{Pace, Time};
+use tessel_base::{Pace, Rule, Time};
 use tessel_sim::Hardware;
 use tessel_sim::rules;
 use tessel_wire::replica::{Body, Message};
@@ -24,9 +24,15 @@ pub fn largest(first: Key, nth: u64) -> Vec<Step> {
     (1..=8).map(|place| Fill(first.var.at(8 * nth + place), size(place))).collect()
 }
 
-/// A cluster that has yet to be finalised, so that its large entries travel whole.
-fn without_preloading(nodes: usize, workers: usize) -> Hardware {
-    Hardware { format: Format::V0_3, ..Hardware::plain(nodes, workers) }
+/// A wakeup takes under a second beside a large commit: before finalising, when its values are preloaded, and when its
+/// entry travels whole after all. Before finalising, when every entry does, it takes longer without `rule`.
+#[track_caller]
+fn wakeup_needs(rule: Rule, delay_in: impl Fn(Format) -> Duration) {
+    let whole = rules::LargeValuesArePreloaded.broken_in(|| delay_in(Format::NEWEST));
+    let delays = [delay_in(Format::V0_3), delay_in(Format::NEWEST), whole];
+    assert!(delays.iter().all(|&it| it < ms(1000)), "{delays:?}");
+    let without = rule.broken_in(|| delay_in(Format::V0_3));
+    assert!(without > ms(1000), "{without:?}");
 }
 
 fn terms(world: &World) -> Vec<Term> {
@@ -162,9 +168,10 @@ fn known_issue_a_wakeup_after_a_failover_does_not_wait_for_a_large_commit() {
 /// The link takes over a second to carry the decision, which logs the commit's writes again.
 #[test]
 fn decisions_go_ahead() {
-    let delay_of_wakeup = || {
+    let delay_of_wakeup = |format| {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
-        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
+        let mut world =
+            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         let parked = world.call(2, [AwaitChange(flag)]);
         world.run_for(ms(100));
@@ -172,17 +179,17 @@ fn decisions_go_ahead() {
         world.run_for(ms(4000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    assert!(delay_of_wakeup() < ms(1000));
-    assert!(rules::DecisionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
+    wakeup_needs(rules::DecisionsGoAhead, delay_of_wakeup);
 }
 
 /// A small commit across hosts is decided just behind a large entry, and only then is its key watched.
 /// That is usual for a consumer, whose watch is set some time after it parks.
 #[test]
 fn new_watches_hear_of_decisions() {
-    let delay_of_wakeup = |is_consumer| {
+    let delay_of_wakeup = |is_consumer, format| {
         let (mbit_per_second, flag) = (Some(50), A.var.at(100));
-        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
+        let mut world =
+            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         let bag = Items::Bag(world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0]);
         let (wait, write) =
@@ -207,9 +214,7 @@ fn new_watches_hear_of_decisions() {
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
     for is_consumer in [false, true] {
-        let story = || delay_of_wakeup(is_consumer);
-        let delays = [story(), rules::NewWatchesHearOfDecisions.broken_in(story)];
-        assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{is_consumer}: {delays:?}");
+        wakeup_needs(rules::NewWatchesHearOfDecisions, |it| delay_of_wakeup(is_consumer, it));
     }
 }
 
@@ -246,9 +251,10 @@ fn a_late_watcher_that_has_read_the_change_sleeps_until_the_next() {
 /// still open.
 #[test]
 fn large_parts_start_an_entry() {
-    let delay_of_wakeup = || {
+    let delay_of_wakeup = |format| {
         let (mbit_per_second, flag) = (Some(50), A.var.at(100));
-        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
+        let mut world =
+            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         world.complete(0, [Set(A)]).unwrap();
         let parked = world.call(2, [AwaitChange(flag)]);
@@ -271,17 +277,17 @@ fn large_parts_start_an_entry() {
         world.run_for(ms(4000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    let delays = [delay_of_wakeup(), rules::LargePartsStartAnEntry.broken_in(delay_of_wakeup)];
-    assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
+    wakeup_needs(rules::LargePartsStartAnEntry, delay_of_wakeup);
 }
 
 /// A watch arrives when its key's change is not yet durable, and has a large entry behind it,
 /// which changes the key again.
 #[test]
 fn a_new_watch_waits_only_for_its_keys_first_change() {
-    let delay_of_wakeup = || {
+    let delay_of_wakeup = |format| {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
-        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(3, 3) }, 1);
+        let mut world =
+            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         // A session's first commit would wait for its enrolment to be logged.
         world.complete(0, [Set(A)]).unwrap();
@@ -299,8 +305,7 @@ fn a_new_watch_waits_only_for_its_keys_first_change() {
         world.run_for(ms(4000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    let delays = [delay_of_wakeup(), rules::DurableVersionsGoAhead.broken_in(delay_of_wakeup)];
-    assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
+    wakeup_needs(rules::DurableVersionsGoAhead, delay_of_wakeup);
 }
 
 /// A follower comes back without a large entry. An empty append reaches it just before that does.
@@ -623,9 +628,10 @@ fn known_issue_a_large_commit_crosses_a_link_that_keeps_breaking() {
 /// elsewhere. Its worker has not used that host before, and the flag is set at once.
 #[test]
 fn a_wakeup_does_not_wait_for_its_calls_enrolment() {
-    let delay_of_wakeup = || {
+    let delay_of_wakeup = |format| {
         let mbit_per_second = Some(50);
-        let mut world = World::new(Hardware { mbit_per_second, ..without_preloading(6, 6) }, 1);
+        let mut world =
+            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(6, 6) }, 1);
         world.run_for(ms(1000));
         let (entry, flag) = (VarId::names(HostId(1)).at(7), VarId::root(HostId(4)).at(0));
         world.complete(3, [Set(flag)]).unwrap();
@@ -638,6 +644,5 @@ fn a_wakeup_does_not_wait_for_its_calls_enrolment() {
         world.run_for(ms(4000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    let delays = [delay_of_wakeup(), rules::ParksAwaitNoEnrolment.broken_in(delay_of_wakeup)];
-    assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
+    wakeup_needs(rules::ParksAwaitNoEnrolment, delay_of_wakeup);
 }

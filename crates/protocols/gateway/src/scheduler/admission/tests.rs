@@ -360,13 +360,27 @@ fn a_short_queue_is_allowed_only_while_no_call_waits_long_for_a_lock() {
 #[test]
 fn a_light_session_may_spend_the_turns_that_it_has_saved() {
     let mut rig = Rig::new();
-    // Both sessions use several hosts, so that they wait for the budget. At one node's window, sessions only alternate.
+    // Both sessions use several hosts, so that they wait for the budget.
     let sent = rig.run(30, 8, |_| 500 * MS).pop().expect("there were rounds");
     (1..=4).for_each(|host| _ = rig.commit(LIGHT, &[HostId(host)]));
     sent.iter().for_each(|commit| rig.answer(commit));
     let next = rig.sent();
     assert!(rig.gateway.scheduler.admission.accounts.grant(LIGHT, 1) > limits::MIN_CREDITS as u32);
     assert!(next.len() >= 3 && next[..3].iter().all(|commit| born(commit).0 == LIGHT.0));
+}
+
+/// Among this many nodes, one node's least window is smaller than the least budget. Sessions only alternate there.
+#[test]
+#[should_panic(expected = "it spent no saved turns")]
+fn known_issue_it_may_spend_them_at_one_nodes_window_too() {
+    let mut rig = Rig::new();
+    let sent = rig.run(1, 6, |_| 500 * MS).pop().expect("there were rounds");
+    (0..4).for_each(|_| _ = rig.commit(LIGHT, &[A]));
+    sent.iter().for_each(|commit| rig.answer(commit));
+    let next = rig.sent();
+    assert!(rig.gateway.scheduler.admission.accounts.grant(LIGHT, 1) > limits::MIN_CREDITS as u32);
+    let goes_first = next.len() >= 3 && next[..3].iter().all(|commit| born(commit).0 == LIGHT.0);
+    assert!(goes_first, "it spent no saved turns");
 }
 
 #[test]
