@@ -15,6 +15,8 @@ The question is of format 0.4, so the fix waits for finalising, and a client of 
 
 **Tests.** `a_parked_consumer_gets_the_item_that_it_passed_over` fails without `ParksPassOverNothing`.
 `consumers_that_pass_over_each_others_items_come_to_rest` shows that the reruns end.
+Calls that one take wakes together pass over each other's items too, and one of eight has rerun three times. Only the first of those reruns is a wakeup, and a lone
+call has no other (`a_take_wakes_each_parked_consumer_once_and_reruns_a_lone_one_no_more`).
 
 **Rejected.** Waking the bag's parks whenever a reservation ends. Two calls that both retry would wake each other for ever.
 

@@ -121,3 +121,35 @@ fn a_new_expiry_wakes_only_the_calls_that_have_seen_the_old_one() {
 fn known_issue_nor_does_it_wake_others_before_finalising() {
     assert_eq!(runs_of_parked_calls(Format::V0_3)[1][0], 1, "it was woken to find the same value");
 }
+
+#[test]
+#[should_panic(expected = "a restart woke it to find the same value")]
+fn known_issue_nor_does_it_wake_them_after_a_restart() {
+    let runs_after = |commits: usize| {
+        let (mut world, cells) = expiring(1);
+        let (cell, runs) = (cells[0], Rc::new(Cell::new(0)));
+        let counted = runs.clone();
+        world.spawn(0, async move |context| {
+            let wait = async |tx: &tessel_worker::Tx, _: &_| {
+                tx.read(cell).await?;
+                counted.update(|it| it + 1);
+                Err::<(), _>(tx.retry())
+            };
+            context.call_with_timer_events(wait, ms(600_000)).await;
+        });
+        world.run_for(ms(100));
+        let hour = Due::After(ms(3_600_000));
+        transact(&mut world, async move |tx| tx.read(cell).await.and(tx.expire(cell, hour)));
+        (0..commits).for_each(|_| _ = world.complete(0, [Fill(B, 1000)]).unwrap());
+        world.run_for(ms(1000));
+        assert_eq!(runs.get(), 1);
+        let nodes = world.nodes();
+        nodes.iter().for_each(|&it| world.inflict(Fault::Kill(it)));
+        nodes.iter().for_each(|&it| world.inflict(Fault::Restart(it, Comeback::Intact)));
+        world.run_for(ms(3000));
+        runs.get()
+    };
+    assert_eq!(runs_after(0), 1);
+    // That many commits have the log compacted.
+    assert_eq!(runs_after(3000), 1, "a restart woke it to find the same value");
+}

@@ -123,3 +123,24 @@ fn consumers_that_pass_over_each_others_items_come_to_rest() {
         assert_eq!(transact(world, async move |tx| source.take(tx, 2).await), [0, 1]);
     }
 }
+
+/// Calls that are woken together are given different items. So they pass over the first, and rerun for it as conflicts.
+#[test]
+fn a_take_wakes_each_parked_consumer_once_and_reruns_a_lone_one_no_more() {
+    for (is_bag, consumers) in [(false, 1), (false, 8), (true, 1), (true, 8)] {
+        let world = &mut World::ready(3, 3, 1).unwrap();
+        let source = Source::new(world, is_bag);
+        let calls = Vec::from_iter((0..consumers).map(|n| source.consume(world, n % 3, vec![100])));
+        world.run_for(ms(5000));
+        let taken = world.now();
+        transact(world, async move |tx| source.take(tx, 1).await);
+        world.run_for(ms(30_000));
+        for call in calls {
+            let attempts = the_call(world, call).attempts.into_iter();
+            let reruns = Vec::from_iter(attempts.filter(|it| it.began >= taken));
+            assert!((1..=consumers).contains(&reruns.len()), "{reruns:?}");
+            assert!(reruns.iter().all(|it| it.began < taken + ms(1000)), "{reruns:?}");
+            assert!(reruns[1..].iter().all(|it| it.reason == Reason::Conflict), "{reruns:?}");
+        }
+    }
+}
