@@ -19,6 +19,9 @@ another deferred operation parks at once if there is no item, so it is woken as 
 
 **Rejected.** Rerunning the body after every refusal. A failover would then rerun a take whose queue had not changed.
 
+**A regression.** The question about an item first went to all the take's hosts together. An outside test found that a take then waited for the host of
+a later source that was down. The sources are now asked in order (`a_take_does_not_wait_for_the_host_of_a_later_source`).
+
 **What is left.** A claim from a work queue is not asked about first, since the count includes jobs that cannot be claimed. An item may also
 come, and others line up for it, between that question and the pop. So may a lock hold up an addition that is run in place.
 

@@ -105,3 +105,19 @@ fn a_take_that_follows_an_addition_is_woken_by_its_number() {
     };
     assert_eq!([is_woken(), rules::OnlyLoneTakesStand.broken_in(is_woken)], [true, false]);
 }
+
+#[test]
+fn a_take_does_not_wait_for_the_host_of_a_later_source() {
+    let world = &mut World::ready(7, 1, 0).unwrap();
+    let queues = [1, 4].map(|host| Create(HostId(host), Shape::Queue { capacity: None }));
+    let sources = Vec::from_iter(world.create(0, queues).unwrap().into_iter().map(Items::Queue));
+    let (rush, take) = (sources[0], [Later(Deferred::Take(sources.clone(), Vec::new()))]);
+    // The session enrols at the last host, and learns to begin there.
+    world.complete(0, [Put(sources[1])]).unwrap();
+    world.complete(0, take.clone()).unwrap();
+    world.complete(0, [Put(rush)]).unwrap();
+    [4, 5].into_iter().for_each(|node| world.inflict(Fault::Kill(NodeId(node))));
+    world.call(0, [Read(VarId::root(HostId(4)).at(0))]);
+    world.run_for(ms(1500));
+    assert!(ends_within(world, ms(100), 0, &take));
+}

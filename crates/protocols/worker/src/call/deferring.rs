@@ -227,23 +227,27 @@ impl Call {
 
     /// Whether a bag or queue that the attempt takes from has an item. To take that in place may mean a long wait behind
     /// other consumers. The answer is only advice, and waits for none of them.
+    ///
+    /// It asks only what the take would, in the same order. The host of a later source may be down.
     async fn has_item(&mut self, attempt: &Attempt) -> Result<bool, Error> {
-        let supplies = attempt.changes.deferred.operations().flat_map(|step| match &step.action {
+        let supplies = match &attempt.changes.deferred.steps[0].action {
             Action::Take(supplies) if rules::TakesQueueUpInReruns.kept() => &supplies[..],
             _ => &[],
-        });
-        let some = Bounds { min: 1, ..Bounds::ANY };
-        let asks = (supplies.filter(|it| matches!(it, Supply::Items(_)))).map(|it| Ask {
-            key: it.var().head(),
-            want: Want::Within(some),
-            lock: Lock::None,
-        });
-        let queries = Asks::new(asks.collect()).queries(Timestamp::NEVER);
+        };
         let (priority, attempt) = (self.locks().priority, self.locks().attempt);
-        let answers = Box::pin(self.worker.query(priority, attempt, queries, Vec::new())).await?;
-        Ok(answers.iter().any(|answer| {
-            matches!(answer, Answer::Read { seen, .. } if seen.iter().any(|it| it.found == Found::Within))
-        }))
+        for supply in supplies.iter().take_while(|it| matches!(it, Supply::Items(_))) {
+            let want = Want::Within(Bounds { min: 1, ..Bounds::ANY });
+            let ask = Ask { key: supply.var().head(), want, lock: Lock::None };
+            let queries = Asks::new(vec![ask]).queries(Timestamp::NEVER);
+            let answers =
+                Box::pin(self.worker.query(priority, attempt, queries, Vec::new())).await?;
+            if let [Answer::Read { seen, .. }] = &answers[..]
+                && seen.iter().any(|it| it.found == Found::Within)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The answer is only advice, so it need not wait for any host's log as a confirmation would.
