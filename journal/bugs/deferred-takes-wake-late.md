@@ -46,9 +46,12 @@ These are runs of a release build of `d8c6c786`. The load average on 32 cores wa
 | 5152 | 644 | P6 once |
 | 73101 | 767 | P6 three times |
 | 73102 | 2,211 | P4 twice on slow links, and P6 nine times |
-| 73103 | 1,171 | P6 ten times |
+| 73103 | 1,171 | P6, 17 times |
 | 73104 | 695 | nothing |
 | 73105 | 1,153 | P6 twice |
 
-All but two misses of P6 were at the dock, and led to [a fix](slow-answers-cost-a-call-its-place.md). Each late wakeup was a take over two hosts. In 95102 those were
+All but two of the printed misses of P6 were at the dock, and led to [a fix](slow-answers-cost-a-call-its-place.md). Each late wakeup was a take over two hosts. In 95102 those were
 under 1.2 s. In 73102 no put at their first host returned for two seconds, and the logs do not say why.
+
+A debug build with that fix ran three seeds, with a load average between 128 and 230. All **failed** P6, and 73101 also P5, while the machine stalled for seconds. Their
+slowest wakeups were 751 ms (5151), 856 ms (5152) and 769 ms (73101). These runs cannot show whether the fix helps, and **none has been made on a quiet machine.**
