@@ -9,5 +9,6 @@
 **The fix.** The digest, which only 0.3 compares, names the first copy. A client of 0.3 still loses the consumer once a lower host has gained a copy, as it always did.
 
 **Still open: a `seek` by 0.3.** It has no host record its position, so 0.4 cannot tell that from a position of a lost history. To accept it could skip changes.
+`python/tests/mixed_releases.py` has an expected failure for that, which stores the position as that `seek` does. It also takes a copy's consumer back to the command of 0.3.
 
 **The test** is `a_consumer_of_a_copied_variable_has_the_digest_that_release_0_3_expects`.

@@ -9,5 +9,6 @@
 **The fix.** If the id is that of a counter before a variable, or of that variable, it asks the hosts what refers to it, as `tessel why` does. It refuses if that is the root of a copied variable.
 
 **What is left.** A host searches only 50,000 variables. To refuse whenever it gives up would refuse ordinary variables.
+`test_known_issue_so_does_it_on_a_host_with_many_variables` shows that.
 
 **The test** is `set_refuses_one_copy_of_a_variable_that_has_no_name`.

@@ -1,4 +1,4 @@
-"""The open bugs that need a node or a command of the last release.
+"""Tests that need a node or a command of the last release. Most are of open bugs.
 
 Pytest collects this file only by name. `scripts/test` runs it once it has built that release.
 """
@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from conftest import BUILD, PATIENCE, ROOT, Cluster, eventually
+from conftest import BUILD, PATIENCE, ROOT, Cluster, cluster_of, eventually
 from machines import StillBroken, known_issue, random_host
 
 import tessel
@@ -147,3 +147,39 @@ def test_known_issue_the_last_release_shows_a_delayed_job_with_a_priority_as_del
         assert t.atomically(jobs.set_priority, job.id, 5)
     if json.loads(run(OLD, *show))["state"] == "leased":
         raise StillBroken("it takes the job for leased")
+
+
+def test_a_consumer_of_a_copied_variable_can_go_back_to_the_last_release(tmp_path: Path) -> None:
+    with cluster_of(2, tmp_path) as cluster, tessel.connect(cluster.addresses[1]) as t:
+        t.register("rate", rate := t.copied(t.hosts(), 0))
+        read = ["feed", "rate", "--consumer", "report", "--once", "--address", cluster.address]
+        run(NEW, *read)
+        t.atomically(rate.write, 1)
+        assert json.loads(run(OLD, *read))["changes"][0]["value"] == 1
+
+
+@known_issue
+def test_known_issue_a_consumer_goes_on_from_a_seek_of_the_last_release(lone: Cluster) -> None:
+    """That release's `seek` only stores the position. Its command would then read too."""
+
+    def old(*words: str) -> str:
+        return run(OLD, *words, "--address", lone.address)
+
+    old("set", "dock", "1")
+    began = time.monotonic()
+    old("feed", "dock", "--consumer", "report", "--once")
+    later = time.monotonic() - began + 1
+    saved = json.loads(old("get", "tessel/feed/report"))
+    # A snapshot that was taken after that read would have had this position.
+    cluster, stamp, rest = saved["tessel_feed_position"].split("-", 2)
+    position = f"{cluster}-{int(stamp, 16) + int(later * 1e6):016x}-{rest}"
+    time.sleep(later + 1)
+    old("set", "tessel/feed/report", json.dumps(saved | {"tessel_feed_position": position}))
+    old("set", "dock", "2")
+    with tessel.connect(lone.address) as t:
+        try:
+            [change] = t.feed("report", t.lookup("dock")).next(timeout=PATIENCE)[0].changes
+        except tessel.FeedLost as error:
+            assert "has not given it this position" in str(error)
+            raise StillBroken(error) from None
+    assert change.value == 2
