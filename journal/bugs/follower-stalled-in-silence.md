@@ -9,3 +9,6 @@
 **Fix.** It says every 15 s that it gets no further, and why. It still reads its certificates only as it starts.
 
 **Test.** `a_follower_that_gets_no_further_says_why`.
+
+**At first** it looked only between its steps. So it was still silent if the cluster stopped while it saved its position, as that test
+once showed. One of 13 followers met that. A step that takes 15 s now has notices of its own.

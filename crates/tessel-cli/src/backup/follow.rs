@@ -226,16 +226,25 @@ impl<'a> Follower<'a> {
 
     /// It is safe to drop.
     async fn step(&mut self, run: &mut Run) -> Result<()> {
+        let (client, reached) = (self.client, run.end.time);
         if run.advanced.elapsed() > STALL_NOTICE {
             run.advanced = Instant::now();
-            let why = self.client.connect().await.err().map(|error| sentence(&error));
-            let why =
-                why.unwrap_or_else(|| "some host does not answer; see `tessel status`".into());
-            note(format_args!(
-                "Nothing after {} is backed up yet, since {why}.",
-                moment::print(run.end.time)
-            ));
+            note_stall(client, reached).await;
         }
+        // Saving a position waits for as long as the cluster is down.
+        let notices = async {
+            loop {
+                sleep(STALL_NOTICE).await;
+                note_stall(client, reached).await;
+            }
+        };
+        tokio::select! {
+            done = self.advance(run) => done,
+            never = notices => never,
+        }
+    }
+
+    async fn advance(&mut self, run: &mut Run) -> Result<()> {
         let bytes = self.read(run).await?;
         self.since_base = self.since_base.map(|since| since + bytes);
         if run.flushed.elapsed() < FLUSH_EVERY {
@@ -379,6 +388,12 @@ impl Run {
             self.writer.append(&Chunk { transactions: Vec::new(), end: self.end })?;
         Ok(())
     }
+}
+
+async fn note_stall(client: &Client, reached: WallTime) {
+    let why = client.connect().await.err().map(|error| sentence(&error));
+    let why = why.unwrap_or_else(|| "some host does not answer; see `tessel status`".into());
+    note(format_args!("Nothing after {} is backed up yet, since {why}.", moment::print(reached)));
 }
 
 fn note_skew(writer: &mut ChangeWriter, skew: Duration) -> Result<u64> {

@@ -201,7 +201,8 @@ fn a_follower_mends_a_broken_folder_though_its_first_node_and_its_reader_have_go
     std::fs::write(&litter, "").unwrap();
 
     let (reader, writer) = std::io::pipe().unwrap();
-    let mut follower = command(&["backup", "--follow", text(&folder), "--base-every", "50KiB"]);
+    // Its own saved positions take longer than the test waits to add up to that size.
+    let mut follower = command(&["backup", "--follow", text(&folder), "--base-every", "90KiB"]);
     let follower = follower.args(["--timeout", "50", "-a", rig.node(0).address()]).stdout(writer);
     let _follower =
         scopeguard::guard(follower.spawn().unwrap(), |mut it| _ = it.kill().and(it.wait()));
