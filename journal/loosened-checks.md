@@ -108,5 +108,7 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `cd93d86b` | The set-up of the tests of `tessel jobs` keeps its second claim and fails its third, where it did the reverse. | **As strict.** Groups now take turns, so the same jobs end in the same states. |
 | `ebf62ab0`, `cd93d86b`, `c088e42b`, `ab3e31e7` | Expected failures of a delay's priority, of turns, of a hangup and of nameless copies became plain tests. | **As strict, or stricter.** Two now assert the exact result. |
 | `9c14eef9` | The last three expected failures of seeds became plain tests. | **Stricter.** They have the same seeds, options and checks, and each cause has a story that fails without its rule. |
-| `47497820`, `9c14eef9` | The last three expected failures of seeds became plain tests. | **Stricter.** They have the same seeds, options and checks, and each cause has a story that fails without its rule. |
-| a discarded log | The simulator's operator also accepts a loss for one doubtful folder, if an override has been given and another voter has no log. Seed 2327 of `--pairs --twins` had failed. | **Not yet read by another.** There, a recovery had one voter's earlier log discarded, and a second voter got an old folder before the first was rebuilt. |
+| `93d66d68` | The simulator's operator also accepts a loss for one doubtful folder, if an override has been given and another voter has no log. Seed 2327 of `--pairs --twins` had failed. | **Looser, and wider than its case.** The wait is right: a third folder was lost 0.35 s after an accepted loss, while two nodes alone had the newest commits and the other had no log. The checks for lost commits are unchanged. But that log was sound. Rule 3 of `lost_terms.rs` discarded it on suspicion, because a snapshot came from beyond its end, and without that the host would have mended itself. The excuse also asks for no discard: any earlier override in any host will do, and any blank voter. No story keeps the case. |
+| `b6bc2452` | Five stories of wakeups are timed in format 0.4 too, the wakeup behind a large answer has three rounds of one second again, and the old case of saved turns is back. | **Stricter.** The stories keep their limits, and their rules must still fail in format 0.3. The case of saved turns is an expected failure, so it shows the loss of that behaviour and does not mend it. |
+| `e0214fc4` | The test of a set of a nameless copy shares its set-up with a new expected failure, and compares the copies' values without their ids. | **As strict.** Both copies must still be there, and have the old value. |
+| `b16afb36` | The test of a follower that mends a broken folder takes a base every 90 KiB in place of 50. | **Stricter.** The follower's own saves had reached the old size, so it passed without its fix. Its write of 100,000 bytes still exceeds the new one. |
