@@ -44,7 +44,11 @@ impl Tx {
             return;
         }
         let keys_in = |cell| value::parse::<Vec<(Dynamic, IgnoredAny)>>(cell).unwrap_or_default();
-        for ((stored, _), (key, _)) in cells.iter().flat_map(keys_in).zip(entries) {
+        let stored = Vec::from_iter(cells.iter().flat_map(keys_in));
+        if stored.len() != entries.len() {
+            return; // A spoilt record has been left out, so the keys cannot be paired.
+        }
+        for ((stored, _), (key, _)) in stored.into_iter().zip(entries) {
             if let (Ok(own), Ok(source)) = (self.hash_of(key), self.hash_of(&stored))
                 && own != source
             {
