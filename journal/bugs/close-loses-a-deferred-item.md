@@ -40,3 +40,6 @@ may be out of reach, and to export at every such commit would keep all that busy
 **The tests.** `test_interrupted.py` has a program in another language resolve each doubt. There are also
 `an_item_that_the_worker_took_outlasts_its_connection`, `test_an_interruption_just_after_the_commit_loses_no_item`, and the story
 `a_dead_workers_item_lasts_as_long_as_its_outcome`. The later finds and what is left are in `test_outcomes.py`.
+
+A failover can shorten the 160 s. With a period of 2 s and nodes that were killed, an outside test saw variables go after 13.6 s in place of 16. The likely cause is that
+`release_results` measures age by the cluster's clock, which leaps at a failover. That is not confirmed, and not fixed.

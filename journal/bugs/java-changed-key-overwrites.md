@@ -6,8 +6,6 @@
 
 **The cause.** The stored bytes were noted by the object's identity alone. A record is immutable, but its lists, sets, maps and bytes are not.
 
-**The fix.** The note also has the record's own encoding, and counts only while that is the same. Python has that rule already. Rust and Go note no objects, and TypeScript has no types.
-
-**What it cost.** A record that is read with more or fewer fields than its class has is encoded once as it is read.
+**The fix.** The note first counted only while the record's own encoding was the same. It then lost data in another way, and was [withdrawn](listed-key-misses-its-entry.md).
 
 **The test.** `aListedKeyThatHasBeenChangedIsAnotherKey`.

@@ -7,7 +7,7 @@
 **The cause.** Release 0.3 dropped a time's nanoseconds from any key. A listed time now kept them in every spelling, for any map.
 
 **The fix.** Such a key is also looked for at its whole microsecond, as a time from a value is. A new entry gets that spelling until the upgrade is finalised.
-In its own map, the listed object still names only its own entry. The other clients have never rounded a key.
+The time's note names the map that listed it, and there it has no such fallback. The other clients have never rounded a key.
 
 **What it cost.** Such a key reads a second cell. If a map lacks it, and has a neighbour at exactly that microsecond, it finds the neighbour, as it did in 0.3.
 Nothing tells the two cases apart.

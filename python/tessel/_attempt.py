@@ -18,7 +18,7 @@ from ._later import Later, expect, type_of_items
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_write, revive, unchanged
 from ._values.checking import stored_form
-from ._values.listed import listed_key
+from ._values.keys import listed_key
 from ._values.overwriting import Loss
 from ._values.parts import copied
 from ._values.reading import reader_of
@@ -215,7 +215,7 @@ class Attempt(Variables):
         read_key, read = reader_of(map._type(0)).read, reader_of(map._type(1)).read
         entries, map_id = [], map.id
         for key, stored in pairs:
-            key, before = listed_key(map_id, key, read_key), unchanged.inexact_readings
+            key, before = listed_key(read_key(key), map_id), unchanged.inexact_readings
             entries.append((key, read(stored)))
             if unchanged.inexact_readings != before:
                 self._inexact[map, repr(key)] = copied(stored)

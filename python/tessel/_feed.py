@@ -14,7 +14,7 @@ from ._kinds import TMap
 from ._native import decode_job
 from ._typing import Any
 from ._values import revive
-from ._values.listed import listed_key
+from ._values.keys import listed_key
 
 
 class Change:
@@ -43,7 +43,7 @@ class Change:
         """The key as this type. `key` has the type of the map's handle that the feed was given."""
         if (key := decode_job(self._key)) is None:
             return None
-        return listed_key(self.variable, key, lambda it: revive(it, hint))
+        return listed_key(revive(key, hint), self.variable)
 
     @property
     def value(self) -> Any:

@@ -14,7 +14,6 @@ from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values import check_write, revive, type_of
 from ._values.checking import check_writes, stored_form
 from ._values.keys import spelled
-from ._values.listed import as_listed
 from ._values.overwriting import possible_loss, read_aside
 from ._values.simple import DEPTH
 
@@ -194,15 +193,11 @@ class TMap(Handle, Generic[K, T]):
         return tx._ask(self, "insert_many", Key(self._keys(keys)), values, then=check)
 
     def _key(self, key: K) -> Key:
-        return Key(self._spelled(key, self._type(0)))
+        return Key(spelled(key, self._type(0), self))
 
     def _keys(self, keys: Iterable[K]) -> list[Any]:
         hint = self._type(0)
-        return [self._spelled(key, hint) for key in keys]
-
-    def _spelled(self, key: K, hint: Any) -> Any:
-        stored = as_listed(self, key)
-        return spelled(key, hint) if stored is None else stored
+        return [spelled(key, hint, self) for key in keys]
 
     def _checked(self, values: list[T]) -> list[Any]:
         """What to store for values that replace nothing which the attempt has read."""

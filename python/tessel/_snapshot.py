@@ -13,7 +13,7 @@ from ._kinds import TArray, TBag, TBoundedBag, TMap, TQueue, TSpreadArray
 from ._typing import Any
 from ._values import revive
 from ._values.hints import split
-from ._values.listed import listed_key
+from ._values.keys import listed_key
 from ._values.reading import reader_of
 
 
@@ -41,7 +41,7 @@ def _revived(collection: Handle, page: Any) -> tuple[Iterable[Any], Any] | None:
     if isinstance(collection, TMap):
         read_key, read = reader_of(hint).read, reader_of(collection._type(1)).read
         map_id = collection.id
-        return ((listed_key(map_id, key, read_key), read(value)) for key, value in items), position
+        return ((listed_key(read_key(key), map_id), read(value)) for key, value in items), position
     is_array = isinstance(collection, TArray | TSpreadArray)
     if is_array and hint is not None:
         hint = next(iter(split(hint)[1]), None)  # It is `TCounter`, or a `TVar` of some type.

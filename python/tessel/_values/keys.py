@@ -22,7 +22,7 @@ from .hints import (
     split,
 )
 from .overwriting import read_aside
-from .parts import attributes_of, walk
+from .parts import attributes_of, frozen, walk
 from .simple import is_simple
 from .storing import Spellings
 from .unchanged import note_in_key, precise_form, precise_times, was_in_key, without_note
@@ -36,7 +36,7 @@ def converted(value: Any, hint: Any) -> Any:
     return value if read is None else read
 
 
-def spelled(key: Any, hint: Any) -> Any:
+def spelled(key: Any, hint: Any, map: Handle) -> Any:
     """What to look a key up by. A new entry gets the converted key.
 
     An entry is also found if an earlier release has stored its key as it was given, or if another
@@ -44,11 +44,19 @@ def spelled(key: Any, hint: Any) -> Any:
     any key. Until an upgrade is finalised, a new entry gets the last spelling but one.
     """
     precise, own = _precise(key), _unrounded(key, converted(key, hint))
-    if any(map(was_in_key, times := precise_times(key))):
+    times = precise_times(key)
+    # In the map that listed it, the entry at the whole microsecond is a neighbour's.
+    if any(was_in_key(it) not in (False, map.id) for it in times):
         return Spellings(_native.as_stored(key), key, own, _rounded(key, times), own)
     if precise is not key:
         return Spellings(precise, key, own)
     return key if key is own else Spellings(key, own)
+
+
+def listed_key(key: Any, map_id: str) -> Any:
+    """A key that was read from this map, in a hashable form that keeps its nanoseconds."""
+    note_in_key(key := frozen(key), map_id)
+    return key
 
 
 def _rounded(key: Any, times: list[Any]) -> Any:

@@ -105,13 +105,14 @@ def precise_times(value: Any) -> list[Any]:
     return [it for it in walk(value) if id(it) in _precise] if _precise else []
 
 
-def note_in_key(key: Any) -> None:
+def note_in_key(key: Any, map_id: str | bool = True) -> None:
     """Notes that the times in `key` were read from a map's key."""
     for time in precise_times(key):
-        _precise[id(time)] = time, precise_form(time), True
+        _precise[id(time)] = time, precise_form(time), map_id
 
 
-def was_in_key(time: Any) -> bool:
+def was_in_key(time: Any) -> str | bool:
+    """If it was listed, this is the id of its map."""
     return (entry := _precise.get(id(time))) is not None and entry[2]
 
 

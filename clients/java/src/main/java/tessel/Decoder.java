@@ -217,7 +217,6 @@ final class Decoder {
     Map<Object, Object> unknown = new LinkedHashMap<>();
     found.put(Field.UNKNOWN, unknown);
     String skipped = null;
-    int start = unpacker.position();
     for (int i = 0; i < count; i++) {
       Object name = value(String.class);
       int index = name == null || name.equals(Field.UNKNOWN) ? -1 : shape.names().indexOf(name);
@@ -246,12 +245,6 @@ final class Decoder {
       Record record = (Record) shape.constructor().newInstance(values);
       if (skipped != null) {
         losses.add(new UnknownFields.Loss(record, skipped));
-      }
-      if (skipped != null || !found.keySet().containsAll(shape.names())) {
-        Packer stored = new Packer();
-        stored.map(count);
-        stored.item(unpacker.since(start));
-        StoredForms.note(record, stored.toBytes());
       }
       return record;
     } catch (ReflectiveOperationException | IllegalArgumentException e) {

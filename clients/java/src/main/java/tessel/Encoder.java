@@ -49,7 +49,6 @@ final class Encoder {
   private final Packer packer = new Packer();
   private final List<Handle> handles = new ArrayList<>();
   private boolean isInKey;
-  private boolean usesStoredForms;
 
   /** Gets each record that is not part of a key. It may be null. */
   private final List<Record> records;
@@ -127,29 +126,10 @@ final class Encoder {
     }
   }
 
-  /** If its records were read from other bytes, the map is given both spellings. */
   private void key(Object key, int depth) {
-    if (StoredForms.hasAny()) {
-      byte[] stored = spelling(key, depth, true);
-      byte[] given = spelling(key, depth, false);
-      if (!Arrays.equals(stored, given)) {
-        packer.array(4);
-        packer.mark('o');
-        packer.item(stored);
-        packer.item(given); // A new entry gets this until an upgrade is finalised.
-      }
-    }
     isInKey = true;
     value(key, depth);
     isInKey = false;
-  }
-
-  private static byte[] spelling(Object key, int depth, boolean usesStoredForms) {
-    Encoder encoder = new Encoder(null);
-    encoder.isInKey = true;
-    encoder.usesStoredForms = usesStoredForms;
-    encoder.value(key, depth);
-    return encoder.packer.toBytes();
   }
 
   private void string(String text) {
@@ -187,10 +167,6 @@ final class Encoder {
   }
 
   private void fields(Record fields, int depth) {
-    if (usesStoredForms && StoredForms.of(fields) instanceof byte[] stored) {
-      packer.item(stored);
-      return;
-    }
     if (records != null && !isInKey) {
       records.add(fields);
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Reads the MessagePack that the native library wrote, which is always well formed. */
 final class Unpacker {
@@ -26,15 +25,6 @@ final class Unpacker {
   Runnable mark() {
     int position = buffer.position();
     return () -> buffer.position(position);
-  }
-
-  int position() {
-    return buffer.position();
-  }
-
-  /** The bytes that have been read since it was at {@code position}. */
-  byte[] since(int position) {
-    return Arrays.copyOfRange(buffer.array(), position, buffer.position());
   }
 
   /** Null, a Boolean, Long, BigInteger, Double, String or byte[], or one of the records above. */
