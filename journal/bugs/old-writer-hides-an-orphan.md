@@ -16,4 +16,8 @@ Writes by 0.3 land on the signature by chance about once in 65,000 overrides.
 
 **What is left.** The write by 0.3 itself does not reach the orphan, and no newer code takes part in that write or in the orphan's reads. Any write by 0.4 mends that, even of the same value.
 
+An outside test of this fix found that a variable which is made after the override starts unsigned, so its first change needs every host too. That is open, and has
+`known_issue_a_variable_that_is_newer_than_an_override_needs_only_its_own_hosts`. To trust a stamp of zero would be unsafe, since a write of the same value by 0.3 may leave an older variable looking the same.
+Signing the stamp as it is made should do, but has not been tried.
+
 **The test** is `a_write_reaches_an_orphan_though_release_0_3_has_written_first`, in `lab/sim/tests/stories/copied.rs`. What is left has `known_issue_a_write_by_release_0_3_reaches_an_orphan`.

@@ -289,6 +289,26 @@ fn a_write_reaches_an_orphan_though_release_0_3_has_written_first() {
 }
 
 #[test]
+#[should_panic(expected = "the write asked a host that has no copy")]
+fn known_issue_a_variable_that_is_newer_than_an_override_needs_only_its_own_hosts() {
+    let (mut world, _) = lose_a_new_copy_at(B.host());
+    let var = transact_as(&mut world, 4, async |tx| {
+        let var = Copied::create(tx, B.host(), &[], &b"old"[..].into())?;
+        tx.write(B, Value::new(b"", vec![var.0])).map(|()| var)
+    });
+    let asked = Rc::new(Cell::new(false));
+    let witness = asked.clone();
+    world.hold(move |packet| {
+        if let Some(Request::Query(_, query)) = packet.request() {
+            witness.set(witness.get() || query.asks().iter().any(|it| it.key.host() != B.host()));
+        }
+        false
+    });
+    transact_as(&mut world, 4, async move |tx| var.write(tx, b"new"[..].into()).await);
+    assert!(!asked.get(), "the write asked a host that has no copy");
+}
+
+#[test]
 fn a_listed_copy_that_an_override_has_lost_stops_no_call_and_is_made_again() {
     for (first_reader, value) in [(None, b"new"), (Some(5), b"old"), (Some(3), b"old")] {
         let (mut world, var) = lose_a_new_copy_at(HostId(6));
