@@ -119,7 +119,10 @@ impl World {
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
         let is_restarted_pair = self.is_restarted_pair(host);
         let is_discarded = |node: NodeId| {
-            let is_blank = |it: ReplicaStatus| it.last_index == 0 && it.voters.contains(&node);
+            // Only the recovery of this very host makes its terms leap so far.
+            let is_blank = |it: ReplicaStatus| {
+                it.last_index == 0 && it.term.0 >= 1 << 19 && it.voters.contains(&node)
+            };
             self.has_overridden
                 && !self.is_in_doubt(&node)
                 && self.replica_on(node, host).is_some_and(is_blank)
