@@ -44,6 +44,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The simulator took a blank voter for rebuilt](simulator-missed-a-vote.md).
 - [`remove --gone` was refused during an election](remove-gone-refused-in-an-election.md).
 - [An old disk served once its only witness had been removed](only-witness-is-removed.md).
+- [A stop of `tessel up` looked like a crash](stop-of-up-looked-like-a-crash.md).
 - [A slow replica was kept while it received a snapshot](slow-snapshot-was-excused.md).
 - [A folder from after `remove --gone` asked no witness](old-folder-from-after-remove-gone.md).
 - [One of two machines confirmed a read by itself](one-machine-confirms-a-read.md).

@@ -12,7 +12,11 @@ cut off, on a copy from before the growth. It served an old value, and confirmed
 
 **The cost.** Such a node needs `--peers` for good, unless its operator deletes the mark. A list that is changed, and first used with the old disk, is not caught.
 
-Release 0.3 made no marks. So until its upgrade is finalised, a folder is marked if all the founders that are left are on its machine, and starts are refused only from then on.
-That also marks the last founder of a cluster that began on several machines. The test is `nor_once_a_cluster_that_grew_under_the_last_release_is_finalised`.
+Release 0.3 made no marks. So until its upgrade is finalised, a folder counts as marked if all the founders that are left are on its machine.
+That includes the last founder of a cluster that began on several machines. The test is `nor_at_its_upgrade_if_the_cluster_grew_under_the_last_release`.
+
+At first such a start was refused only after finalising, so as not to stop the upgrade. Another outside test showed that this was worse: nothing warned while the nodes ran, and the next
+power cut left the whole cluster down. Now the node's first start under 0.4 is refused, when an operator is there, only that node is down, and it can still go back.
+The refusal writes no mark. Until finalising it does not advise deleting one, since the founders would then count instead.
 
 **The test.** `a_first_machine_does_not_start_once_its_only_witness_is_off_the_list`.

@@ -62,6 +62,7 @@ impl Up {
         while signals.wait().all(|signal| signal == SIGCHLD) {
             report_deaths(&mut cluster);
         }
+        cluster.shut_down();
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use tessel_server::{FoundError, found_cluster_with};
+use tessel_store::Mark;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use crate::folder::{Folder, Layout};
@@ -137,6 +138,20 @@ impl Cluster {
     /// Sends every node SIGKILL at once, and waits until they are gone.
     pub fn kill_all(&mut self) {
         self.kill_where(|_| true);
+    }
+
+    /// As [`Self::kill_all`], but the folders of the nodes that were running then count as stopped cleanly.
+    /// So a copy of them does not wait for its originals.
+    pub fn shut_down(mut self) {
+        let running = self.nodes.iter().filter(|node| node.pid().is_some());
+        let dirs = Vec::from_iter(running.map(|node| node.dir().to_owned()));
+        self.kill_all();
+        for dir in dirs.iter().filter(|dir| Mark::Running.path(dir).exists()) {
+            // The lock shows that no other process has the folder. A mark that stays only makes a copy wait.
+            if let Ok(_locked) = tessel_store::Folder::open(dir) {
+                _ = Mark::Running.remove(dir);
+            }
+        }
     }
 
     /// As [`Self::kill_all`], for some of the nodes.

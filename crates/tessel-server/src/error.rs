@@ -94,16 +94,18 @@ pub enum NodeError {
     #[error(
         "node {node}'s cluster began on this machine, so an old copy of this folder would serve old \
          data unless --peers names another machine; add `--peers {peers}` (a program gives them to \
-         `join`), or if no such copy or snapshot exists, delete {}",
-        mark.display()
+         `join`){}",
+        mark.as_ref().map_or_else(String::new, |it| {
+            format!(", or if no such copy or snapshot exists, delete {}", it.display())
+        })
     )]
     NeedsPeers {
         /// The folder's node.
         node: NodeId,
         /// The addresses of some nodes on other machines.
         peers: String,
-        /// The file that keeps the folder from starting.
-        mark: PathBuf,
+        /// The file that keeps the folder from starting. Until an upgrade is finalised, deleting it does not help.
+        mark: Option<PathBuf>,
     },
     /// The folder can serve a host with no other machine, and was copied or moved while it was in use.
     #[error(

@@ -14,8 +14,8 @@ use crate::NodeError;
 /// Marks the `folder` of `node` while the directory is all on its machine. Fails if the directory has since gained
 /// a node on another, and the `seeds` name none.
 ///
-/// Release 0.3 made no marks. So until the upgrade is finalised, a folder is marked if all the founders that are
-/// left are on its machine. No start fails until then, since that would stop the upgrade.
+/// Release 0.3 made no marks. So until the upgrade is finalised, a folder counts as marked if all the founders that
+/// are left are on its machine. Its first start is then refused, while an operator is there and the other nodes run.
 pub fn check_seeds(
     folder: &Path,
     map: &ClusterMap,
@@ -33,17 +33,20 @@ pub fn check_seeds(
     let founders = BTreeSet::from_iter(founders.filter(|it| map.members.contains_key(it)));
     let has_grown_unmarked =
         !is_finalised && first.is_none() && !founders.is_empty() && founders.is_subset(&neighbours);
-    if has_grown_unmarked || (elsewhere.is_empty() && first.as_ref() != Some(&neighbours)) {
-        Mark::FirstMachine.write(folder, &neighbours)?;
-    }
+    let needs_mark =
+        has_grown_unmarked || (elsewhere.is_empty() && first.as_ref() != Some(&neighbours));
+    let first = if has_grown_unmarked { Some(&neighbours) } else { first.as_ref() };
     // A node that was here may only seem to have left, while the machine's nodes take a new name one by one.
-    let is_later = |it: &&NodeId| first.as_ref().is_some_and(|first| !first.contains(it));
+    let is_later = |it: &&NodeId| first.is_some_and(|first| !first.contains(it));
     let later = elsewhere.into_iter().filter(|it| is_later(it) && !map.has_dismissed(**it));
     let peers = Vec::from_iter(later.map(|it| &*map.members[it].address));
     let is_here = |seed: &String| here().any(|(_, it)| it.address == *seed);
-    if is_finalised && !peers.is_empty() && seeds.iter().all(is_here) {
-        let mark = Mark::FirstMachine.path(folder);
+    if !peers.is_empty() && seeds.iter().all(is_here) {
+        let mark = is_finalised.then(|| Mark::FirstMachine.path(folder));
         return Err(NodeError::NeedsPeers { node, peers: peers.join(","), mark });
+    }
+    if needs_mark {
+        Mark::FirstMachine.write(folder, &neighbours)?;
     }
     Ok(())
 }
@@ -82,15 +85,27 @@ mod tests {
     }
 
     #[test]
-    fn nor_once_a_cluster_that_grew_under_the_last_release_is_finalised() {
-        let starts = |founders, seed| {
-            let mut after = map_of("aaabc");
-            after.name_hosts.truncate(founders);
-            let mut before = after.clone();
-            before.formats.in_use = Format::V0_3;
-            starts(&before, &after, seed)
+    fn nor_at_its_upgrade_if_the_cluster_grew_under_the_last_release() {
+        let (folder, mut map) = (tempfile::tempdir().unwrap(), map_of("aaabc"));
+        let refusal = |map: &ClusterMap, seed: &str| {
+            check_seeds(folder.path(), map, NodeId(1), &[seed.into()])
+                .err()
+                .map(|it| it.to_string())
         };
-        assert!(!starts(3, "a:1") && !starts(1, "a:1"));
-        assert!(starts(3, "b:3") && starts(5, "a:1"));
+        map.formats.in_use = Format::V0_3;
+        assert_eq!(refusal(&map, "a:1"), None, "it was founded on three machines");
+        for founders in [3, 3, 1] {
+            map.name_hosts.truncate(founders);
+            let words = refusal(&map, "a:1").expect("every try is refused");
+            assert!(words.contains("--peers b:3,c:4") && !words.contains("delete"), "{words}");
+            assert!(!Mark::FirstMachine.path(folder.path()).exists());
+        }
+        assert_eq!(refusal(&map, "b:3"), None);
+        assert!(!refusal(&map, "a:1").unwrap().contains("delete"));
+
+        map.formats.in_use = Format::V0_4;
+        assert!(refusal(&map, "a:1").unwrap().contains("delete"));
+        Mark::FirstMachine.remove(folder.path()).unwrap();
+        assert_eq!(refusal(&map, "a:1"), None);
     }
 }

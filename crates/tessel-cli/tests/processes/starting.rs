@@ -33,6 +33,28 @@ fn up_stops_its_nodes_on_a_signal_and_finds_its_data_again() {
 }
 
 #[test]
+fn a_folder_that_up_has_stopped_starts_on_another_machine() {
+    for nodes in ["1", "3"] {
+        let dir = tempfile::tempdir().unwrap();
+        let (original, copy) = (dir.path().join("original"), dir.path().join("copy"));
+        let run = |dir: &Path, machine: &str, words: &[&str]| {
+            let mut up = command(&["up", "--json", "--nodes", nodes, "--dir", text(dir)]);
+            let mut up = Process::start(up.env("TESSEL_MACHINE_ID", machine));
+            let ready: serde_json::Value = serde_json::from_str(&up.line()).unwrap();
+            let address = ready["nodes"][0]["address"].as_str().unwrap();
+            let answer = tessel(&[words, &["--address", address]].concat()).ok();
+            signal(up.pid(), Signal::INT);
+            up.ok();
+            answer
+        };
+        run(&original, "old", &["set", "stock", "7"]);
+        let copied = std::process::Command::new("cp").arg("-a").args([&original, &copy]).status();
+        assert!(copied.unwrap().success());
+        assert_eq!(run(&copy, "new", &["get", "stock"]), "7");
+    }
+}
+
+#[test]
 fn up_starts_again_without_a_node_that_was_removed() {
     // Of two, the one that is left has the only replicas.
     [2, 4].into_iter().for_each(remove_the_last_and_start_again);
