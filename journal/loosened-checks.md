@@ -112,3 +112,5 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `b6bc2452` | Five stories of wakeups are timed in format 0.4 too, the wakeup behind a large answer has three rounds of one second again, and the old case of saved turns is back. | **Stricter.** The stories keep their limits, and their rules must still fail in format 0.3. The case of saved turns is an expected failure, so it shows the loss of that behaviour and does not mend it. |
 | `e0214fc4` | The test of a set of a nameless copy shares its set-up with a new expected failure, and compares the copies' values without their ids. | **As strict.** Both copies must still be there, and have the old value. |
 | `b16afb36` | The test of a follower that mends a broken folder takes a base every 90 KiB in place of 50. | **Stricter.** The follower's own saves had reached the old size, so it passed without its fix. Its write of 100,000 bytes still exceeds the new one. |
+| `304d7af1` | The excuse for a discarded log also asks that the blank voter's term has leapt. | **Stricter than `93d66d68`.** It now holds only in a host that has been recovered, and the voter of seed 2327 has such a term. It still asks for no discard, and a leapt term lasts. |
+| `6878488c` | The tests that a listed key finds its entry became expected failures in Python and Java, with one case each. Python had seven, and its test of two entries with equal keys is gone. | **Looser, because the fix was undone.** It could lose an entry, and new tests show that it no longer does. The bug is open again. Those tests' cases of UUIDs, decimals, times, and ordered and spread maps have no expected failure, nor has a listed key that reaches another entry. |
