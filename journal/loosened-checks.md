@@ -114,3 +114,4 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `b16afb36` | The test of a follower that mends a broken folder takes a base every 90 KiB in place of 50. | **Stricter.** The follower's own saves had reached the old size, so it passed without its fix. Its write of 100,000 bytes still exceeds the new one. |
 | `304d7af1` | The excuse for a discarded log also asks that the blank voter's term has leapt. | **Stricter than `93d66d68`.** It now holds only in a host that has been recovered, and the voter of seed 2327 has such a term. It still asks for no discard, and a leapt term lasts. |
 | `6878488c` | The tests that a listed key finds its entry became expected failures in Python and Java, with one case each. Python had seven, and its test of two entries with equal keys is gone. | **Looser, because the fix was undone.** It could lose an entry, and new tests show that it no longer does. The bug is open again. Those tests' cases of UUIDs, decimals, times, and ordered and spread maps have no expected failure, nor has a listed key that reaches another entry. |
+| `ca2a2441` | The test of a first machine that grew under release 0.3 expects the refusal before finalising too. | **Stricter in refusals.** It also checks their words and the mark. The two starts that must succeed are now tried before finalising, and no longer after. |
