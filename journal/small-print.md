@@ -20,7 +20,7 @@ Each has a line in [the README](../docs/known-issues.md). No fix was tried for a
 | --- | --- | --- |
 | Calls wait behind megabytes of short values on a slow link. | A host has one log, and only long values are [preloaded](preloading.md). A wakeup [goes ahead](bugs/wakeups-behind-a-large-entry.md), except after a failover, but a commit cannot. The wait is 1.3 s at 50 Mbit/s and 6.7 s at 10. Commits that store references are not paced, so several can be ahead. | `known_issue_nor_does_it_wait_for_megabytes_of_short_values` |
 | A large commit never crosses a link that keeps breaking. | A transfer starts again from its first piece. | `known_issue_a_large_commit_crosses_a_link_that_keeps_breaking`, and `known_issue_the_oldest_call_commits_though_its_link_keeps_standing_still` |
-| No run on 1,000 nodes has been checked to its end. | It needs hundreds of machines. | none |
+| A cluster of 1,000 nodes has been checked only [on one machine, at a low rate](bugs/repeats-congest-a-restart.md). | More needs hundreds of machines. | none |
 | Torture starts its limits afresh after lost messages or a fault of several nodes. | It does not work out which hosts kept a majority. | none, since the gap is in a check |
 | The test suite asserts no time limit of torture, or of the other checks from outside. | It may share two cores with other tests, so such a verdict would be unsteady. | none, likewise |
 

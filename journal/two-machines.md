@@ -111,7 +111,7 @@ the loss came back. Raft assumes that no term has two leaders, and that nothing 
 | --- | --- | --- |
 | entries of a lost term | It wins an election, and acknowledged writes are lost. | The recovery leaps over 2^20 terms. |
 | a lost configuration | It does not wait for the node that has the last write, and elects one that lacks it. | A configuration from before a leap shortens no wait. |
-| lost entries in its snapshot | It never catches up, since Raft replaces nothing that is committed. | It is discarded once its leader contradicts it. |
+| lost entries in its snapshot | It never catches up, since Raft replaces nothing that is committed. | It is discarded once its leader contradicts it. So is a sound log, if the leader's snapshot has a later configuration, which is a known issue. |
 
 Two options were rejected on paper. If elections needed a second machine's vote, no term could be lost, but nor could a dead second machine be replaced.
 Discarding every replica whose log ends before a leap is simpler, but that may be the survivor, and the only copy on its machine. The leap needs nothing new

@@ -54,4 +54,13 @@ All but two of the printed misses of P6 were at the dock, and led to [a fix](slo
 under 1.2 s. In 73102 no put at their first host returned for two seconds, and the logs do not say why.
 
 A debug build with that fix ran three seeds, with a load average between 128 and 230. All **failed** P6, and 73101 also P5, while the machine stalled for seconds. Their
-slowest wakeups were 751 ms (5151), 856 ms (5152) and 769 ms (73101). These runs cannot show whether the fix helps, and **none has been made on a quiet machine.**
+slowest wakeups were 751 ms (5151), 856 ms (5152) and 769 ms (73101). These runs cannot show whether the fix helps.
+
+A release build of `ca2a2441` then ran each seed once, four at a time, on a machine that did little else. No run missed P6.
+
+| seed | 95102 | 5151 | 5152 | 73101 | 73102 | 73103 | 73104 | 73105 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| slowest wakeup in ms | 612 | 963 | 682 | 804 | 1,957, **failed** | 799 | 936 | 798 |
+
+In 73102, four deferred takes over several queues stayed parked for 1.5 to 2 s, all within the same few seconds, and the machine did not stall. That seed also failed P4 above,
+so load is not the cause. **It has not been traced.**

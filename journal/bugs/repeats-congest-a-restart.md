@@ -23,6 +23,10 @@ With those alone, 36 nodes took 34 s to keep up again.
 recovered. With 360, the rate fell from 600 a second to under 100 when the zone returned, and 1,083 calls never ended. With the fix, 360 kept their rate through the return, and every host was served 26 s after
 the restart. That run passed every check but one: 354 wakeups were late.
 
+A release build of `ca2a2441` then ran 999 nodes in three zones, once, with 1,998 workers and 1,500 calls a second, on 32 cores and with its folders in memory. It kept its rate through the loss of a zone,
+and stood still for some seconds when that returned. After the restart of every node, it had caught up in about 50 s. Every call ended, and every bin and job was right. **It failed the check of wakeups:** 493 were late,
+by up to 6.5 s, all after the zone's return. The benchmark says that each of those workers lacked a core. The cluster was not overloaded on purpose.
+
 **What is left.** In the simulator, 240 nodes commit nothing for 19 s, and end only two fifths of their calls promptly after 30. That takes minutes to simulate. 100 nodes are still behind after 30 s too,
 so `known_issue_over_a_hundred_nodes_come_back_as_soon` has 120, and takes about a minute.
 
