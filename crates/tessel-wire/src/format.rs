@@ -26,13 +26,14 @@ impl Format {
     pub const V0_2: Self = Self::of_release(0, 2);
     pub const V0_3: Self = Self::of_release(0, 3);
     pub const V0_4: Self = Self::of_release(0, 4);
+    pub const V0_5: Self = Self::of_release(0, 5);
 
     /// The oldest format of the clusters that this build runs in, and of the clients that it
     /// serves.
-    pub const OLDEST: Self = Self::V0_3;
+    pub const OLDEST: Self = Self::V0_4;
     /// The newest format that this build knows.
     #[cfg(not(next_format))]
-    pub const NEWEST: Self = Self::V0_4;
+    pub const NEWEST: Self = Self::V0_5;
     #[cfg(next_format)]
     pub const NEWEST: Self = crate::next::FORMAT;
 
