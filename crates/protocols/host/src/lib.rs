@@ -19,14 +19,15 @@
 //! attempted again from the start. So there is no half-done request to resume, and an answer always
 //! comes from one state.
 
-mod alarms;
 mod claims;
 mod decisions;
-mod expiries;
 mod feed;
-mod firing;
+mod freezing;
+mod jobs;
 mod participant;
+mod reclaiming;
 mod request;
+mod room;
 pub mod rules;
 mod scheduler;
 #[cfg(test)]
@@ -50,16 +51,18 @@ use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
 };
 
-use self::alarms::Alarms;
 use self::claims::Claims;
 use self::feed::Feed;
-pub use self::participant::{CutClocks, Owner, TimerClocks, wake_dormant};
+use self::jobs::alarms::Alarms;
+pub use self::participant::{CutClocks, Owner};
 use self::participant::{Obstacle, OwedVote, Participant, Pause};
+pub use self::reclaiming::barrier::wake_dormant;
 use self::request::{Asker, Commit, Firing, Wait, Work};
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::random::RandomScheduler;
 use self::scheduler::{Pass, Pending, Scheduler};
-use self::timers::Timers;
+pub use self::timers::clocks::TimerClocks;
+use self::timers::schedule::Timers;
 use self::watch::Watches;
 
 /// New work is answered `Busy` while more than this many bytes of mutations wait to be logged.
@@ -417,7 +420,7 @@ impl Leader {
         let Pending { asker, arrived, .. } = pending;
         let result = match &pending.work {
             work if Participant::meets_doom(work, step.state())
-                || !participant::wake_dormant_for(work, step) =>
+                || !reclaiming::barrier::wake_dormant_for(work, step) =>
             {
                 self.scheduler.lift_barrier(asker);
                 self.reply(asker, Reply::Busy);

@@ -282,7 +282,7 @@ fn queries_that_wake_each_other_in_a_cycle_do_not_hang_the_leader() {
     b.decide(5);
     b.ask(6, BAG, Want::Item { taken: Taken::default() }, Lock::None);
     b.send(0, Request::Leave(priority(6)));
-    let job = BAG.var.at(jobs::JobKey::Named.at(2));
+    let job = BAG.var.at(tessel_wire::jobs::JobKey::Named.at(2));
     let conditions = vec![ReadCondition::Version(job, b.speculative.state().version(job))];
     let writes = vec![Write::Put(BAG.var, Value::default())];
     b.prepare_part(priority(10), 10, Part { conditions, writes, ..Part::default() });
@@ -871,7 +871,8 @@ fn known_issue_a_missing_key_is_known_to_be_unchanged_after_any_number_of_purges
     let step = &mut Step { speculative: &mut b.speculative, now: b.now };
     b.leader = Leader::new(HOST, Term(2), 0, step);
     b.wait_ms(80_000);
-    let last_emptied = |index| participant::last_emptied(table.at(index), b.speculative.state());
+    let last_emptied =
+        |index| crate::reclaiming::purge::last_emptied(table.at(index), b.speculative.state());
     assert_eq!(b.speculative.state().purged_keys().beyond(1 << 15), None);
     assert!((10..40_000).all(|index| last_emptied(index) >= Some(Timestamp(index))));
     assert_eq!(last_emptied(20_000), Some(Timestamp(20_000)));

@@ -89,7 +89,7 @@
 //! waits for room counts as referred to by its target instead, and a bag with dying jobs by its dead letters (`blocked.rs`).
 //!
 //! So no one can reach `G` again, except by a handle that nothing was keeping, such as one from the feed.
-//! `Doom` settles that race (`host/participant/doom.rs`), and `Sentence` has every host abide by the result. The
+//! `Doom` settles that race (`host/reclaiming/doom.rs`), and `Sentence` has every host abide by the result. The
 //! deletions may then be repeated, delayed or
 //! overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
 //! durable as the references themselves. Everything else is in memory, and losing it only keeps more.

@@ -1,7 +1,7 @@
 //! Telling hosts which empty values of tables have calls parked on them.
 //!
 //! A table forgets when each removed value last changed, except for the values that are **pinned**
-//! (`host/participant/purge.rs`). A pin belongs to its call and is in the host's log, so it outlasts the
+//! (`host/reclaiming/purge.rs`). A pin belongs to its call and is in the host's log, so it outlasts the
 //! call's connection, this gateway and the host's leader. No wakeup waits for a pin or depends on one.
 
 use std::collections::BTreeMap;

@@ -28,7 +28,7 @@ impl<'a> Preview<'a> {
         Self { state, created }
     }
 
-    pub(super) fn variable(&self, var: VarId) -> Option<&Variable> {
+    pub(crate) fn variable(&self, var: VarId) -> Option<&Variable> {
         match self.created.binary_search_by_key(&var, |(var, _)| *var) {
             Ok(at) => Some(&self.created[at].1),
             Err(_) => self.state.variable(var),
@@ -215,7 +215,7 @@ fn taken(part: &Part) -> impl Iterator<Item = Key> + Clone {
     part.writes.iter().filter_map(Write::taken)
 }
 
-pub(super) fn are_distinct(keys: impl Iterator<Item = Key> + Clone) -> bool {
+pub(crate) fn are_distinct(keys: impl Iterator<Item = Key> + Clone) -> bool {
     if keys.clone().nth(1).is_none() {
         return true;
     }

@@ -16,12 +16,12 @@ use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Mutation, Outcome};
 use tessel_wire::{Cell, Format, Key, Shape, Timestamp, Write};
 
-use super::jobs::JobWrites;
 use super::put_back;
 use super::recovery::Recovery;
 use super::validate::Valid;
 use super::{OwedVote, Participant, Prepared, View};
 use crate::Step;
+use crate::jobs::writes::JobWrites;
 use crate::request::Asker;
 use crate::rules;
 
@@ -67,7 +67,7 @@ impl Participant {
     }
 
     /// Advances the clock for a new transaction, and returns its new reading.
-    pub(super) fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
+    pub(crate) fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
         let id = valid.proposal.id;
         assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
         let next = self.clock.next(id.born.max(valid.votes.unwrap_or_default()), step.now);
@@ -107,7 +107,7 @@ impl Participant {
     }
 
     /// As [`Self::apply`], but it logs no outcome for the proposal itself.
-    pub(super) fn apply_part(
+    pub(crate) fn apply_part(
         &mut self,
         proposal: &Proposal,
         timestamp: Timestamp,
@@ -239,7 +239,7 @@ impl Participant {
     }
 
     #[inline]
-    pub(super) fn log_effect(
+    pub(crate) fn log_effect(
         &mut self,
         write: &Write,
         Effect { cell, besides }: Effect,

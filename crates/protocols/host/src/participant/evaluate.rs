@@ -12,8 +12,9 @@ use tessel_wire::deferred::{RESULT_BYTES, Returned, TakeFirst, Unapplied, Unmet,
 use tessel_wire::jobs::{Job, JobKey, LeaseTerms, Stage};
 use tessel_wire::*;
 
-use super::job_access::Transition;
-use super::{Intents, View, awaits_earlier_job};
+use super::{Intents, View};
+use crate::jobs::access::Transition;
+use crate::jobs::access::awaits_earlier_job;
 use crate::rules;
 
 /// A part with no deferred operations left, and what they gave.

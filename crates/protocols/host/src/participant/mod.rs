@@ -3,7 +3,7 @@
 //! A query goes through [`read`]. A commit goes through [`access`], [`validate`] and [`commit`]. If
 //! it has other participants it leaves [`intents`], and goes on to [`vote`] and [`outcome`], unless
 //! this host is its [`decider`]. Every reply leaves by the [`outbox`].
-//! A [`batch`] goes through the same steps as one transaction, and so does a timer's [`firing`].
+//! A [`batch`] goes through the same steps as one transaction, and so does a timer's [firing](crate::timers::firing).
 //!
 //! The scheduler is consulted through [`ReadPolicy`], [`CommitPolicy`] and the argument of
 //! [`Participant::vote`]. These invariants hold whatever it answers:
@@ -15,40 +15,23 @@
 //! - Only a read's answer, or a refusal with `Conflict`, may depend on mutations that are not yet
 //!   durable.
 
-mod access;
+pub mod access;
 mod batch;
 mod clock;
 mod commit;
-mod covers;
 mod decider;
-mod doom;
-mod enrolment;
 mod escrow;
 mod evaluate;
-mod expiry;
 mod extremes;
-mod firing;
-mod freezing;
-mod growth;
-#[cfg(test)]
-mod growth_tests;
 mod intents;
-mod job_access;
-mod jobs;
-mod old_spans;
 mod outbox;
 mod outcome;
 mod pause;
-mod purge;
 mod put_back;
 mod read;
-mod reclaim;
 mod recording;
 mod recovery;
-mod room;
 mod settling;
-mod throttle;
-mod timer_clocks;
 mod validate;
 mod vote;
 
@@ -65,31 +48,26 @@ use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
 use self::decider::Decisions;
-use self::doom::Dooms;
-use self::enrolment::Enrolments;
 pub use self::evaluate::{AsOf, CANDIDATES, evaluate};
 use self::extremes::Extremes;
-pub use self::firing::Unfired;
-pub use self::freezing::Frozen;
 pub use self::intents::{Intents, Prepared};
-pub use self::job_access::awaits_earlier_job;
-pub use self::jobs::as_plain_item;
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
 pub use self::pause::{Owner, Pause};
-use self::purge::Purger;
-pub use self::purge::last_emptied;
 pub use self::read::{ReadPolicy, passes_unvoted};
-use self::reclaim::Barrier;
-pub use self::reclaim::{wake_dormant, wake_dormant_for};
-use self::room::Room;
 pub use self::settling::CutClocks;
-use self::throttle::Throttle;
-pub use self::timer_clocks::TimerClocks;
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::OwedVote;
-use super::Step;
-use super::request::Asker;
+use crate::Step;
+use crate::freezing::Frozen;
+use crate::reclaiming::barrier::Barrier;
+use crate::reclaiming::doom::Dooms;
+use crate::reclaiming::enrolment::Enrolments;
+use crate::reclaiming::purge::Purger;
+use crate::request::Asker;
+use crate::room::shortage::Room;
+use crate::room::throttle::Throttle;
+use crate::timers::clocks::TimerClocks;
 
 /// Everything that the scheduler may see of the kernel. It can change none of it.
 #[derive(Clone, Copy)]
@@ -102,27 +80,27 @@ pub struct View<'a> {
 /// See the [module](self).
 #[derive(Clone, Debug)]
 pub struct Participant {
-    host: HostId,
-    term: Term,
-    clock: HostClock,
+    pub(crate) host: HostId,
+    pub(crate) term: Term,
+    pub(crate) clock: HostClock,
     pub timer_clocks: TimerClocks,
     /// How many transactions have committed here in this term.
     pub commits: u64,
-    frozen: Frozen,
-    intents: Intents,
+    pub(crate) frozen: Frozen,
+    pub(crate) intents: Intents,
     members: BatchMembers,
     decisions: Decisions,
     extremes: Extremes,
     /// The votes that are not yet durable, in log order.
     unflushed_votes: VecDeque<(Position, OwedVote)>,
-    outbox: Outbox,
+    pub(crate) outbox: Outbox,
     pause: Pause,
     pub room: Room,
     pub throttle: Throttle,
-    barrier: Barrier,
-    dooms: Dooms,
-    enrolments: Enrolments,
-    purger: Purger,
+    pub(crate) barrier: Barrier,
+    pub(crate) dooms: Dooms,
+    pub(crate) enrolments: Enrolments,
+    pub(crate) purger: Purger,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -132,7 +110,7 @@ pub struct Participant {
     /// Nor is a fence that is no older than this.
     oldest_expected: Option<Timestamp>,
     /// When the host's total time under a leader was last logged.
-    led_logged_at: Time,
+    pub(crate) led_logged_at: Time,
 }
 
 impl Participant {
@@ -145,7 +123,7 @@ impl Participant {
     }
 
     /// Takes over only the undecided transactions, which takes no longer on a large host.
-    fn with_intents(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
+    pub(crate) fn with_intents(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
         let mut participant = Self {
             host,
             term,

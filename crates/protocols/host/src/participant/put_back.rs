@@ -12,7 +12,7 @@ use tessel_wire::host::Proposal;
 use tessel_wire::jobs::bag_of;
 use tessel_wire::{Value, VarId, Write};
 
-use super::jobs::is_work_queue;
+use crate::jobs::writes::is_work_queue;
 
 /// The most items that are compared, besides those that a commit has put.
 const MAX_COMPARED: usize = 1024;

@@ -13,9 +13,10 @@ use tessel_state::{Items, Position, QueueView, Surroundings, Variable, whole};
 use tessel_wire::host::Reply;
 use tessel_wire::*;
 
-use super::jobs::last_vacated;
-use super::{Participant, View, access, awaits_earlier_job, escrow};
+use super::{Participant, View, access, escrow};
 use crate::Step;
+use crate::jobs::access::awaits_earlier_job;
+use crate::jobs::writes::last_vacated;
 use crate::request::{Asker, Wait};
 use crate::rules;
 

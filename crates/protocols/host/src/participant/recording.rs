@@ -10,8 +10,9 @@ use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{Answer, Format, Key, Timestamp, TxId, Write, feed};
 
-use super::{Participant, firing};
+use super::Participant;
 use crate::request::Asker;
+use crate::timers::firing;
 use crate::{Step, rules};
 
 impl Step<'_> {

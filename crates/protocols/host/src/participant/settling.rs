@@ -20,8 +20,9 @@ use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, HostId, Key, Part, Shape, Term, Timestamp, TxId, Write, expiry};
 
 use super::clock::HostClock;
-use super::jobs::is_work_queue;
-use super::{Participant, Prepared, TimerClocks};
+use super::{Participant, Prepared};
+use crate::jobs::writes::is_work_queue;
+use crate::timers::clocks::TimerClocks;
 use crate::{Step, rules};
 
 /// All that decides the effect of a part, besides the part itself.

@@ -12,13 +12,14 @@ use tessel_state::State;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::{Access, Bounds, ReadCondition, Refusal, Timestamp, TxId, VarId};
 
+use super::Participant;
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
-use super::growth::Growth;
-use super::{Participant, firing};
 use crate::Step;
 use crate::request::{Asker, Commit, Wait};
+use crate::room::growth::Growth;
 use crate::rules;
+use crate::timers::firing;
 
 /// How the scheduler takes part in a commit. It can only hold back a part that would otherwise be
 /// accepted.
@@ -38,7 +39,7 @@ pub enum Objection {
 
 /// Why a part is not accepted now.
 pub enum Obstacle {
-    /// A backup has paused commits, or the [throttle](super::throttle) holds this one back.
+    /// A backup has paused commits, or the [throttle](crate::room::throttle) holds this one back.
     Paused,
     Refuse(Refusal),
     /// The part may become valid later. If it cannot wait, it is refused with `Conflict`.
@@ -163,7 +164,7 @@ impl Participant {
     }
 
     /// Whether `var` does not exist yet, and an undecided transaction would create it.
-    pub(super) fn is_being_created(&self, var: VarId, state: &State) -> bool {
+    pub(crate) fn is_being_created(&self, var: VarId, state: &State) -> bool {
         state.variable(var).is_none() && self.intents.conflict_with(var.head(), Access::READ)
     }
 

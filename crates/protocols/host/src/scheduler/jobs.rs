@@ -5,7 +5,8 @@ use tessel_wire::{Ask, Key, Priority, VarId};
 
 use super::Scheduler;
 use super::items::wait_for_item;
-use crate::participant::{View, awaits_earlier_job};
+use crate::jobs::access::awaits_earlier_job;
+use crate::participant::View;
 use crate::request::Wait;
 
 impl Scheduler {

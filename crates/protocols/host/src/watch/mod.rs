@@ -34,8 +34,10 @@ pub use self::inheritance::drop_outdated as drop_outdated_inheritance;
 use self::offers::Offers;
 use self::recent::RecentChanges;
 use super::Step;
-use super::participant::{Frozen, Intents, Outbox, Participant, Prepared, last_emptied};
+use super::participant::{Intents, Outbox, Participant, Prepared};
 use super::request::Asker;
+use crate::freezing::Frozen;
+use crate::reclaiming::purge::last_emptied;
 use crate::rules;
 use crate::timing;
 

@@ -6,7 +6,7 @@
 //! - While an image lasts, each collection here counts as used every variable that the image refers
 //!   to where the live state no longer does. This is Yuasa's deletion barrier. So whatever a reader
 //!   can reach in the images is not reclaimed, as long as the replicas that took them lead. Later leaders
-//!   go by the images' covers (`host/src/participant/covers.rs`).
+//!   go by the images' covers (`host/src/reclaiming/covers.rs`).
 
 use std::collections::{BTreeMap, VecDeque};
 

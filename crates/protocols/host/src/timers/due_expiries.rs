@@ -1,6 +1,6 @@
 //! Deciding when to remove the entries of maps that have expired. This only chooses the moment.
 //!
-//! A table has [alarms](crate::alarms) as a work queue does, and its share of a slice is one commit.
+//! A table has [alarms](crate::jobs::alarms) as a work queue does, and its share of a slice is one commit.
 
 use tessel_state::TimerClock;
 use tessel_wire::{Content, Key, Priority, Shape, VarId};

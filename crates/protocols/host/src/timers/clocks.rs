@@ -15,7 +15,7 @@
 //! - A host logs no reading unless some delay or lease ends after the last one.
 //!
 //! Format 0.2 cannot log a reading. Until a later one is in use, each leader times delays and leases
-//! [for itself](super::old_spans).
+//! [for itself](crate::timers::old_spans).
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ use tessel_wire::{
     Delivery, Format, HostTime, Schedule, Span, Term, Value, VarId, WallTime, expiry,
 };
 
-use super::old_spans::OldSpans;
+use crate::timers::old_spans::OldSpans;
 use crate::{Step, rules, timing};
 
 /// See the [module](self). Its times are by the boot clock.
@@ -53,7 +53,7 @@ pub struct TimerClocks {
 }
 
 impl TimerClocks {
-    pub(super) fn new(term: Term, state: &State) -> Self {
+    pub(crate) fn new(term: Term, state: &State) -> Self {
         Self {
             time: HostTime { term, ..state.time() },
             machine: MachineTime::default(),
@@ -148,7 +148,7 @@ impl TimerClocks {
     }
 
     /// When to call [`Self::poll`], by the monotonic clock.
-    pub(super) fn next_timer(&self) -> Time {
+    pub(crate) fn next_timer(&self) -> Time {
         match self.next_reading() {
             Time::NEVER => Time::NEVER,
             next => self.machine.at + (next - self.machine.boot),
@@ -156,14 +156,14 @@ impl TimerClocks {
     }
 
     /// Notes how much of the log is durable.
-    pub(super) fn settle(&mut self, durable: Position) {
+    pub(crate) fn settle(&mut self, durable: Position) {
         if self.unflushed.take_if(|at| *at <= durable).is_some() {
             self.leases_run_until = self.machine.boot + timing::LEASE_STALL;
         }
     }
 
     /// What to store when `cell` is written to a timer. A delay or lease starts now.
-    pub(super) fn start(&mut self, cell: &Value) -> Value {
+    pub(crate) fn start(&mut self, cell: &Value) -> Value {
         let Some(delivery) = Delivery::of(cell) else { return cell.clone() };
         let schedule = match delivery.schedule {
             Schedule::Unstarted(span, length) => self.start_span(span, length),
@@ -176,7 +176,7 @@ impl TimerClocks {
 
     /// As [`Self::start`], for a timer that holds `old`. A running span that is written back goes on as it was,
     /// since the write changes only the item.
-    pub(super) fn rewrite(&mut self, old: &Value, cell: &Value) -> Value {
+    pub(crate) fn rewrite(&mut self, old: &Value, cell: &Value) -> Value {
         match Schedule::of(cell) {
             running @ Some(Schedule::Running { .. }) if running == Schedule::of(old) => {
                 cell.clone()
@@ -187,7 +187,7 @@ impl TimerClocks {
 
     /// Logs a reading in the entry of a transaction that has started a delay or lease, unless the last
     /// one is recent. After a failover, the timer is late by as much as the logged reading is behind.
-    pub(super) fn log_for_starts(&mut self, step: &mut Step) {
+    pub(crate) fn log_for_starts(&mut self, step: &mut Step) {
         let is_stale = |at| at + timing::LEASE_READING_INTERVAL <= self.machine.boot;
         if std::mem::take(&mut self.has_started_span) && self.logged_at.is_none_or(is_stale) {
             self.log(step);
@@ -214,7 +214,7 @@ impl TimerClocks {
     }
 
     /// Starts the delay or lease of a job's stage, unless it is running already.
-    pub(super) fn start_stage(&mut self, stage: &mut Stage) {
+    pub(crate) fn start_stage(&mut self, stage: &mut Stage) {
         if let Some((end, span)) = stage.end()
             && let Schedule::Unstarted(_, length) | Schedule::ByWallClock { length, .. } = *end
         {
@@ -231,7 +231,7 @@ impl TimerClocks {
 
     /// What to store when `cell` is written to a table, if its entry expires after a delay.
     #[inline]
-    pub(super) fn start_expiry(&mut self, cell: &Value) -> Option<Value> {
+    pub(crate) fn start_expiry(&mut self, cell: &Value) -> Option<Value> {
         let schedule = match expiry::of(cell).filter(|_| self.are_logged())? {
             Schedule::At(_) => return None,
             Schedule::Unstarted(_, length) | Schedule::ByWallClock { length, .. } => {

@@ -1,9 +1,9 @@
 //! Removing the entries of maps that have [expired](tessel_wire::expiry).
 //!
-//! A removal is a transaction that the leader proposes for itself, as a [firing](super::firing) is. It writes
+//! A removal is a transaction that the leader proposes for itself, as a [firing](crate::timers::firing) is. It writes
 //! what a worker's removal would, so it conflicts, wakes and is counted like one.
 //!
-//! - An entry is removed only if it holds a deadline that [its clock](super::timer_clocks) has reached. The
+//! - An entry is removed only if it holds a deadline that [its clock](crate::timers::clocks) has reached. The
 //!   writes are made and applied in one step, so they cannot remove an entry that has since been replaced.
 //! - A record and its counts go together.
 //!
@@ -14,7 +14,7 @@ use tessel_state::TimerClock;
 use tessel_wire::pointers::pointers_in;
 use tessel_wire::{Content, Key, Part, ReadCondition, Shape, Value, Write, expiry};
 
-use super::Participant;
+use crate::participant::Participant;
 use crate::{Step, rules};
 
 impl Participant {

@@ -15,8 +15,8 @@ use tessel_wire::jobs::dead_letters_of;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp, VarId, Want};
 
-use super::Participant;
 use crate::Step;
+use crate::participant::Participant;
 use crate::request::{Commit, Work};
 use crate::rules;
 
@@ -33,30 +33,30 @@ pub struct Barrier {
 
 impl Barrier {
     /// How many snapshots have been taken.
-    pub(super) fn taken(&self) -> u64 {
+    pub(crate) fn taken(&self) -> u64 {
         self.taken
     }
 
     /// The count of snapshots when this open snapshot was taken, including itself.
-    pub(super) fn taken_at(&self, snapshot: RequestId) -> u64 {
+    pub(crate) fn taken_at(&self, snapshot: RequestId) -> u64 {
         self.open.get(&snapshot).copied().unwrap_or_default()
     }
 
-    pub(super) fn open(&mut self, snapshot: RequestId) {
+    pub(crate) fn open(&mut self, snapshot: RequestId) {
         self.taken += 1;
         self.open.insert(snapshot, self.taken);
     }
 
-    pub(super) fn is_open(&self, snapshot: RequestId) -> bool {
+    pub(crate) fn is_open(&self, snapshot: RequestId) -> bool {
         self.open.contains_key(&snapshot)
     }
 
     /// Whether `var` has been used since this open snapshot was taken.
-    pub(super) fn has(&self, snapshot: RequestId, var: VarId) -> bool {
+    pub(crate) fn has(&self, snapshot: RequestId, var: VarId) -> bool {
         self.used.get(&var).is_some_and(|&at| at >= self.taken_at(snapshot))
     }
 
-    pub(super) fn close(&mut self, snapshot: RequestId) {
+    pub(crate) fn close(&mut self, snapshot: RequestId) {
         self.open.remove(&snapshot);
         match self.open.values().min() {
             Some(oldest) => self.used.retain(|_, at| *at >= *oldest),
@@ -64,7 +64,7 @@ impl Barrier {
         }
     }
 
-    pub(super) fn record(&mut self, vars: impl IntoIterator<Item = VarId>) {
+    pub(crate) fn record(&mut self, vars: impl IntoIterator<Item = VarId>) {
         if !self.open.is_empty() {
             self.used.extend(vars.into_iter().map(|var| (var, self.taken)));
         }
@@ -114,13 +114,13 @@ impl Participant {
     /// Deletes variables that were unreachable when every clock was at most `since`.
     pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
         self.clock.raise(since, step);
-        let ended = super::doom::end_dooms(&vars, step.state());
+        let ended = crate::reclaiming::doom::end_dooms(&vars, step.state());
         self.change_alone(Mutation::Free(vars), step);
         ended.into_iter().for_each(|it| step.speculative.mutation(it));
     }
 
     /// Records a proposal that has just been accepted.
-    pub(super) fn record_commit(&mut self, proposal: &Proposal, step: &mut Step) {
+    pub(crate) fn record_commit(&mut self, proposal: &Proposal, step: &mut Step) {
         if rules::BarrierRecordsCommits.kept() {
             self.barrier.record(proposal.part.used());
         }
@@ -141,7 +141,7 @@ impl Participant {
         self.note_contact(session, step);
     }
 
-    pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
+    pub(crate) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
         if self.is_expired_cover(var, step.state()) {
             return Answer::Conflict;
         }
@@ -152,7 +152,7 @@ impl Participant {
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
 
-    pub(super) fn log_export(&mut self, var: VarId, life_ms: u64, step: &mut Step) {
+    pub(crate) fn log_export(&mut self, var: VarId, life_ms: u64, step: &mut Step) {
         // The next leader continues from the logged time, which is never more than has really
         // passed.
         let until = self.led_ms(step).saturating_add(life_ms);
@@ -164,7 +164,7 @@ impl Participant {
 
     /// An export that is in force now was a root in every snapshot that this host has taken since
     /// it began.
-    pub(super) fn import(&mut self, var: VarId, step: &mut Step) -> Answer {
+    pub(crate) fn import(&mut self, var: VarId, step: &mut Step) -> Answer {
         match step.state().exports().get(&var).is_some_and(|&until| until >= self.led_ms(step)) {
             true => Answer::Holds { clock: self.clock.show(step), term: self.term },
             false => Answer::Conflict,
@@ -172,7 +172,7 @@ impl Participant {
     }
 
     /// For how long the host has had a leader, over all its terms.
-    pub(super) fn led_ms(&self, step: &Step) -> u64 {
+    pub(crate) fn led_ms(&self, step: &Step) -> u64 {
         step.state().led_ms() + (step.now - self.led_logged_at).as_millis() as u64
     }
 }
@@ -191,7 +191,7 @@ fn wake_dead_letters(work: &Work, step: &mut Step) -> bool {
 }
 
 /// The variables whose content `work` needs.
-pub(super) fn vars_of(work: &Work) -> Box<dyn Iterator<Item = VarId> + '_> {
+pub(crate) fn vars_of(work: &Work) -> Box<dyn Iterator<Item = VarId> + '_> {
     match work {
         Work::Commit(Commit { proposal, .. }) => {
             let created = proposal.part.creates.iter().map(|(var, _)| *var);

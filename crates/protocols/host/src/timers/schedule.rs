@@ -23,8 +23,9 @@ use tessel_base::Time;
 use tessel_state::{Armed, Deadline, Position, Readings, SpeculativeState, State, TimerClock};
 use tessel_wire::{HostId, Priority, RequestId, VarId};
 
-use super::participant::{TimerClocks, Unfired};
-use super::request::{Asker, Firing, Wait};
+use crate::request::{Asker, Firing, Wait};
+use crate::timers::clocks::TimerClocks;
+use crate::timers::firing::Unfired;
 use crate::{rules, timing};
 
 /// A slice ends after this many attempts, or once it has logged this many bytes.

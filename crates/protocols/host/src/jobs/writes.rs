@@ -9,7 +9,7 @@
 //!   letters too, so a push or a pop needs no access to it.
 //! - A part gives one version to all that it changes in a queue. That is above every version there.
 //! - After each part, the head is the number of jobs that can be claimed.
-//! - A stage ends by a commit of the leader's own, as a timer [fires](super::firing). So a lease is either
+//! - A stage ends by a commit of the leader's own, as a timer [fires](crate::timers::firing). So a lease is either
 //!   finished or lost, and never both.
 
 use tessel_shapes::{Behaviour, Jobs};
@@ -18,8 +18,8 @@ use tessel_wire::jobs::*;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Access, Content, Delivery, Format, Key, Timestamp, Value, VarId, Write};
 
-use super::job_access::Transition;
-use super::{Participant, View};
+use crate::jobs::access::Transition;
+use crate::participant::{Participant, View};
 use crate::{Step, rules};
 
 /// A queue that the part which is being applied has written to.
@@ -46,7 +46,7 @@ fn jobs_of(var: VarId, state: &State) -> Option<&Jobs> {
 }
 
 /// Whether `bag` is that of a work queue, and is in memory.
-pub(super) fn is_work_queue(bag: VarId, state: &State) -> bool {
+pub(crate) fn is_work_queue(bag: VarId, state: &State) -> bool {
     let has_root =
         || state.cell(root_of(bag).head()).is_some_and(|it| it.content == root_content(bag));
     let items = state.variable(bag).and_then(Variable::items);
@@ -123,7 +123,7 @@ fn set(key: Key, content: Content, version: Timestamp, step: &mut Step) {
 impl Participant {
     /// Applies `write` if it comes to a write of a job's record, and returns whether it does.
     #[inline]
-    pub(super) fn write_job(
+    pub(crate) fn write_job(
         &mut self,
         write: &Write,
         writes: &mut JobWrites,
@@ -146,7 +146,7 @@ impl Participant {
     }
 
     /// Keeps the records of dead jobs in step with a `write` that has been applied.
-    pub(super) fn follow_letter(
+    pub(crate) fn follow_letter(
         &mut self,
         write: &Write,
         writes: &mut JobWrites,
@@ -247,7 +247,7 @@ impl Participant {
     }
 
     /// Ends a part's writes to work queues.
-    pub(super) fn close_jobs(
+    pub(crate) fn close_jobs(
         &mut self,
         writes: JobWrites,
         changed: &mut Vec<Key>,
@@ -265,7 +265,7 @@ impl Participant {
 
     /// Gives a bag its tally, if its jobs are about to be counted and it has none yet. A host cannot
     /// otherwise tell that the bag is a work queue, whose timers must change that tally.
-    pub(super) fn ensure_tally(&mut self, var: VarId, step: &mut Step) {
+    pub(crate) fn ensure_tally(&mut self, var: VarId, step: &mut Step) {
         let variable = step.state().variable(var).filter(|it| it.jobs().is_none());
         if !variable.and_then(Variable::items).is_some_and(|it| it.may_have_jobs()) {
             return;
@@ -347,7 +347,7 @@ impl Participant {
 
 /// The write that makes a timer's `delivery`, if that is to a work queue or its dead letters. As a plain item,
 /// the job would lose the id under which it has been listed.
-pub(super) fn job_of_timer(timer: VarId, delivery: &Delivery, state: &State) -> Option<Write> {
+pub(crate) fn job_of_timer(timer: VarId, delivery: &Delivery, state: &State) -> Option<Write> {
     let bag = [delivery.target, bag_of(delivery.target)]
         .into_iter()
         .find(|&it| is_work_queue(it, state))?;

@@ -20,8 +20,8 @@ use tessel_shapes::{Items, Jobs, KeyAccess};
 use tessel_wire::jobs::{Ending, Job, JobKey, Stage, TALLY, dead_letters_of};
 use tessel_wire::{Access, Bounds, Key, Part, Refusal, Timestamp, Value};
 
-use super::Intents;
-use super::access::{Preview, are_distinct};
+use crate::participant::Intents;
+use crate::participant::access::{Preview, are_distinct};
 use crate::rules;
 
 /// What one write does to one job.
@@ -122,7 +122,7 @@ struct Places {
 
 impl Preview<'_> {
     /// Adds the accesses of the part's writes to jobs and leases.
-    pub(super) fn add_job_accesses(
+    pub(crate) fn add_job_accesses(
         &self,
         part: &Part,
         accesses: &mut Vec<KeyAccess>,

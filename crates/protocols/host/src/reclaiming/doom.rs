@@ -13,15 +13,15 @@ use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{CollectionId, Residence};
 use tessel_wire::{Format, RequestId, VarId};
 
-use super::Participant;
-use super::reclaim::{Barrier, vars_of};
+use crate::participant::Participant;
+use crate::reclaiming::barrier::{Barrier, vars_of};
 use crate::request::Work;
 use crate::{Step, rules};
 
 /// What a leader knows of the collections that it has validated, each by the id of its snapshot.
 #[derive(Clone, Debug, Default)]
 pub struct Dooms {
-    pub(super) adoptions: Barrier,
+    pub(crate) adoptions: Barrier,
 }
 
 impl Participant {
@@ -85,7 +85,7 @@ impl Participant {
 }
 
 /// The mutations that end every doom of these variables.
-pub(super) fn end_dooms(vars: &[VarId], state: &State) -> Vec<Mutation> {
+pub(crate) fn end_dooms(vars: &[VarId], state: &State) -> Vec<Mutation> {
     let ends = state.dooms().doomed().iter().filter_map(|(&collection, doomed)| {
         let vars = Vec::from_iter(vars.iter().copied().filter(|&var| doomed.contains(var)));
         (!vars.is_empty()).then_some(Mutation::Doom(collection, vars, false))

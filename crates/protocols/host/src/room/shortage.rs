@@ -1,6 +1,6 @@
 //! Refusing the parts that would make a host larger, while its nodes are nearly full.
 //!
-//! - During a shortage, no part adds to the host's [data](super::growth).
+//! - During a shortage, no part adds to the host's [data](crate::room::growth).
 //! - A claim, or a longer number or status, adds no data but takes some bytes. The host's **overdraft** is their
 //!   sum, less what has been freed since. It has a limit, which the reserve covers.
 //! - A backlog can be drained even beyond that limit. A lease's holder may take any step, and there is a
@@ -17,9 +17,10 @@ use tessel_wire::capacity::Shortage;
 use tessel_wire::host::Proposal;
 use tessel_wire::{HostId, Refusal};
 
-use super::growth::Growth;
-use super::{Participant, firing};
 use crate::Step;
+use crate::participant::Participant;
+use crate::room::growth::Growth;
+use crate::timers::firing;
 
 /// The overdraft may be this large, or one part in [`OVERDRAFT_SHARE`] of the host if that is more.
 const OVERDRAFT_BYTES: usize = 4 << 20;
@@ -58,7 +59,7 @@ impl Room {
         }
     }
 
-    pub(super) fn note_accepted(&mut self, growth: Growth, step: &Step) {
+    pub(crate) fn note_accepted(&mut self, growth: Growth, step: &Step) {
         let leases = growth.leases.unwrap_or(0);
         let time = CLAIM_INTERVAL * leases.unsigned_abs() as u32;
         if leases > 0 && !self.covers(growth, step) {
@@ -90,7 +91,7 @@ impl Room {
 impl Participant {
     /// Measures an otherwise valid part during a shortage, and refuses it if there is no room. The directory
     /// may always grow, since an operator needs it to add nodes.
-    pub(super) fn check_growth(&self, proposal: &Proposal, step: &Step) -> Result<Growth, Refusal> {
+    pub(crate) fn check_growth(&self, proposal: &Proposal, step: &Step) -> Result<Growth, Refusal> {
         let is_exempt = self.host == HostId::DIRECTORY || proposal.id.session == firing::LEADER;
         let Some(shortage) = self.room.shortage.filter(|_| !is_exempt) else {
             return Ok(Growth::default());

@@ -23,11 +23,11 @@ impl Throttle {
         self.0 = is_on.then(|| self.0.unwrap_or_default());
     }
 
-    pub(super) fn holds_back(&self, part: &Part, now: Time) -> bool {
+    pub(crate) fn holds_back(&self, part: &Part, now: Time) -> bool {
         self.0.is_some_and(|paid_at| paid_at[class(part)] > now + BURST)
     }
 
-    pub(super) fn note_accepted(&mut self, part: &Part, now: Time) {
+    pub(crate) fn note_accepted(&mut self, part: &Part, now: Time) {
         if let Some(paid_at) = self.0.as_mut().map(|it| &mut it[class(part)]) {
             let cost_us = part.weight() as u64 * 1_000_000 / BYTES_PER_SECOND;
             *paid_at = now.max(*paid_at) + Duration::from_micros(cost_us);

@@ -28,9 +28,10 @@ use tessel_wire::host::{Pin, Reply};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Format, Key, ReadCondition, SessionId, Timestamp, VarId};
 
-use super::jobs::last_vacated;
-use super::{Participant, View, wake_dormant};
 use crate::Step;
+use crate::jobs::writes::last_vacated;
+use crate::participant::{Participant, View};
+use crate::reclaiming::barrier::wake_dormant;
 use crate::request::Asker;
 use crate::rules;
 use crate::timing;
@@ -178,7 +179,7 @@ fn outdated_pins(table: VarId, tombstones: &[(Timestamp, u64)], state: &State) -
 }
 
 /// Drops the pins that these sessions have left behind, now that they have ended.
-pub(super) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
+pub(crate) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
     if sessions.is_empty() {
         return;
     }
@@ -223,7 +224,7 @@ impl Participant {
     }
 
     /// The start of the validity interval of an exact read of `key`, whose cell has this version.
-    pub(super) fn unchanged_since(&self, key: Key, version: Timestamp, view: View) -> Timestamp {
+    pub(crate) fn unchanged_since(&self, key: Key, version: Timestamp, view: View) -> Timestamp {
         if let Some(version) = last_vacated(key, view.state) {
             return version;
         }
@@ -238,7 +239,7 @@ impl Participant {
 
     /// Whether a purge makes it impossible to tell if one of these conditions has held since `at`.
     /// If so, tombstones are kept twice as long from now on, so that even a slow reader can finish.
-    pub(super) fn is_overtaken_by_purge(
+    pub(crate) fn is_overtaken_by_purge(
         &mut self,
         conditions: &[ReadCondition],
         at: Timestamp,

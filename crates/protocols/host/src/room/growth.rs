@@ -16,9 +16,9 @@ use tessel_wire::jobs::{Job, Listed, Stage, TRIES_BYTES, bag_of};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Delivery, Key, Value, VarId, Write, expiry, frame};
 
-use super::Participant;
-use super::jobs::is_work_queue;
 use crate::Step;
+use crate::jobs::writes::is_work_queue;
+use crate::participant::Participant;
 
 /// The least data that a value counts for. A failure's reason may be this long for nothing.
 const SMALL_BYTES: usize = 64;
@@ -27,10 +27,10 @@ const SMALL_BYTES: usize = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Growth {
     /// The bytes that it adds to the variables in a snapshot.
-    pub(super) bytes: isize,
-    pub(super) data: isize,
+    pub(crate) bytes: isize,
+    pub(crate) data: isize,
     /// How many more jobs are leased, if it changes any that is or was.
-    pub(super) leases: Option<isize>,
+    pub(crate) leases: Option<isize>,
 }
 
 impl Growth {
@@ -48,7 +48,7 @@ impl Growth {
 
 impl Participant {
     /// The part must be valid.
-    pub(super) fn measure(&self, proposal: &Proposal, step: &Step) -> Growth {
+    pub(crate) fn measure(&self, proposal: &Proposal, step: &Step) -> Growth {
         let (before, after) = (step.state(), self.rehearse(proposal, step));
         let (mut created, mut keys, mut growth) =
             (BTreeSet::new(), BTreeSet::new(), Growth::default());

@@ -8,7 +8,7 @@ use crate::{Leader, Step};
 
 impl Leader {
     /// Fires one slice of the timers that are due.
-    pub(super) fn fire_timers(&mut self, step: &mut Step) {
+    pub(crate) fn fire_timers(&mut self, step: &mut Step) {
         let (clocks, now) = (&self.participant.timer_clocks, step.now);
         if now < self.timers.next_timer(clocks) {
             return;
@@ -26,7 +26,7 @@ impl Leader {
         self.retry_ready(step);
     }
 
-    pub(super) fn fire(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
+    pub(crate) fn fire(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
         let result =
             self.participant.fire(firing, &self.scheduler.start_fresh(firing.priority), step);
         let changed = match result {
@@ -43,7 +43,7 @@ impl Leader {
     }
 
     /// Notes a change to `key`, in case it is a timer's cell.
-    pub(super) fn follow_timer(&mut self, key: Key, step: &Step) {
+    pub(crate) fn follow_timer(&mut self, key: Key, step: &Step) {
         if key.index != 0 {
             return;
         }

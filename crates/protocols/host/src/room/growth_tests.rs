@@ -12,10 +12,12 @@ use tessel_wire::jobs::{Ending, Job, JobKey, LeaseTerms, Stage, dead_letters_of,
 use tessel_wire::log::Mutation;
 use tessel_wire::*;
 
-use super::growth::Growth;
-use super::{CommitPolicy, KeyAccess, Objection, Obstacle, Participant, firing};
 use crate::Step;
+use crate::participant::{CommitPolicy, KeyAccess};
+use crate::participant::{Objection, Obstacle, Participant};
 use crate::request::Commit;
+use crate::room::growth::Growth;
+use crate::timers::firing;
 
 const HOST: HostId = HostId(1);
 const SHORTAGE: Shortage = Shortage { node: NodeId(1), resource: Resource::Disk };

@@ -21,7 +21,7 @@ use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
 
-use super::{Obstacle, Participant, Prepared};
+use crate::participant::{Obstacle, Participant, Prepared};
 use crate::request::Wait;
 use crate::{Step, rules, timing};
 
@@ -77,7 +77,7 @@ impl Frozen {
     }
 
     /// Whether the entries of `table` that are due are to stay for now.
-    pub(super) fn has_reprieve(&self, table: VarId, now: Time) -> bool {
+    pub(crate) fn has_reprieve(&self, table: VarId, now: Time) -> bool {
         self.reprieves.iter().any(|&(var, until)| var == table && now < until)
             || self.inherited_reprieve.is_some_and(|until| now < until)
     }
@@ -95,7 +95,7 @@ impl Frozen {
 }
 
 impl Participant {
-    pub(super) fn check_freeze(&self, part: &Part) -> Result<(), Obstacle> {
+    pub(crate) fn check_freeze(&self, part: &Part) -> Result<(), Obstacle> {
         if self.frozen.lapses.is_none() {
             return Ok(());
         }
@@ -114,7 +114,7 @@ impl Participant {
     }
 
     /// A query that takes locks is a rerun's, which could not commit yet. So it waits for the whole freeze.
-    pub(super) fn await_thaw(&self, query: &Query) -> Result<(), Wait> {
+    pub(crate) fn await_thaw(&self, query: &Query) -> Result<(), Wait> {
         if self.frozen.lapses.is_none() {
             return Ok(());
         }
@@ -134,7 +134,7 @@ impl Participant {
     }
 
     /// Workers may read a copy before its host hears that the commit which lists it has been decided.
-    pub(super) fn note_undecided_freeze(&mut self, prepared: &Prepared) {
+    pub(crate) fn note_undecided_freeze(&mut self, prepared: &Prepared) {
         if prepared.accesses.binary_search_by_key(&Freeze::key(self.host), |it| it.key).is_ok() {
             let born = prepared.proposal.id.born.min(self.clock.last());
             self.frozen.floor = self.frozen.floor.max(born);
@@ -142,7 +142,7 @@ impl Participant {
     }
 
     /// Follows a change of the record.
-    pub(super) fn on_freeze_written(&mut self, step: &mut Step) {
+    pub(crate) fn on_freeze_written(&mut self, step: &mut Step) {
         let reprieves = std::mem::take(&mut self.frozen.reprieves);
         let stored = Frozen::stored(self.host, step.state(), step.now);
         let new =
@@ -156,7 +156,7 @@ impl Participant {
 
     /// The commit that lists new parts writes the record and their lengths. They get a reprieve then. The mover
     /// has extended their delays already, but may have been held up since.
-    pub(super) fn follow_new_parts(&mut self, changed: &[Key], version: Timestamp, now: Time) {
+    pub(crate) fn follow_new_parts(&mut self, changed: &[Key], version: Timestamp, now: Time) {
         if self.frozen.version == version && changed.contains(&Freeze::key(self.host)) {
             let lengths = changed.iter().filter(|key| key.index == Shape::TURNOVER);
             lengths.for_each(|key| self.frozen.reprieve(key.var, now));

@@ -16,7 +16,7 @@ use tessel_wire::log::Mutation;
 use tessel_wire::snapshot::cover_of;
 use tessel_wire::{Format, HostId, Part, Term, Timestamp, VarId, Write};
 
-use super::Participant;
+use crate::participant::Participant;
 use crate::{Step, rules};
 
 impl Participant {
@@ -34,7 +34,7 @@ impl Participant {
     }
 
     /// Tries again to give this term's cover a horizon, if `var` is that cover and it has none.
-    pub(super) fn on_renewal(&self, var: VarId, step: &mut Step) {
+    pub(crate) fn on_renewal(&self, var: VarId, step: &mut Step) {
         if var == cover_of(self.host, self.term)
             && !step.state().cover_horizons().contains_key(&var)
         {
@@ -56,7 +56,7 @@ impl Participant {
         }
     }
 
-    pub(super) fn is_expired_cover(&self, var: VarId, state: &State) -> bool {
+    pub(crate) fn is_expired_cover(&self, var: VarId, state: &State) -> bool {
         var == cover_of(self.host, Term(var.serial.into())) && !state.exports().contains_key(&var)
     }
 

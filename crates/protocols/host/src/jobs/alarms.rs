@@ -3,7 +3,7 @@
 //!
 //! The state has an **alarm** for each queue, which is its first deadline on each clock. Each slice is
 //! shared among the queues whose alarms have come, so a mass of jobs in one delays no other. A queue's share
-//! is one commit. A table whose entries expire has alarms too, and takes its share in [`expiries`](crate::expiries).
+//! is one commit. A table whose entries expire has alarms too, and takes its share in [`expiries`](crate::timers::due_expiries).
 //!
 //! A job or entry that another transaction is using is left out of the share, and is **held up**: it waits in the
 //! scheduler by itself. So a busy one is not starved, and one whose transaction is stuck in an outage delays no other.
@@ -14,7 +14,8 @@ use tessel_base::Time;
 use tessel_state::{Position, TimerClock, Variable};
 use tessel_wire::{Access, Ask, Key, Part, Priority, Query, RequestId, Taken, VarId, Want, Write};
 
-use crate::participant::{Obstacle, as_plain_item};
+use crate::jobs::writes::as_plain_item;
+use crate::participant::Obstacle;
 use crate::request::{Asker, Firing, Wait, Work};
 use crate::{Leader, Step, timing, wake_dormant};
 

@@ -5,7 +5,7 @@
 //!
 //! - A timer fires at most once each time that it is armed. Both writes are in one entry of the log,
 //!   and wait for any undecided transaction that has read or written the cell.
-//! - A timer does not fire before [its clock](super::timer_clocks) shows its deadline.
+//! - A timer does not fire before [its clock](crate::timers::clocks) shows its deadline.
 //! - A timer is armed only if its target exists, or is being created. In that case the firing waits
 //!   for the decision, of which the worker that armed it may have heard long before this host does.
 //!
@@ -23,9 +23,10 @@ use tessel_wire::host::Proposal;
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::*;
 
-use super::jobs::job_of_timer;
-use super::{CommitPolicy, Obstacle, Participant, wake_dormant};
 use crate::Step;
+use crate::jobs::writes::job_of_timer;
+use crate::participant::{CommitPolicy, Obstacle, Participant};
+use crate::reclaiming::barrier::wake_dormant;
 use crate::request::{Commit, Firing, Wait};
 use crate::rules;
 

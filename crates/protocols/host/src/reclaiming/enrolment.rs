@@ -25,8 +25,8 @@ use tessel_wire::log::{EarlyAdoption, Mutation};
 use tessel_wire::reclaim::{Enrolled, Enrolment, Holder, Missing, Residence, Sponsors};
 use tessel_wire::{Answer, RequestId, SessionId, Timestamp, VarId};
 
-use super::Participant;
 use crate::Step;
+use crate::participant::Participant;
 use crate::rules;
 
 /// How many firm registrations a connection can have. Beyond that, its oldest can be revoked as an
@@ -130,7 +130,7 @@ impl Participant {
     }
 
     /// The birth to log for a variable that is created by a commit which was born at `born`.
-    pub(super) fn date_birth(var: VarId, born: Timestamp, step: &mut Step) -> Timestamp {
+    pub(crate) fn date_birth(var: VarId, born: Timestamp, step: &mut Step) -> Timestamp {
         let Some((first, adoption)) = step.state().unborn().covering(var) else { return born };
         if first == adoption.last {
             step.speculative.mutation(Mutation::Unborn(var, None));
@@ -185,7 +185,7 @@ impl Participant {
 
     /// Ends the enrolments of sessions that have ended.
     pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
-        super::purge::drop_pins_of(sessions, step);
+        crate::reclaiming::purge::drop_pins_of(sessions, step);
         for &session in sessions {
             self.enrolments.remove_direct(session);
             withdraw_horizon(session, step);
@@ -319,7 +319,7 @@ impl Participant {
     }
 
     /// Whether the proposal has no registration, or one that is still valid.
-    pub(super) fn is_registered(&self, Proposal { id, part, .. }: &Proposal, step: &Step) -> bool {
+    pub(crate) fn is_registered(&self, Proposal { id, part, .. }: &Proposal, step: &Step) -> bool {
         part.registration.as_ref().is_none_or(|registration| {
             let at = registration.enrolled_at;
             let is_firm =
@@ -331,7 +331,7 @@ impl Participant {
     }
 
     /// Moves a session's horizon up to the clock, since it may be getting references.
-    pub(super) fn note_contact(&mut self, session: SessionId, step: &mut Step) {
+    pub(crate) fn note_contact(&mut self, session: SessionId, step: &mut Step) {
         if rules::ContactWithdrawsHorizon.kept() {
             withdraw_horizon(session, step);
         }
@@ -346,7 +346,7 @@ impl Participant {
     }
 
     /// Takes over the enrolments that earlier leaders logged.
-    pub(super) fn inherit_enrolments(&mut self, step: &mut Step) {
+    pub(crate) fn inherit_enrolments(&mut self, step: &mut Step) {
         let holders = step.state().holders().clone();
         self.enrolments.direct = holders.keys().map(|&it| (it, self.direct(it))).collect();
         for (&session, &horizon) in step.state().horizons() {

@@ -1,0 +1,8 @@
+//! A host's part in [work queues](tessel_wire::jobs).
+//!
+//! [`access`] says how their writes conflict, and [`writes`] applies them. Both belong to the commit kernel's
+//! trusted code. [`alarms`] only chooses when a delay or lease ends.
+
+pub mod access;
+pub mod alarms;
+pub mod writes;
