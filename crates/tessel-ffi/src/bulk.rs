@@ -2,12 +2,12 @@
 //!
 //! A request has the keys in one list and the values in another, since only keys are encoded with marks.
 
-use tessel::binding::{Loader, is_finalised, next_chunk_len};
+use tessel::binding::{Loader, next_chunk_len};
 use tessel::{
     AnyHandle, AnyMap, Dynamic, Error, Kind, TMap, TOrderedMap, TRecordMap, TSpreadMap, Tessel,
 };
 
-use crate::{Arguments, spellings};
+use crate::Arguments;
 
 type Entries = Vec<(Dynamic, Dynamic)>;
 
@@ -43,11 +43,7 @@ pub async fn load(
     mut args: Arguments,
     may_replace: bool,
 ) -> Result<Dynamic, Error> {
-    let (map, mut chunk) = (args.handle()?, args.entries()?);
-    let lists = Vec::from_iter(chunk.iter_mut().flat_map(|(key, _)| spellings::lists_in(key)));
-    if !lists.is_empty() && !tessel.atomically(async |tx| is_finalised(tx).await).await? {
-        spellings::keep_given(lists);
-    }
+    let (map, chunk) = (args.handle()?, args.entries()?);
     let next_len = next_chunk_len(&chunk);
     let is_stored = match map.kind() {
         Kind::SpreadMap => store::<TSpreadMap<_, _>>(&tessel, &map, chunk, may_replace).await?,

@@ -30,7 +30,6 @@ pub mod operations;
 mod ordered;
 pub mod reply;
 mod scan;
-mod spellings;
 
 #[cfg(feature = "c-abi")]
 pub mod abi;

@@ -142,14 +142,8 @@ pub async fn apply_under(
     token: u64,
     target: &AnyHandle,
     verb: &str,
-    mut args: Arguments,
+    args: Arguments,
 ) -> Attempt<Dynamic> {
-    if let Some(keys) = args.peek_mut().filter(|_| matches!(verb, "insert" | "insert_many")) {
-        let lists = crate::spellings::lists_in(keys);
-        if !lists.is_empty() && !Box::pin(binding::is_finalised(tx)).await? {
-            crate::spellings::keep_given(lists);
-        }
-    }
     match takes(target.kind(), verb) {
         true => Box::pin(binding::take(tx, token, apply(tx, target, verb, args))).await,
         false => apply(tx, target, verb, args).await,

@@ -60,7 +60,6 @@ pub(crate) struct Notes {
     pub(crate) alarm: Option<Instant>,
     pub(crate) unknown: Unknown,
     pub(crate) misread: crate::key::listed::Misread,
-    pub(crate) new_orders: Option<crate::kinds::ordered_map::creating::Presumed>,
     /// What a binding may have to [give back](crate::taking::give_back), by token.
     pub(crate) taken: std::collections::BTreeMap<u64, worker::Writes>,
     pub(crate) spread_hosts: crate::kinds::spread_hosts::SpreadHosts,

@@ -41,7 +41,7 @@ def spelled(key: Any, hint: Any, map: Handle) -> Any:
 
     An entry is also found if an earlier release has stored its key as it was given, or if another
     language has stored the nanoseconds that the key was read with. Release 0.3 dropped those from
-    any key. Until an upgrade is finalised, a new entry gets the last spelling but one.
+    any key.
     """
     precise, own = _precise(key), _unrounded(key, converted(key, hint))
     times = precise_times(key)

@@ -3,15 +3,10 @@
 //! A new entry gets its key's own spelling. An entry that an earlier release or another language has stored under
 //! one of the others is still found, and stays where it is.
 
-use std::any::type_name;
 use std::slice::from_ref;
 
-use serde::Serialize;
-
-use super::marking::Marked;
 use super::{Mark, text};
-use crate::binding::is_finalised;
-use crate::{Attempt, Dynamic, Error, Result, Tx, value};
+use crate::Dynamic;
 
 /// The spellings of a marked key that are to be looked for first, and then its own.
 pub(super) fn split(key: Dynamic) -> (Vec<Dynamic>, Dynamic) {
@@ -28,39 +23,6 @@ pub(super) fn split(key: Dynamic) -> (Vec<Dynamic>, Dynamic) {
 /// A marked key as release 0.3 has it, which takes a wrapped decimal for its text.
 pub(crate) fn as_in_0_3(key: &Dynamic) -> Dynamic {
     respelled(key, Mark::WrappedDecimal, |text| Some(text.clone()))
-}
-
-/// Whether release 0.3 would miss a new entry that got this key's own spelling.
-pub(crate) fn is_new<K: Serialize>(tx: &Tx, key: &K) -> Result<bool> {
-    // The usual keys need not be encoded to tell. A binding has its own rule for its keys.
-    let plain = [type_name::<Dynamic>(), type_name::<String>(), "str", "u32", "u64", "i32", "i64"];
-    let is_plain = plain.contains(&type_name::<K>().trim_start_matches('&'));
-    Ok(!is_plain && has(&marked(tx, key)?, Mark::WrappedDecimal))
-}
-
-/// What to insert in place of `keys`, if the upgrade is not finalised and any has a [new](is_new) spelling. A new entry
-/// then gets the spelling of release 0.3, whose workers would otherwise make a second entry that hides the first.
-pub(crate) async fn until_finalised<'a, K: Serialize + 'a>(
-    tx: &Tx,
-    keys: impl Iterator<Item = &'a K> + Clone,
-) -> Attempt<Option<Vec<Dynamic>>> {
-    let has_new = keys.clone().any(|key| is_new(tx, key).unwrap_or_default());
-    if !has_new || Box::pin(is_finalised(tx)).await? {
-        return Ok(None);
-    }
-    let keep_old = |key: Dynamic| match has(&key, Mark::WrappedDecimal) {
-        true => {
-            let (old, own) = (as_in_0_3(&key), split(key).1);
-            vec![Mark::Spellings.to_dynamic(), old.clone(), own, old].into()
-        }
-        false => key,
-    };
-    Ok(Some(keys.map(|key| marked(tx, key).map(keep_old)).collect::<Result<_>>()?))
-}
-
-fn marked(tx: &Tx, key: &impl Serialize) -> Result<Dynamic> {
-    let encoded = value::encode(&Marked::<_, true>(key), tx.welcome.cluster)?;
-    value::parse(&encoded).map_err(Error::Unencodable)
 }
 
 /// Each way to spell a marked bound, with its own last. If many parts have several, only the first few of those vary.

@@ -20,7 +20,6 @@ pub(crate) struct Directories {
     pub(super) parts: Remembered<Directory>,
     pub(super) layouts: Remembered<RecordLayout>,
     pub(super) orders: Remembered<OrderedLayout>,
-    pub(super) format: super::ordered_map::creating::Heard,
 }
 
 /// The contents of some variables that change only when their collections are spread anew.

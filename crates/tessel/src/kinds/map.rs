@@ -17,7 +17,7 @@ use tessel_wire::{Due, Key, Shape, Value, VarId};
 
 use super::spread::place_of;
 use crate::handle::typed_handle;
-use crate::key::{Place, Places, spellings};
+use crate::key::{Place, Places};
 use crate::{AnyHandle, AnyMap, Attempt, Dynamic, Error, Id, Kind, Result, Tessel, Tx};
 
 /// Millions of entries on one host, under one reference.
@@ -151,9 +151,6 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         value: impl Borrow<V>,
     ) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TMap::insert`", async move {
-            if spellings::is_new(tx, &key)? {
-                return replace_one(tx, self, &key, value.borrow()).await;
-            }
             self.slot(tx, &key).await?.replace(tx, value.borrow())
         })
     }
@@ -272,11 +269,7 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         parts: &[Id],
         entries: &[(impl Serialize, impl Borrow<V>)],
     ) -> Attempt<Vec<Option<V>>> {
-        let keys = entries.iter().map(|(key, _)| key);
-        let searches = match spellings::until_finalised(tx, keys.clone()).await? {
-            Some(keys) => keys.iter().map(|key| Search::new(tx, parts, key)).collect(),
-            None => keys.map(|key| Search::new(tx, parts, key)).collect(),
-        };
+        let searches = entries.iter().map(|(key, _)| Search::new(tx, parts, key)).collect();
         let searches = Search::read_all(tx, searches).await?;
         let values = entries.iter().map(|(_, value)| value.borrow());
         let replace = |(search, value)| self.find(tx, search)?.replace(tx, value);
@@ -353,16 +346,6 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             tx.decode_with::<_, V>(stored, self.id())
         }
     }
-}
-
-/// Inserts a key that has a [new spelling](spellings::is_new), by the one way that waits for finalising.
-pub(super) async fn replace_one<M: AnyMap>(
-    tx: &Tx,
-    map: &M,
-    key: &impl Serialize,
-    value: &M::Value,
-) -> Attempt<Option<M::Value>> {
-    Ok(Box::pin(map.replace_many(tx, &[(key, value)])).await?.pop().flatten())
 }
 
 /// When the entry in a cell that has been read expires, if it does.

@@ -17,9 +17,9 @@ use tessel_wire::forward::Moved;
 use tessel_wire::{Content, Due, HostId, Shape, Value};
 
 use super::counter::starting_at;
-use super::map::{AsKey, Cursor, Page, replace_one};
+use super::map::{AsKey, Cursor, Page};
 use crate::handle::typed_handle;
-use crate::key::{Places, spellings};
+use crate::key::Places;
 use crate::{
     AnyHandle, AnyMap, Attempt, Dynamic, Element, Error, Handle, Id, Kind, Result, TArray,
     TCounter, TMap, TVar, Tessel, Tx, binding, value,
@@ -70,9 +70,6 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
         value: impl Borrow<V>,
     ) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TSpreadMap::insert`", async move {
-            if spellings::is_new(tx, &key)? {
-                return replace_one(tx, self, &key, value.borrow()).await;
-            }
             self.part_for(tx, &key).await?.insert(tx, key, value).await
         })
     }

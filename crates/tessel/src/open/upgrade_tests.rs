@@ -3,7 +3,6 @@
 use tessel_wire::{Freeze, Value};
 
 use super::*;
-use crate::Dynamic;
 use crate::feed::{Loss, Transaction};
 
 fn old_folder() -> tempfile::TempDir {
@@ -71,51 +70,4 @@ async fn a_consumer_is_lost_at_a_spread_of_the_last_release_whenever_it_gets_the
 async fn a_consumer_outlasts_a_spread_though_its_node_has_not_heard_of_the_finalising() {
     let read = read_after_a_switch(Some(Value::default()), Format::OLDEST).await.unwrap();
     assert_eq!(read[0].changes[0].key_as::<u8>().unwrap(), 1);
-}
-
-/// A decimal in a transparent wrapper, as its serializer marks it.
-fn price(text: &str) -> (Dynamic, &str) {
-    (crate::key::Mark::WrappedDecimal.to_dynamic(), text)
-}
-
-#[tokio::test]
-async fn a_wrapped_decimal_is_stored_as_its_text_until_the_upgrade_is_finalised() {
-    let dir = old_folder();
-    let tessel = NodeOptions::new(dir.path()).listen("127.0.0.1:0").open().await.unwrap();
-    let record = &Dynamic::Map(vec![("count".into(), 1.into())]);
-    macro_rules! check {
-        ($kind:ident, $make:expr) => {{
-            let body = async |tx: &crate::Tx| {
-                let by_text: crate::$kind<String, Dynamic> = $make(tx)?;
-                let by_price: crate::$kind<(Dynamic, &str), Dynamic> = by_text.erase().cast()?;
-                by_price.insert(tx, price("19.90"), record).await?;
-                assert!(by_price.insert(tx, price("19.90"), record).await?.is_some());
-                by_price.insert_many(tx, &[(price("5.0"), record)]).await?;
-                let found = by_text.get_many(tx, &["19.90", "5.0"]).await?;
-                Ok((found.iter().flatten().count(), by_text.len(tx).await?))
-            };
-            assert_eq!(tessel.atomically(body).await.unwrap(), (2, 2), stringify!($kind));
-        }};
-    }
-    check!(TMap, |tx: &crate::Tx| tx.tmap());
-    check!(TSpreadMap, |tx: &crate::Tx| tx.spread_map(&[HostId(1); 5]));
-    check!(TRecordMap, |tx: &crate::Tx| tx.record_map(&["count"]));
-}
-
-#[tokio::test]
-async fn an_ordered_map_of_the_last_release_takes_a_wrapped_decimal_for_its_text() {
-    let dir = old_folder();
-    let tessel = NodeOptions::new(dir.path()).listen("127.0.0.1:0").open().await.unwrap();
-    let record = &Dynamic::Map(vec![("cost".into(), "7.50".into())]);
-    let schema = crate::Schema::new().index("cost", &["cost"]);
-    let make = async |tx: &crate::Tx| tx.ordered_map::<String, Dynamic>(&schema);
-    let by_text = tessel.atomically(make).await.unwrap();
-    let body = async |tx: &crate::Tx| {
-        let by_price: crate::TOrderedMap<(Dynamic, &str), Dynamic> = by_text.erase().cast()?;
-        by_price.insert(tx, price("19.90"), record).await?;
-        let found = by_text.range(tx, crate::Range::by("cost").equal(price("7.50"))).await?;
-        assert_eq!(found, [("19.90".into(), record.clone())]);
-        by_price.remove(tx, price("19.90")).await
-    };
-    assert!(tessel.atomically(body).await.unwrap().is_some());
 }

@@ -1,6 +1,5 @@
 //! Maps that are sorted by their keys, and by any indexes on their records' fields.
 
-pub(crate) mod creating;
 pub(crate) mod layout;
 mod range;
 mod search;
@@ -324,10 +323,7 @@ impl Tx {
         let orders = [Default::default()].into_iter().chain(schema.indexes.clone());
         let orders = orders.map(|(name, fields)| Ok((name, fields, self.record_tables(hosts)?)));
         let orders = orders.collect::<Attempt<Vec<_>>>()?;
-        let layout = match self.collation_for(schema) {
-            Collation::V0_3 => self.encode(&(records, orders))?,
-            Collation::V0_4 => self.encode(&(records, orders, schema.indexed_numbers()))?,
-        };
+        let layout = self.encode(&(records, orders, schema.indexed_numbers()))?;
         self.create(Kind::OrderedMap, 0, Shape::One(Content::Value(layout)))
     }
 

@@ -209,12 +209,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         key: impl AsKey<K>,
         record: impl Borrow<V>,
     ) -> impl Future<Output = Attempt<Option<V>>> {
-        tx.operation("`TRecordMap::insert`", async move {
-            if crate::key::spellings::is_new(tx, &key)? {
-                return super::map::replace_one(tx, self, &key, record.borrow()).await;
-            }
-            self.replace(tx, key, Some(record)).await
-        })
+        tx.operation("`TRecordMap::insert`", self.replace(tx, key, Some(record)))
     }
 
     /// Removes `key`, and returns the record that it had.

@@ -84,10 +84,7 @@ impl<'a> Slot<'a> {
         map: &AnyHandle,
         keys: &[impl Serialize],
     ) -> Attempt<Vec<Self>> {
-        match crate::key::spellings::until_finalised(tx, keys.iter()).await? {
-            Some(keys) => Box::pin(Self::find(tx, map, &keys, true)).await,
-            None => Self::find(tx, map, keys, true).await,
-        }
+        Self::find(tx, map, keys, true).await
     }
 
     async fn find(
