@@ -292,8 +292,7 @@ pub enum Want {
     Unsubscribe(String),
     /// Raises a consumer's [`Consumer::done`]. Gets `Done` or `Lapsed`.
     Keep(String, Timestamp),
-    /// As `Keep`, but gets `Page`. With no number in `from`, that starts at the first part which the
-    /// consumer may need. It has only the changes of `vars`, which are in order, if they are given.
+    /// Only clients of 0.3 sent this, and hosts refuse it.
     Read { name: String, done: Timestamp, from: Option<u64>, vars: Option<Vec<VarId>> },
     /// Gets `Status`, with the lag behind each of these stamps.
     Status(Vec<Timestamp>),
@@ -302,7 +301,9 @@ pub enum Want {
     Give(Option<String>),
     /// Gets `Done` if the consumer may go on from this stamp, and otherwise `Lapsed`.
     Check(String, Timestamp),
-    /// As `Read`, after a `Check` of the stamp that the consumer has `reached`.
+    /// As `Keep`, after a `Check` of the stamp that the consumer has `reached`, but gets `Page`. With no
+    /// number in `from`, that starts at the first part above `done`. It has only the changes of `vars`,
+    /// which are in order, if they are given.
     ReadOn {
         name: String,
         done: Timestamp,

@@ -319,9 +319,8 @@ impl<'a> Follower<'a> {
         let (latest, skew) = feed.latest_wall_time().await?;
         let time = latest.max(end.unwrap_or_default().time);
         contents.taken_at = time.0 / 1_000_000;
-        let stamp = cut.stamp.context(tessel_wire::feed::OLD_FORMAT).map_err(no_base)?;
         let base = Moment {
-            position: binding::position_of_cut(self.tessel, stamp, &contents.hosts).await?,
+            position: binding::position_of_cut(self.tessel, cut.stamp, &contents.hosts).await?,
             time,
         };
         let mut writer =

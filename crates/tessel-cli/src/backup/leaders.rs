@@ -19,8 +19,8 @@ pub struct Cut {
     pub format: Format,
     /// How long commits were paused, from the first order until the last host resumed.
     pub held: Duration,
-    /// Its place in the feed, unless the cluster is of format 0.2.
-    pub stamp: Option<Timestamp>,
+    /// Its place in the feed.
+    pub stamp: Timestamp,
     lines: BTreeMap<HostId, Line>,
 }
 
@@ -37,13 +37,10 @@ impl Cut {
             cluster: map.cluster,
             format: map.formats.in_use,
             held: Duration::ZERO,
-            stamp: None,
+            stamp: Timestamp::NEVER,
             lines,
         };
-        match cut.format >= Format::V0_3 {
-            true => cut.stamp = Some(cut::stamped_cut(&cut.hosts(), &mut cut)?),
-            false => cut::cut(&cut.hosts(), &mut cut)?,
-        }
+        cut.stamp = cut::stamped_cut(&cut.hosts(), &mut cut)?;
 
         // The images may refer to variables of a host that joined after the survey.
         let directory = survey.replicas(HostId::DIRECTORY);

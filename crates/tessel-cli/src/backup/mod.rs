@@ -25,7 +25,6 @@ use tessel_store::archive::{self, Archive, Contents, Part};
 use tessel_wire::{ClusterMap, HostId, WallTime};
 
 use self::leaders::{Cut, is_forbidden};
-use self::needs::Needs;
 use self::source::Source;
 use self::transplant::{Ids, Transplant};
 use crate::client::{Client, seconds};
@@ -97,10 +96,6 @@ impl Backup {
 pub struct Dump {
     /// A file that `tessel backup` wrote [default: the running cluster]
     backup: Option<PathBuf>,
-    /// Write a dump for release 0.2, with each delay and lease as the date on which it would end.
-    /// It fails if there is data that 0.2 cannot hold
-    #[arg(long)]
-    dates: bool,
     #[command(flatten)]
     client: Client,
 }
@@ -119,7 +114,7 @@ impl Dump {
 
     fn write(&self, contents: &Contents, parts: impl Iterator<Item = Result<Part>>) -> Result<()> {
         let stop = |(host, part)| (host, time_left::stop_old_timers(part, contents.taken_at));
-        dump::write(contents, parts.map(|part| part.map(stop)), self.dates, io::stdout().lock())
+        dump::write(contents, parts.map(|part| part.map(stop)), io::stdout().lock())
     }
 }
 
@@ -224,9 +219,9 @@ fn found(
         file.display()
     );
     let mut transplant = Transplant::new(restoring.map().clone());
-    let (mut ids, mut needs) = (Ids::default(), Needs::within(known));
+    let mut ids = Ids::default();
     while let Some(mutations) = source.next_part().context(UNCHANGED)? {
-        mutations.iter().try_for_each(|it| needs.check(it)).context(UNCHANGED)?;
+        mutations.iter().try_for_each(|it| needs::check(it, known)).context(UNCHANGED)?;
         ids.check(&mutations, |host| transplant.host(host)).context(UNCHANGED)?;
         transplant.check_keys(source.origin().0, &mutations).context(UNCHANGED)?;
         for (host, mutations) in transplant.mutations(mutations) {

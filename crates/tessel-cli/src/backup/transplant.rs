@@ -16,8 +16,7 @@ use tessel::binding::may_lose_key;
 use tessel_wire::jobs::{Job, Stage};
 use tessel_wire::log::Mutation;
 use tessel_wire::{
-    Cell, ClusterId, ClusterMap, Content, Delivery, Format, HostId, Key, Shape, Timestamp, Value,
-    VarId,
+    Cell, ClusterId, ClusterMap, Content, Delivery, HostId, Key, Shape, Timestamp, Value, VarId,
 };
 
 /// The old host of each variable that has been seen, by the variable's new id.
@@ -126,12 +125,12 @@ impl Transplant {
         new
     }
 
-    /// A backup has a dead job's payload in its letter and in its record. Format 0.4 needs only the letter's.
+    /// A backup has a dead job's payload in its letter and in its record. A host needs only the letter's.
     fn without_dead_payload(&mut self, mut mutation: Mutation) -> Mutation {
         match &mut mutation {
             Mutation::Create(var, Shape::Bag, _) => _ = self.bags.insert(*var),
             Mutation::Cell(key, Cell { content: Content::Value(record), .. })
-                if self.bags.contains(&key.var) && self.map.formats.in_use >= Format::V0_4 =>
+                if self.bags.contains(&key.var) =>
             {
                 if let Some(job @ Job { stage: Stage::Dead { letter: 1.. }, .. }) = Job::of(record)
                 {
@@ -214,17 +213,15 @@ fn a_new_hosts_clock_starts_above_that_of_every_old_host() {
 }
 
 #[test]
-fn a_dead_jobs_record_is_restored_with_its_payload_only_where_that_is_needed() {
+fn a_dead_jobs_record_is_restored_without_its_payload() {
     let (bag, payload) = (VarId { host: HostId(1), maker: 1, serial: 2 }, Value::from(&[7][..]));
     let record = |job: Job| {
         let cell = Cell { version: Timestamp(5), content: Content::Value(job.to_value()) };
         Mutation::Cell(bag.at(tessel_wire::jobs::JobKey::Generated.at(3)), cell)
     };
     let dead = Job::of_letter(5, &payload);
-    for (format, expected) in [(Format::V0_3, dead), (Format::V0_4, dead.without_payload())] {
-        let mut map = ClusterMap { name_hosts: vec![HostId(1)], ..ClusterMap::default() };
-        map.formats.in_use = format;
-        let old = vec![Mutation::Create(bag, Shape::Bag, Timestamp(2)), record(dead)];
-        assert_eq!(Transplant::new(map.into()).mutations(old)[&HostId(1)][1], record(expected));
-    }
+    let map = ClusterMap { name_hosts: vec![HostId(1)], ..ClusterMap::default() };
+    let old = vec![Mutation::Create(bag, Shape::Bag, Timestamp(2)), record(dead)];
+    let new = Transplant::new(map.into()).mutations(old);
+    assert_eq!(new[&HostId(1)][1], record(dead.without_payload()));
 }

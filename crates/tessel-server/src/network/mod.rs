@@ -10,7 +10,6 @@ mod closed_window;
 mod dial;
 mod framing;
 mod links;
-mod old_backups;
 mod shm_channels;
 #[cfg(test)]
 mod tests;
@@ -180,7 +179,7 @@ impl Network {
     }
 
     pub fn send_to_worker(&mut self, id: ConnId, message: &ToWorker) {
-        self.workers.send(id, message, self.links.map().formats.required, &mut self.inputs);
+        self.workers.send(id, message, &mut self.inputs);
     }
 
     /// Writes once to each connection that has something to send.

@@ -23,8 +23,8 @@ use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{Format, Refusal, RequestId, Timestamp, frame, limits};
 
+use super::bulk;
 use super::shm_channels::ShmChannels;
-use super::{bulk, old_backups};
 use crate::acceptor::Caller;
 use crate::connection::{Broken, Connection};
 use crate::reactor::{Owner, Registry};
@@ -58,8 +58,6 @@ struct Worker {
     seat: Option<usize>,
     in_readers: bool,
     in_writers: bool,
-    /// See [`old_backups`].
-    is_old_backup: bool,
     /// Since when every read has ended in the middle of a request, or when that last counted as a ping.
     arriving_since: Option<Instant>,
     /// The large answers, if the worker has asked for them in pieces, and when it did.
@@ -182,7 +180,6 @@ impl Workers {
             seat,
             in_readers: false,
             in_writers: false,
-            is_old_backup: false,
             arriving_since: None,
             pieces: None,
         };
@@ -241,13 +238,7 @@ impl Workers {
         }
     }
 
-    pub fn send(
-        &mut self,
-        id: ConnId,
-        message: &ToWorker,
-        required: Format,
-        inputs: &mut Vec<Input>,
-    ) {
+    pub fn send(&mut self, id: ConnId, message: &ToWorker, inputs: &mut Vec<Input>) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if worker.unsent() >= DROP_BYTES {
             tracing::warn!("dropped a worker that does not read its responses");
@@ -262,10 +253,7 @@ impl Workers {
         let message = &*pack(message, worker.connection.format());
         let is_behind = worker.unsent() >= SPARE_BYTES;
         let lighter = is_behind.then(|| bulk::spare(message)).flatten();
-        let refusal =
-            worker.is_old_backup.then(|| old_backups::refusal(message, required)).flatten();
-        let instead =
-            refusal.or(lighter).or_else(|| in_format(message, worker.connection.format()));
+        let instead = lighter.or_else(|| in_format(message, worker.connection.format()));
         worker.queue(instead.as_ref().unwrap_or(message));
         self.round_robin.enter(id, worker);
     }
@@ -333,13 +321,10 @@ fn receive(
     buffer: &mut [u8],
     inputs: &mut Vec<Input>,
 ) -> Result<(), Broken> {
-    let (mut acknowledged, format) = (None, worker.connection.format());
+    let mut acknowledged = None;
     let deliver = |message: FromWorker| match message.request {
         Request::Received(bytes) => acknowledged = Some(bytes),
-        _ => {
-            worker.is_old_backup |= old_backups::is_sender_of(&message.request, format);
-            inputs.push(Input::Worker(id, message))
-        }
+        _ => inputs.push(Input::Worker(id, message)),
     };
     worker.connection.receive(buffer, REQUEST_BYTES, deliver)?;
     acknowledged.into_iter().for_each(|bytes| worker.note_received(bytes));

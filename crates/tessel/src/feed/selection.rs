@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel_wire::forward::Moved;
-use tessel_wire::{Content, Freeze, VarId, feed as wire, frame};
+use tessel_wire::{Content, Freeze, VarId, feed as wire};
 use tessel_worker::{Copies, WorkQueue, Worker};
 use twox_hash::XxHash64;
 
@@ -38,22 +38,14 @@ pub(super) struct Selection {
     roles: BTreeMap<VarId, Vec<(Id, Role)>>,
     /// The variables that list the parts of the chosen collections.
     lists: BTreeSet<VarId>,
-    /// For each copy that is followed, the one that a client of 0.3 would follow.
-    first_copies: BTreeMap<VarId, VarId>,
     pub has_everything: bool,
 }
 
 impl Selection {
     pub async fn of(tessel: &Tessel, handles: Vec<AnyHandle>, everything: bool) -> Result<Self> {
         let handles = BTreeMap::from_iter(handles.into_iter().map(|it| (it.id(), it)));
-        let (mut roles, mut first_copies) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut roles = BTreeMap::<_, Vec<_>>::new();
         for (id, handle) in handles.clone() {
-            if id.kind == Kind::Copied {
-                let handle = handle.clone();
-                let [own, first] =
-                    tessel.atomically(async move |tx| copies_of(tx, &handle).await).await?;
-                first_copies.insert(own, first);
-            }
             for (var, role) in
                 tessel.atomically(async move |tx| stored_in(tx, &handle).await).await?
             {
@@ -62,19 +54,15 @@ impl Selection {
         }
         let has_everything = everything || handles.is_empty();
         let lists = handles.keys().filter(|id| can_be_respread(id.kind)).map(|id| id.var).collect();
-        Ok(Self { has_everything, handles, roles, lists, first_copies })
+        Ok(Self { has_everything, handles, roles, lists })
     }
 
     /// The variables to ask the hosts for, or `None` for all.
     pub fn vars(&self) -> Option<BTreeSet<VarId>> {
         let parts = self.roles.keys().filter(|_| !self.lists.is_empty());
         let freezes = parts.map(|part| Freeze::key(part.host).var);
-        Some(self.stored()?.into_iter().chain(freezes).collect())
-    }
-
-    /// The variables that hold what has been chosen, unless that is everything.
-    fn stored(&self) -> Option<BTreeSet<VarId>> {
-        (!self.has_everything).then(|| self.roles.keys().chain(&self.lists).copied().collect())
+        let stored = self.roles.keys().chain(&self.lists).copied();
+        (!self.has_everything).then(|| stored.chain(freezes).collect())
     }
 
     /// The same selection, with the parts that were in use at the second of these positions. The first is the
@@ -161,10 +149,7 @@ impl Selection {
     pub fn digest(&self) -> Digest {
         let ids = self.handles.keys().filter(|_| !self.has_everything);
         let chosen = ids.fold(0, |seed, id| XxHash64::oneshot(seed, id.to_string().as_bytes()));
-        let in_0_3 = |var| self.first_copies.get(&var).copied().unwrap_or(var);
-        let stored = self.stored().map(|vars| BTreeSet::from_iter(vars.into_iter().map(in_0_3)));
-        let stored = XxHash64::oneshot(0, &frame::encode(&stored));
-        Digest { chosen: chosen as u32, stored: stored as u32 }
+        Digest { chosen: chosen as u32, stored: 0 }
     }
 }
 
@@ -173,7 +158,7 @@ impl Selection {
 pub(super) struct Digest {
     /// It is equal for selections of the same variables.
     pub chosen: u32,
-    /// Only clients of 0.3 compare this.
+    /// Nothing compares this, but clients of 0.4 need the field.
     stored: u32,
 }
 
@@ -205,7 +190,7 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
     let id = tx.admit(handle)?;
     Ok(match id.kind {
         Kind::Var | Kind::Counter | Kind::MVar | Kind::Sem => vec![(id.var, Role::Cell(id.extent))],
-        Kind::Copied => vec![(copies_of(tx, handle).await?[0], Role::Cell(0))],
+        Kind::Copied => vec![(own_copy_of(tx, handle).await?, Role::Cell(0))],
         Kind::WorkQueue => vec![(WorkQueue { root: id.var, max_tries: 1 }.ready(), Role::WHOLE)],
         Kind::Chan => {
             let why = format!("a feed cannot follow the channel {id}; read a `dup` of it instead");
@@ -217,12 +202,12 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
     })
 }
 
-/// The value of the copy that is beside a copied variable's root, which the variable has always had. Then that of its first copy.
-async fn copies_of(tx: &Tx, handle: &AnyHandle) -> Attempt<[VarId; 2]> {
+/// The value of the copy that is beside a copied variable's root, which the variable has always had.
+async fn own_copy_of(tx: &Tx, handle: &AnyHandle) -> Attempt<VarId> {
     let root = tx.admit(handle)?.var.head();
     let copies = Copies::listed_in(&tx.core.read(root).await?).ok_or(Error::Mislabelled(root))?;
     let own = copies.all().iter().find(|it| it.value.host() == root.host());
-    Ok([own, None].map(|it| it.unwrap_or(&copies.all()[0]).value.var))
+    Ok(own.unwrap_or(&copies.all()[0]).value.var)
 }
 
 /// It reads the list, since the one that the connection remembers may be out of date.

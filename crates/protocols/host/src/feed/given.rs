@@ -8,8 +8,8 @@
 //! - A consumer goes on only from a position that every host has a record of.
 
 use tessel_state::Backlog;
+use tessel_wire::Timestamp;
 use tessel_wire::feed::{Edit, Want};
-use tessel_wire::{Format, Timestamp};
 
 use crate::{Leader, Step};
 
@@ -24,7 +24,7 @@ impl Leader {
             return true;
         };
         let highest = match backlog.given().get(name) {
-            // This host has yet to hear that the upgrade is finalised.
+            // Format 0.3 kept no record, and this leader has yet to begin one.
             None => self.participant.last_timestamp(),
             // A history forks only where a term begins, so the others' positions are good for it too.
             Some(&own)
@@ -38,25 +38,21 @@ impl Leader {
     }
 
     /// Logs that a consumer may be given any position up to the clock.
-    /// The cluster is known to use the format of the request, even if this node has yet to hear so.
-    pub(super) fn give(&mut self, name: &str, of_request: Format, step: &mut Step) {
+    pub(super) fn give(&mut self, name: &str, step: &mut Step) {
         self.feed.unread.remove(name);
         let (backlog, clock) = (step.state().backlog(), self.participant.last_timestamp());
-        if of_request.max(self.participant.timer_clocks.format()) >= Format::V0_4
-            && backlog.consumers().contains_key(name)
-            && backlog.given().get(name) != Some(&clock)
-        {
+        if backlog.consumers().contains_key(name) && backlog.given().get(name) != Some(&clock) {
             step.edit_backlog(Edit::Given((name.into(), clock).into()));
         }
     }
 
-    /// Starts the record of each consumer from before the upgrade was finalised, which may be slow to read again.
+    /// Starts the record of each consumer that was made in format 0.3, which may be slow to read again.
     pub(super) fn give_to_old_consumers(&mut self, step: &mut Step) {
         let backlog = step.state().backlog();
         self.feed.unread.retain(|name| backlog.consumers().contains_key(name));
         let old = backlog.consumers().keys().filter(|&it| !backlog.given().contains_key(it));
         for name in Vec::from_iter(old.cloned()) {
-            self.give(&name, Format::OLDEST, step);
+            self.give(&name, step);
             self.feed.unread.insert(name);
         }
     }

@@ -17,7 +17,7 @@ use tessel_state::{Backlog, State};
 use tessel_wire::feed::{Consumer, Edit, Entry, Found, Lag, Lapse, Page, Status, Terms, Want};
 use tessel_wire::host::Reply;
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterMap, Content, Format, HostId, Timestamp, VarId, feed, frame, limits};
+use tessel_wire::{ClusterMap, Content, HostId, Timestamp, VarId, feed, frame, limits};
 
 use crate::request::Asker;
 use crate::{Leader, Output, Step, rules, timing};
@@ -84,9 +84,7 @@ impl Leader {
 
     #[inline]
     fn needs_introduction(&self, state: &State) -> bool {
-        self.feed.is_latecomer
-            && state.born().is_none()
-            && self.participant.timer_clocks.format() >= Format::V0_3
+        self.feed.is_latecomer && state.born().is_none()
     }
 
     /// Takes in the directory's answer to an [`Output::Introduce`].
@@ -101,7 +99,7 @@ impl Leader {
             self.participant.raise_clock(directory.clock, step);
             for (name, consumer) in consumers {
                 self.set_consumer(name.clone(), Some(consumer), step);
-                self.give(&name, Format::OLDEST, step);
+                self.give(&name, step);
             }
             step.speculative.mutation(Mutation::Born(Some(directory.clock)));
         } else if self.needs_introduction(step.state()) {
@@ -126,7 +124,7 @@ impl Leader {
             _ if !is_given => Found::Lapsed(Lapse::NeverGiven(self.participant.host())),
             Want::Check(..) => Found::Done,
             Want::Give(Some(name)) => {
-                self.give(name, request.want.format(), step);
+                self.give(name, step);
                 Found::Done
             }
             Want::Give(None) => {
@@ -141,15 +139,14 @@ impl Leader {
             Want::Keep(name, done) => {
                 self.keep(name, *done, step).map_or(Found::Done, Found::Lapsed)
             }
-            Want::Read { name, done, from, vars } | Want::ReadOn { name, done, from, vars, .. } => {
-                match self.keep(name, *done, step) {
-                    Some(lapse) => Found::Lapsed(lapse),
-                    None => {
-                        self.give(name, request.want.format(), step);
-                        self.page(*done, *from, vars.as_deref(), step)
-                    }
+            Want::Read { .. } => Found::Lapsed(Lapse::NeverGiven(self.participant.host())),
+            Want::ReadOn { name, done, from, vars, .. } => match self.keep(name, *done, step) {
+                Some(lapse) => Found::Lapsed(lapse),
+                None => {
+                    self.give(name, step);
+                    self.page(*done, *from, vars.as_deref(), step)
                 }
-            }
+            },
             Want::Status(stamps) => {
                 let backlog = step.state().backlog();
                 Found::Status(Status {

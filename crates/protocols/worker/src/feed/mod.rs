@@ -28,7 +28,7 @@ use tessel_wire::feed::{
 use tessel_wire::snapshot::Failure;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{
-    Answer, Content, Format, HostId, Key, Query, Seen, Timestamp, Value, VarId, WallTime, limits,
+    Answer, Content, HostId, Key, Query, Seen, Timestamp, Value, VarId, WallTime, limits,
 };
 
 use self::joiner::{Joiner, Stream};
@@ -45,8 +45,6 @@ pub struct Follower {
     /// The variables whose changes are wanted, or `None` for all.
     vars: Option<BTreeSet<VarId>>,
     sources: BTreeMap<HostId, Source>,
-    /// The latest format that the cluster is known to use.
-    format: Format,
     joiner: Joiner,
     position: Position,
     /// The highest clock that any host has shown.
@@ -79,21 +77,16 @@ impl Worker {
     /// Has every host keep its changes for a consumer. Returns the position from which that can follow,
     /// which is before every transaction that begins after this call. It is safe to repeat.
     pub async fn subscribe(&self, name: &str, terms: Terms) -> Result<Position, Error> {
-        let ((hosts, format), want) =
-            (self.feed_hosts().await?, Want::Subscribe(name.into(), terms));
+        let (hosts, want) = (self.feed_hosts().await?, Want::Subscribe(name.into(), terms));
         let replies = self.ask_all_listed(&hosts, Timestamp::NEVER, want).await?;
         let start = replies.iter().map(|reply| reply.clock).max().unwrap_or_default();
-        self.ask_all_listed(&hosts, start, giving(Some(name.into()), format)).await?;
+        self.ask_all_listed(&hosts, start, Want::Give(Some(name.into()))).await?;
         Ok(Position::after(start))
     }
 
     /// Fails unless every host has given this position, so that the consumer can go on from it.
     pub async fn check_position(&self, name: &str, position: Position) -> Result<(), Error> {
-        let (hosts, format) = self.feed_hosts().await?;
-        let want = match format >= Format::V0_4 {
-            true => Want::Check(name.into(), position.stamp),
-            false => Want::Status(Vec::new()),
-        };
+        let (hosts, want) = (self.feed_hosts().await?, Want::Check(name.into(), position.stamp));
         let replies = self.ask_all(&hosts, Timestamp::NEVER, want).await?;
         match hosts.into_iter().zip(replies).find(|(_, reply)| reply.clock < position.stamp) {
             Some((host, _)) => Err(Error::Feed(Lapse::NeverGiven(host))),
@@ -103,7 +96,7 @@ impl Worker {
 
     /// The latest time that any host's wall clock shows, and the [skew](Follower::take_skew) of those clocks.
     pub async fn latest_wall_time(&self) -> Result<(WallTime, Duration), Error> {
-        let ((hosts, _), asked) = (self.feed_hosts().await?, self.0.driver.now());
+        let (hosts, asked) = (self.feed_hosts().await?, self.0.driver.now());
         let replies = self.ask_all(&hosts, Timestamp::NEVER, Want::Status(Vec::new())).await?;
         let latest = replies.iter().map(|reply| reply.wall).max().unwrap_or_default();
         Ok((latest, self.skew_of(&replies, asked)))
@@ -118,7 +111,7 @@ impl Worker {
 
     /// Has every host forget a consumer, if it knows it.
     pub async fn unsubscribe(&self, name: &str) -> Result<(), Error> {
-        let (hosts, want) = (self.feed_hosts().await?.0, Want::Unsubscribe(name.into()));
+        let (hosts, want) = (self.feed_hosts().await?, Want::Unsubscribe(name.into()));
         self.ask_all_listed(&hosts, Timestamp::NEVER, want).await.map(drop)
     }
 
@@ -131,7 +124,7 @@ impl Worker {
 
     /// How far each of these consumers is behind, if it is done with the given stamp.
     pub async fn standings(&self, of: &[(String, Timestamp)]) -> Result<Vec<Standing>, Error> {
-        let (hosts, want) = (self.feed_hosts().await?.0, of.iter().map(|it| it.1).collect());
+        let (hosts, want) = (self.feed_hosts().await?, of.iter().map(|it| it.1).collect());
         let replies = self.ask_all(&hosts, Timestamp::NEVER, Want::Status(want)).await?;
         let mut standings = vec![Standing::default(); of.len()];
         for (host, reply) in hosts.into_iter().zip(replies) {
@@ -155,8 +148,8 @@ impl Worker {
         stamp: Timestamp,
         has: impl Fn(HostId) -> bool,
     ) -> Result<Position, Error> {
-        let (mut hosts, format) = self.map_for_feed().await?;
-        let (give, status) = (giving(None, format), || Want::Status(Vec::new()));
+        let mut hosts = self.map_for_feed().await?;
+        let (give, status) = (Want::Give(None), || Want::Status(Vec::new()));
         for host in self.ask_feed(HostId::DIRECTORY, stamp, give.clone()).await?.hosts {
             hosts.insert(host);
             if host != HostId::DIRECTORY
@@ -210,7 +203,6 @@ impl Worker {
             name: name.into(),
             vars,
             sources: BTreeMap::new(),
-            format: Format::OLDEST,
             joiner: Joiner::new(position),
             position,
             clock: position.stamp,
@@ -221,15 +213,15 @@ impl Worker {
     }
 
     /// As [`Self::map_for_feed`], for a request that no transaction's body may make.
-    async fn feed_hosts(&self) -> Result<(BTreeSet<HostId>, Format), Error> {
+    async fn feed_hosts(&self) -> Result<BTreeSet<HostId>, Error> {
         crate::call::refuse_nesting()?;
         self.map_for_feed().await
     }
 
-    /// The hosts in this node's map, and the format that is in use.
-    async fn map_for_feed(&self) -> Result<(BTreeSet<HostId>, Format), Error> {
+    /// The hosts in this node's map.
+    async fn map_for_feed(&self) -> Result<BTreeSet<HostId>, Error> {
         let Response::Map(map) = self.request(Request::Map).await? else { return Err(inapt()) };
-        Ok((map.hosts.keys().copied().collect(), map.formats.in_use))
+        Ok(map.hosts.keys().copied().collect())
     }
 
     /// Asks the directory first, and then these hosts and all that it lists. A host that joins later
@@ -267,11 +259,6 @@ impl Worker {
     }
 }
 
-/// The request that goes with a position that is about to be given out. It raises the host's clock to that.
-fn giving(consumer: Option<String>, format: Format) -> Want {
-    if format >= Format::V0_4 { Want::Give(consumer) } else { Want::Status(Vec::new()) }
-}
-
 fn status_in(reply: Reply) -> Result<Status, Error> {
     if let Found::Status(status) = reply.found { Ok(status) } else { Err(inapt()) }
 }
@@ -304,11 +291,8 @@ impl Follower {
     pub async fn poll(&mut self, saved: Position) -> Result<Vec<Transaction>, Error> {
         crate::call::refuse_nesting()?;
         if self.sources.is_empty() {
-            let hosts;
-            (hosts, self.format) = self.worker.feed_hosts().await?;
+            let hosts = self.worker.feed_hosts().await?;
             self.sources.extend(hosts.into_iter().map(|host| (host, Source::default())));
-        } else if self.format < Format::V0_4 {
-            self.format = self.worker.feed_hosts().await?.1;
         }
         let (done, mark) = (saved.min(self.position).done(), self.mark());
         let hosts = Vec::from_iter(self.sources.keys().copied());
@@ -350,10 +334,7 @@ impl Follower {
         };
         let (from, vars) = (source.next, self.vars.as_ref().map(own));
         let reached = source.stream.mark.max(self.position.stamp);
-        match self.format >= Format::V0_4 {
-            true => Want::ReadOn { name, done, from, vars, reached },
-            false => Want::Read { name, done, from, vars },
-        }
+        Want::ReadOn { name, done, from, vars, reached }
     }
 
     fn take_in(&mut self, host: HostId, reply: Reply) {

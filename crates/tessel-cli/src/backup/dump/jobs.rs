@@ -67,7 +67,7 @@ pub fn line_of(key: Key, mut job: Job) -> Json {
             line[name] = value.clone();
         }
     }
-    job.stage.end().inspect(|(end, _)| put_schedule(**end, None, &mut line));
+    job.stage.end().inspect(|(end, _)| put_schedule(**end, &mut line));
     line
 }
 

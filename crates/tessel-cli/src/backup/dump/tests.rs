@@ -249,7 +249,7 @@ fn timers_come_back_in_the_order_in_which_they_were_armed() {
     let create = |(serial, armed)| Mutation::Create(var(serial), timer.clone(), Timestamp(armed));
     let mut mutations = Vec::from([(1, 30), (2, 10), (3, 40), (4, 20)].map(create));
     mutations.push(Mutation::Create(var(9), Shape::Bag, Timestamp(2)));
-    let restored = read(rewritten(mutations, false).unwrap().as_bytes()).unwrap().0;
+    let restored = read(rewritten(mutations).unwrap().as_bytes()).unwrap().0;
     let mut timers = Vec::from_iter(restored.into_iter().filter_map(|it| match it {
         Mutation::Create(var, Shape::Timer(_), armed) => Some((armed, var.serial)),
         _ => None,
@@ -265,12 +265,10 @@ fn a_timer_comes_back_as_the_date_delay_or_lease_that_it_was() {
             format!(r#"{{"create":"1.a.3","kind":"timer",{when},"target":"1.a.2","value":1}}"#);
         dump(&[r#"{"create":"1.a.2","kind":"bag"}"#, &line])
     };
-    let written =
-        |text: &str, as_dates| rewritten(read(text.as_bytes()).unwrap().0, as_dates).unwrap();
+    let written = |text: &str| rewritten(read(text.as_bytes()).unwrap().0).unwrap();
     for when in [r#""due_us":5"#, r#""delay_us":5"#, r#""lease_us":5"#] {
-        assert!(written(&timer(when), false).contains(when));
+        assert!(written(&timer(when)).contains(when));
     }
-    assert!(written(&timer(r#""lease_us":5"#), true).contains(r#""due_us":10000005"#));
     let refusal = read(timer(r#""due_us":5,"delay_us":5"#).as_bytes()).unwrap_err();
     assert!(format!("{refusal:#}").contains("only one of"), "{refusal:#}");
 }
@@ -309,10 +307,10 @@ fn the_copies_of_a_variable_must_be_edited_alike() {
     assert!(refusal(with_values(5, 6)).contains("must be alike"));
 }
 
-fn rewritten(mutations: Vec<Mutation>, as_dates: bool) -> Result<String> {
+fn rewritten(mutations: Vec<Mutation>) -> Result<String> {
     let contents = Contents { cluster: ClusterId(7), hosts: vec![HostId(1)], taken_at: 9 };
     let mut out = Vec::new();
-    super::write(&contents, [Ok((HostId(1), mutations))].into_iter(), as_dates, &mut out)?;
+    super::write(&contents, [Ok((HostId(1), mutations))].into_iter(), &mut out)?;
     Ok(String::from_utf8(out)?)
 }
 
@@ -336,11 +334,9 @@ fn every_dead_job_is_restored_and_none_is_dumped_whose_letter_has_gone() {
         .find_map(|it| if let Mutation::Item(key, _) = it { Some(*key) } else { None });
     mutations.into_iter().for_each(|it| state.apply(it));
     for ids in [&["first", "second", "edited"][..], &["second", "edited"]] {
-        let text = rewritten(
-            state.clone().into_mutations().filter(Mutation::is_backed_up).collect(),
-            false,
-        )
-        .unwrap();
+        let text =
+            rewritten(state.clone().into_mutations().filter(Mutation::is_backed_up).collect())
+                .unwrap();
         let lines = text.lines().map(|it| serde_json::from_str::<super::Line>(it).unwrap());
         assert_eq!(Vec::from_iter(lines.filter_map(|mut it| it.remove("job"))), ids);
         state.apply(Mutation::Item(letter.unwrap(), None));
@@ -359,7 +355,7 @@ fn jobs_with_no_records_are_dumped_with_their_ids_whatever_the_order_of_the_vari
     let [bag, letters] = [0, 1].map(|at| mutations[at].variable().unwrap());
     mutations.insert(2, Mutation::Item(letters.at(0x20), Some(Value::from(&[7][..]))));
     mutations.insert(1, Mutation::Item(bag.at(0x10), Some(Value::from(&[7, 0, 0, 0, 0][..]))));
-    let text = rewritten(mutations, false).unwrap();
+    let text = rewritten(mutations).unwrap();
     let lines = text.lines().map(|it| serde_json::from_str::<super::Line>(it).unwrap());
     assert_eq!(Vec::from_iter(lines.filter_map(|mut it| it.remove("job"))), ["#10", "#dead-20"]);
     assert_eq!(read(text.as_bytes()).unwrap().1, None);
@@ -396,26 +392,16 @@ fn an_ordered_maps_entry_cannot_be_given_an_expiry() {
 }
 
 #[test]
-fn a_dump_for_an_older_release_names_what_that_cannot_hold() {
-    let map = r#"{"create":"1.a.1","kind":"map"}"#;
-    for (line, what) in [
-        (r#"{"in":"1.a.1","value":[[1,2]],"delay_us":5}"#, "an entry that expires"),
-        (r#"{"in":"1.a.1","value":[[1,{"$ref":"copied:1.a.9"}]]}"#, "a copied variable"),
-        (r#"{"create":"1.a.2","kind":"records"}"#, "a record map"),
-    ] {
-        let mutations = read(dump(&[map, line]).as_bytes()).unwrap().0;
-        rewritten(mutations.clone(), false).unwrap();
-        assert!(format!("{:#}", rewritten(mutations, true).unwrap_err()).contains(what));
-    }
-}
-
-#[test]
 fn a_dump_with_data_of_format_0_4_has_a_line_that_release_0_3_refuses() {
     let forward =
         r#"{"create":"1.a.1","kind":"array","len":0,"value":{"$ref":"spread-var-array:1.a.9:5"}}"#;
     let mutations = read(dump(&[forward]).as_bytes()).unwrap().0;
-    let text = rewritten(mutations.clone(), false).unwrap();
+    let text = rewritten(mutations.clone()).unwrap();
     assert!(text.contains(r#"{"needs":"0.4","#) && read(text.as_bytes()).unwrap().0 == mutations);
+    let check =
+        |format| mutations.iter().try_for_each(|it| crate::backup::needs::check(it, format));
+    assert!(check(tessel_wire::Format::V0_4).is_ok());
+    assert!(check(tessel_wire::Format::V0_3).unwrap_err().to_string().contains("spread anew"));
     assert!(refusal(text.replace("0.4", "9.9")).starts_with("line 2 of dump: it needs release"));
 }
 
@@ -425,7 +411,7 @@ fn the_jobs_of_a_queue_that_has_had_only_puts_keep_their_ids() {
         let (letters, bag) =
             (r#"{"create":"1.a.1","kind":"queue"}"#, r#"{"create":"1.a.2","kind":"bag"}"#);
         let text = dump(&[letters, bag, r#"{"in":"1.a.2","value":7}"#, root]);
-        rewritten(read(text.as_bytes()).unwrap().0, false).unwrap()
+        rewritten(read(text.as_bytes()).unwrap().0).unwrap()
     };
     assert!(
         with_root(r#"{"create":"1.a.3","kind":"cell","raw":"","refs":["1.a.1","1.a.2"]}"#)
@@ -444,7 +430,7 @@ fn state_of(text: &str) -> tessel_state::State {
 fn dump_of(state: tessel_state::State, gone: &[VarId]) -> String {
     let is_left = |it: &Mutation| it.variable().is_none_or(|var| !gone.contains(&var));
     let mutations = state.into_mutations().filter(Mutation::is_backed_up).filter(is_left);
-    rewritten(mutations.collect(), false).unwrap()
+    rewritten(mutations.collect()).unwrap()
 }
 
 /// A dump of a work queue whose bag is `1.a.2`, with some more lines.
@@ -545,5 +531,5 @@ fn known_issue_a_letter_with_no_record_keeps_its_id_beside_large_queues() {
     let queue = create.variable().unwrap();
     let items = (1..=512).map(|at| Mutation::Item(queue.at(at), Some(large.clone())));
     mutations.splice(..0, [create].into_iter().chain(items));
-    assert!(rewritten(mutations, false).unwrap().contains("#dead-"), "the letter has lost its id");
+    assert!(rewritten(mutations).unwrap().contains("#dead-"), "the letter has lost its id");
 }

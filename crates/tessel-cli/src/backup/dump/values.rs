@@ -23,13 +23,11 @@ fn span_field(span: Span) -> &'static str {
     }
 }
 
-/// Adds the field that says when a timer or a job is due. With `dates_from`, a span is a date after that.
-pub fn put_schedule(schedule: Schedule, dates_from: Option<WallTime>, line: &mut Json) {
-    match (schedule, dates_from) {
-        (Schedule::Unstarted(span, left), None) => {
-            line[span_field(span)] = json!((WallTime(0) + left).0)
-        }
-        (other, from) => line["due_us"] = json!(other.expected(from.unwrap_or_default()).0),
+/// Adds the field that says when a timer or a job is due.
+pub fn put_schedule(schedule: Schedule, line: &mut Json) {
+    match schedule {
+        Schedule::Unstarted(span, left) => line[span_field(span)] = json!((WallTime(0) + left).0),
+        other => line["due_us"] = json!(other.expected(WallTime(0)).0),
     }
 }
 

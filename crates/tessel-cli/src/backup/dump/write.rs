@@ -2,24 +2,21 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{BufWriter, Write};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
 use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
 use tessel_wire::jobs::{
-    Job, JobKey, Listed, Stage, TRIES_BYTES, bag_of, dead_letters_of, root_content, with_tries,
+    Job, JobKey, Listed, Stage, TRIES_BYTES, bag_of, dead_letters_of, root_content,
 };
 use tessel_wire::log::Mutation;
-use tessel_wire::{
-    Content, Delivery, Format, HostId, Key, Shape, Timestamp, Value, VarId, WallTime, expiry,
-};
+use tessel_wire::{Content, Delivery, Format, HostId, Key, Shape, Timestamp, Value, VarId, expiry};
 
 use super::records::Counts;
 use super::values::{Values, put_schedule};
 use super::{Line, NEEDS, TITLE, VERSION, jobs};
-use crate::backup::needs::{Needs, trailer_of};
+use crate::backup::needs::{self, trailer_of};
 use crate::output::note;
 
 /// How much of the items of queues is kept in memory, in case those turn out to be dead letters.
@@ -29,7 +26,6 @@ const QUEUED_BYTES: usize = 256 << 20;
 pub fn write(
     contents: &Contents,
     parts: impl Iterator<Item = Result<Part>>,
-    as_dates: bool,
     out: impl Write,
 ) -> Result<()> {
     let values = Values(contents.cluster);
@@ -46,24 +42,18 @@ pub fn write(
         queued_bytes: 0,
         timers: BTreeMap::new(),
         dead: BTreeMap::new(),
-        dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
-    let mut needs = Needs::within(if as_dates { Format::V0_2 } else { Format::V0_3 });
-    let mut is_marked = false;
+    let mut needed = Format::V0_3;
     for part in parts {
         for mutation in part?.1 {
-            match needs.check(&mutation) {
-                Err(why) if as_dates => return Err(why.context("the dump is not complete")),
-                // An older release refuses this line, and so cannot restore the rest wrongly.
-                Err(why) if !std::mem::replace(&mut is_marked, true) => {
+            // An older release refuses this line, and so cannot restore the rest wrongly.
+            if let Some((format, why)) = needs::beyond(&mutation, needed) {
+                if format > Format::OLDEST {
                     note(format_args!("No older release can restore this dump, since {why}."));
-                    writer.line(
-                        json!({ NEEDS: Format::NEWEST.to_string(), "since": why.to_string() }),
-                        None,
-                    )?;
                 }
-                _ => {}
+                writer.line(json!({ NEEDS: format.to_string(), "since": why }), None)?;
+                needed = format;
             }
             writer.mutation(mutation)?;
         }
@@ -103,8 +93,6 @@ struct Writer<W: Write> {
     timers: BTreeMap<(Timestamp, VarId), Shape>,
     /// The lines of dead jobs. They come last, in the order of their letters, which may be equal.
     dead: BTreeMap<Key, (Json, Value)>,
-    /// If delays and leases are written as dates, the end of the second in which the state was taken.
-    dates_from: Option<WallTime>,
 }
 
 impl<W: Write> Writer<W> {
@@ -189,7 +177,7 @@ impl<W: Write> Writer<W> {
                 Some(fill)
             }
             Shape::Timer(cell) => Delivery::of(&cell).map(|delivery| {
-                put_schedule(delivery.schedule, self.dates_from, &mut line);
+                put_schedule(delivery.schedule, &mut line);
                 line["target"] = json!(delivery.target.to_string());
                 Content::Value(delivery.item)
             }),
@@ -209,7 +197,7 @@ impl<W: Write> Writer<W> {
             line["at"] = json!(format!("{index:x}"));
             expiry::with(cell, None).unwrap_or_else(|| cell.clone())
         };
-        expiry::of(cell).inspect(|&schedule| put_schedule(schedule, self.dates_from, &mut line));
+        expiry::of(cell).inspect(|&schedule| put_schedule(schedule, &mut line));
         self.line(line, Some(Content::Value(entries)))
     }
 
@@ -245,30 +233,12 @@ impl<W: Write> Writer<W> {
     }
 
     fn job(&mut self, key: Key, job: Job) -> Result<()> {
-        if let (Stage::Dead { letter }, None) = (job.stage, self.dates_from) {
-            self.dead.insert(
-                dead_letters_of(key.var).at(letter),
-                (jobs::line_of(key, job), job.payload()),
-            );
+        let line = jobs::line_of(key, job);
+        if let Stage::Dead { letter } = job.stage {
+            self.dead.insert(dead_letters_of(key.var).at(letter), (line, job.payload()));
             return Ok(());
-        } else if self.dates_from.is_none() {
-            return self.line(jobs::line_of(key, job), Some(Content::Value(job.payload())));
         }
-        // A dump with dates is for release 0.2, which has only plain items and timers.
-        let (bag, item) = (key.var, with_tries(&job.payload(), job.tries));
-        let (schedule, target, item) = match job.stage {
-            Stage::Ready => {
-                return self.line(json!({ "in": bag.to_string() }), Some(Content::Value(item)));
-            }
-            Stage::Leased { ends, is_last_try: true, .. }
-            | Stage::Delayed { due: ends, dies: true, .. } => {
-                (ends, dead_letters_of(bag), job.payload())
-            }
-            Stage::Leased { ends: due, .. } | Stage::Delayed { due, .. } => (due, bag, item),
-            Stage::Dead { .. } | Stage::Ended { .. } => return Ok(()),
-        };
-        let timer = VarId { maker: bag.maker ^ key.index, ..bag };
-        self.create(timer, Shape::Timer(Delivery { schedule, target, item }.to_cell()))
+        self.line(line, Some(Content::Value(job.payload())))
     }
 
     fn names(&mut self, entry: &Value) -> Result<()> {

@@ -205,39 +205,3 @@ fn a_flood_from_one_worker_does_not_keep_another_waiting() {
     until(|| rig.turn().requests().contains(&&ping(1)));
     assert!(rig.requests().len() < flooded);
 }
-
-#[test]
-fn finalising_ends_a_continuous_backup_of_release_0_3_and_no_other_consumer() {
-    use tessel_wire::{Format, Priority, Query, feed};
-
-    let (old, new, backup) = (Format::V0_3, Format::V0_4, "backup-664a1b2c3d4e5");
-    for (client, name, required, is_served) in [
-        (old, backup, old, true),
-        (old, backup, new, false),
-        (old, "backup-1798761600000", new, true),
-        (new, backup, new, true),
-    ] {
-        let listener = listener();
-        let mut map = ClusterMap::clone(&map_of(&[listener.address()]));
-        map.formats = required.into();
-        let mut rig = Rig::new(NodeId(1), listener, &map.into());
-        let mut remote = rig.connect();
-        remote.socket.write_all(&[&b"TESSEL"[..], &client.0.to_le_bytes()].concat()).unwrap();
-        remote.send(&Hello::Worker);
-        remote.opening::<Greeting>(&mut rig);
-        let Some(Input::WorkerJoined(id, _)) = rig.inputs.pop() else { panic!("no one joined") };
-
-        let at = Timestamp(1);
-        let want = feed::Want::Read { name: name.into(), done: at, from: None, vars: None };
-        let queries = vec![(HostId(1), Query::Feed(feed::Request { at, want }.into()))];
-        let priority = Priority { drawn: at, session: SessionId(1) };
-        let request = Request::Query { priority, attempt: 0, queries };
-        remote.send(&FromWorker { id: RequestId(1), request });
-        until(|| !rig.turn().requests().is_empty());
-        let found = feed::Found::Page(feed::Page { entries: Vec::new(), next: 0, has_more: false });
-        let reply = feed::Reply { clock: at, wall: Default::default(), hosts: Vec::new(), found };
-        let answers = Response::Answers(vec![Answer::Feed(reply.into())]);
-        rig.network.send_to_worker(id, &ToWorker { response: answers.clone(), ..response(0) });
-        assert_eq!(remote.message::<ToWorker>(&mut rig).response == answers, is_served);
-    }
-}
