@@ -18,6 +18,9 @@ The question is of format 0.4, so the fix waits for finalising, and a client of 
 Calls that one take wakes together pass over each other's items too, and one of eight has rerun three times. Only the first of those reruns is a wakeup, and a lone
 call has no other (`a_take_wakes_each_parked_consumer_once_and_reruns_a_lone_one_no_more`).
 
+**A later find.** The fix missed bounded bags. Their host answered `About::First` with `WrongKind`, since only a plain bag can be a work queue's,
+and the worker took that for "nothing was passed over". The tests had tried two kinds of three. They now run on every kind that reserves items.
+
 **Rejected.** Waking the bag's parks whenever a reservation ends. Two calls that both retry would wake each other for ever.
 
 **Not changed.** An `or_else` whose first branch retries with the next job still takes its second branch. The guide lets a claim pass over a job in use,

@@ -37,10 +37,11 @@ pub struct Surroundings<'a> {
 }
 
 impl<'a> QueueView<'a> {
-    /// Returns `None` unless `variable` is a bag or a queue.
+    /// Returns `None` unless `variable` may be a work queue's bag. Any bag or queue can be asked about its items.
     pub fn new(var: VarId, variable: &'a Variable, question: &'a Question) -> Option<Self> {
         let stored = variable.items()?;
-        if !stored.may_have_jobs() && !matches!(question.about, About::Item(_)) {
+        let is_about_items = matches!(question.about, About::Item(_) | About::First(_));
+        if !stored.may_have_jobs() && !is_about_items {
             return None;
         }
         let version = stored.head.version.max(stored.jobs().version()).next();

@@ -12,23 +12,48 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// It holds the numbers below 100, which a consumer that is alone gets in order.
 #[derive(Clone, Copy)]
 enum Source {
-    Bag(Items),
+    Items(Items),
     Jobs(WorkQueue),
 }
 
+/// Every kind that gives a consumer a later item while an earlier one is reserved.
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Bag,
+    BoundedBag,
+    WorkQueue,
+}
+
+const KINDS: [Kind; 3] = [Kind::Bag, Kind::BoundedBag, Kind::WorkQueue];
+
+fn with_each_kind<T: Copy>(cases: [T; 2]) -> impl Iterator<Item = (Kind, T)> {
+    KINDS.into_iter().flat_map(move |kind| cases.map(|case| (kind, case)))
+}
+
 impl Source {
-    fn new(world: &mut World, is_bag: bool) -> Self {
+    fn new(world: &mut World, kind: Kind) -> Self {
+        match kind {
+            Kind::Bag => Self::filled(world, Shape::Bag).0,
+            Kind::BoundedBag => Self::filled(world, Shape::BoundedBag { capacity: 100 }).0,
+            Kind::WorkQueue => Self::filled(world, Shape::Bag).1,
+        }
+    }
+
+    /// A bag or queue of this shape, and a work queue.
+    fn filled(world: &mut World, shape: Shape) -> (Self, Self) {
+        let is_queue = matches!(shape, Shape::Queue { .. });
         transact(world, async move |tx| {
             let (bag, queue) =
-                (tx.create(B.host(), Shape::Bag)?, WorkQueue::create(tx, B.host(), 2)?);
+                (tx.create(B.host(), shape.clone())?, WorkQueue::create(tx, B.host(), 2)?);
+            let items = if is_queue { Items::Queue(bag) } else { Items::Bag(bag) };
             tx.write(A.var.at(100), Value::new(b"", vec![bag, queue.root]))?;
             for number in 0..100 {
                 let item = Value::from(&[number][..]);
                 let options = JobOptions { priority: -i32::from(number), ..JobOptions::default() };
                 queue.submit(tx, &item, &options).await?;
-                tx.put(Items::Bag(bag), item)?;
+                tx.put(items, item)?;
             }
-            Ok(if is_bag { Self::Bag(Items::Bag(bag)) } else { Self::Jobs(queue) })
+            Ok((Self::Items(items), Self::Jobs(queue)))
         })
     }
 
@@ -36,7 +61,7 @@ impl Source {
         let mut numbers = Vec::new();
         for _ in 0..count {
             numbers.push(match self {
-                Self::Bag(bag) => tx.pop(bag).await?.bytes()[0],
+                Self::Items(items) => tx.pop(items).await?.bytes()[0],
                 Self::Jobs(queue) => queue.claim(tx, HOUR).await?.job.bytes()[0],
             });
         }
@@ -74,12 +99,12 @@ impl Source {
 
 #[test]
 fn a_parked_consumer_gets_the_item_that_it_passed_over() {
-    for (is_bag, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (kind, is_killed) in with_each_kind([false, true]) {
         for (count, held) in [(1, ms(300)), (1, ms(30_000)), (2, ms(300)), (50, ms(300))] {
-            let case = (is_bag, is_killed, count, held);
+            let case = (kind, is_killed, count, held);
             let commits = || {
                 let world = &mut World::ready(3, 3, 1).unwrap();
-                let source = Source::new(world, is_bag);
+                let source = Source::new(world, kind);
                 source.reserve_first(world, if is_killed { HOUR } else { held + ms(30) });
                 let call = source.consume(world, 2, (0..count).collect());
                 world.run_for(held);
@@ -101,7 +126,7 @@ fn a_parked_consumer_gets_the_item_that_it_passed_over() {
 fn known_issue_so_does_it_before_finalising() {
     let hardware = Hardware { format: Format::V0_3, ..Hardware::plain(3, 3) };
     let world = &mut World::ready_on(hardware, 1).unwrap();
-    let source = Source::new(world, true);
+    let source = Source::new(world, Kind::Bag);
     source.reserve_first(world, ms(330));
     let call = source.consume(world, 2, vec![0]);
     world.run_for(ms(30_000));
@@ -109,11 +134,24 @@ fn known_issue_so_does_it_before_finalising() {
     assert_eq!(end.1, End::Done);
 }
 
+/// A queue reserves only its front, so a second consumer waits and passes over nothing.
+#[test]
+fn a_queues_consumer_gets_the_front_item_once_its_reserver_has_given_up() {
+    for capacity in [None, Some(100)] {
+        let world = &mut World::ready(3, 3, 1).unwrap();
+        let (source, _) = Source::filled(world, Shape::Queue { capacity });
+        source.reserve_first(world, ms(330));
+        let call = source.consume(world, 2, vec![0]);
+        world.run_for(ms(1300));
+        assert_eq!(the_call(world, call).end.map(|it| it.1), Some(End::Done));
+    }
+}
+
 #[test]
 fn consumers_that_pass_over_each_others_items_come_to_rest() {
-    for (is_bag, count) in [(false, 1), (false, 3), (true, 1), (true, 3)] {
+    for (kind, count) in with_each_kind([1, 3]) {
         let world = &mut World::ready(3, 3, 1).unwrap();
-        let source = Source::new(world, is_bag);
+        let source = Source::new(world, kind);
         let calls = Vec::from_iter((0..20).map(|n| source.consume(world, n % 3, vec![100; count])));
         let mut attempts_after = |span| {
             world.run_for(span);
@@ -127,9 +165,9 @@ fn consumers_that_pass_over_each_others_items_come_to_rest() {
 /// Calls that are woken together are given different items. So they pass over the first, and rerun for it as conflicts.
 #[test]
 fn a_take_wakes_each_parked_consumer_once_and_reruns_a_lone_one_no_more() {
-    for (is_bag, consumers) in [(false, 1), (false, 8), (true, 1), (true, 8)] {
+    for (kind, consumers) in with_each_kind([1, 8]) {
         let world = &mut World::ready(3, 3, 1).unwrap();
-        let source = Source::new(world, is_bag);
+        let source = Source::new(world, kind);
         let calls = Vec::from_iter((0..consumers).map(|n| source.consume(world, n % 3, vec![100])));
         world.run_for(ms(5000));
         let taken = world.now();
