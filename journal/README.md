@@ -41,6 +41,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [snapshots](snapshots.md) | reading one state without locks, and rerunning slow readers on it | current |
 | [ordered-maps](ordered-maps.md) | trees beside a hash table, inboxes for ascending keys, and waiting on a range | current |
+| [listed-keys](listed-keys.md) | checking that each listed key finds its own entry | current |
 | [feed](feed.md) | a feed of whole transactions, and restoring to any moment | current |
 | [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states | current |
 | [elapsed-time](elapsed-time.md) | the clocks that delays and leases go by | current |

@@ -8,6 +8,7 @@ import json
 import sys
 from datetime import datetime, timezone
 from decimal import Decimal
+from uuid import UUID
 
 import tessel
 import tessel.aio
@@ -23,6 +24,24 @@ class Stock:
 
     count: int
     parts: list["Stock"]
+
+
+@dataclasses.dataclass(kw_only=True)
+class Bin:
+    """A key that `relist` reads."""
+
+    site: str | None = None
+    aisle: int
+
+
+async def relist(tx, map, keys, route):
+    kinds = {"text": str, "float": float, "instant": datetime, "uuid": UUID, "bin": Bin}
+    map = map.of(kinds[keys], int)
+    if route == "scan":
+        entries = [it async for it in tx.scan(map)]
+    else:
+        entries = await map.items(tx) if route == "entries" else (await map.page(tx))[0]
+    return [[value, await map.get(tx, key, -1)] for key, value in entries]
 
 
 async def older(tx, source, target):
@@ -272,6 +291,7 @@ FUNCTIONS = {
     "increase": lambda tx, var, amount: var.modify(tx, lambda value: value + amount),
     "wrap": lambda tx, var: var.modify(tx, lambda value: [value]),
     "older": older,
+    "relist": relist,
     "scan": scan,
     "position": lambda tx: tx.position(),
     "feed.open": open_feed,

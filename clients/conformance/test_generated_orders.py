@@ -1,6 +1,7 @@
 """One language fills an ordered map with seeded random entries, and each language uses them.
 
-A plain sorted list gives the right answers. Set $TESSEL_SEED to try other entries.
+A plain sorted list gives the right answers. Keys are also stored by one type and listed by
+another. Set $TESSEL_SEED to try other entries.
 """
 
 import operator
@@ -10,9 +11,11 @@ import re
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any, NamedTuple
+from uuid import UUID
 
 import pytest
-from harness import exact
+from clusters import PATIENCE
+from harness import exact, from_wire
 from programs import LANGUAGES
 from test_generated import everyone, integer, to_wire  # noqa: F401
 
@@ -211,3 +214,48 @@ def test_each_language_finds_what_a_sorted_list_has(writer, first, everyone):  #
             given = with_own_times(options) if is_typed else to_wire(options)
             [found] = run(language, ["ordered-map.range", MAP, ["range", given]])
             assert exact(found) == exact(entries), f"{options} in {language}"
+
+
+def forms_of(keys: str, nth: int) -> list[Any]:
+    """Ways to store the `nth` key of a type. The first is that type's own in every language."""
+    time, id = f"2031-05-01T10:00:0{nth}", UUID(int=nth)
+    zoned = [f"{time}{end}" for end in (".000Z", "+00:00", ".0000Z", ".000000001Z")]
+    return {
+        "text": [f"{nth}", f"{nth}".encode(), nth],
+        "float": [nth + 0.5, nth + 0.1, nth + 0.1 + 1e-12, nth, 2**24 + 1],
+        "instant": [f"{time}Z", *zoned, f"2031-05-01T11:00:0{nth}+01:00"],
+        "uuid": [id.bytes, str(id), id.hex, list(id.bytes)],
+        "bin": [
+            {"aisle": nth, "site": None},
+            {"aisle": nth},
+            {"aisle": nth, "site": None, "shelf": 1},
+            {"aisle": nth, "site": "north"},
+            [None, nth],
+        ],
+    }[keys]
+
+
+@pytest.mark.parametrize("keys", ["text", "float", "instant", "uuid", "bin"])
+@pytest.mark.parametrize("kind", ["map", "spread_map", "ordered_map"])
+def test_a_listing_fails_or_each_key_finds_its_own_value(kind, keys, everyone):  # noqa: F811
+    if (kind, keys) == ("ordered_map", "bin"):
+        pytest.skip("a record has no order")
+    (t, drivers), draw = everyone, random.Random(f"{SEED} {kind} {keys}")
+    own, others = [forms_of(keys, nth)[0] for nth in range(3)], forms_of(keys, 0)[1:]
+    mixes = [[draw.choice(forms_of(keys, draw.randrange(2))) for _ in range(3)] for _ in range(6)]
+    for stored in [own, *([it] for it in others), *([own[0], it] for it in others), *mixes]:
+        t.replace("relisted", map := getattr(t, kind)())
+        t.load(map, zip(stored, range(len(stored)), strict=True))
+        for language in LANGUAGES:
+            for route in ("entries", "page", "scan"):
+                relist = ["relist", ["name.lookup", "relisted"], keys, route]
+                within = "snapshot" if route == "scan" else "atomically"
+                reply = drivers[language].start([within, relist])[1].result(PATIENCE)
+                case = f"{route} of {stored} in {language}: {reply}"
+                if "error" in reply:
+                    assert reply["error"] == "WrongType", case
+                    assert stored is not own and language != "typescript", case  # It has no types.
+                else:
+                    pairs = from_wire(reply["value"])
+                    assert all(value == found for value, found in pairs), case
+                    assert route != "entries" or len(pairs) == t.atomically(map.len), case

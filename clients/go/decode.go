@@ -24,7 +24,7 @@ func (e *exchange) decode(result any) error {
 	if found, ok := result.(*results); ok {
 		return found.decode(e)
 	}
-	if it, ok := result.(entryKey); ok {
+	if it, ok := result.(listedKey); ok {
 		return e.decodeKey(it)
 	}
 	if it, ok := result.(entryValue); ok {

@@ -52,8 +52,19 @@ func (c *Change) fields() tuple {
 	return tuple{&c.Variable, &c.Op, &c.key, &c.field, &c.value, &c.old}
 }
 
-// KeyOf returns a map's key, an array's index, or a number for an item of a bag or queue.
-func KeyOf[K any](c Change) (K, error) { return decodeChanged[K](c, c.key) }
+// KeyOf returns a map's key, an array's index, or a number for an item of a bag or queue. It fails
+// with [ErrWrongType] if the key would miss its entry.
+func KeyOf[K any](c Change) (K, error) {
+	key, err := decodeChanged[K](c, c.key)
+	if err == nil && !hasNoType[K]() {
+		const replyHeader = 2
+		err = askProcess(nil, "check_listed", c.Variable, encoded{bytes: c.key[replyHeader:]}, mapKey{key})
+	}
+	if err != nil {
+		return *new(K), err
+	}
+	return key, nil
+}
 
 // ValueOf returns the new value or count, or the item that was put or taken. A handle inside it may
 // already have been reclaimed.

@@ -88,7 +88,6 @@ type attemptForms struct {
 	byHome   map[home]forms
 	byRecord map[likeness]forms
 	taken    forms
-	misread  map[packed]misreadKeys
 	// A snapshot writes nothing and has no limit of size, so it keeps no forms of its own.
 	isSnapshot bool
 }

@@ -158,33 +158,6 @@ func TestARewriteOfARecordFromTheScanOfAnArrayKeepsItsForms(t *testing.T) {
 	}
 }
 
-func TestAListedKeyThatWouldMissItsEntryIsRefusedUntilThatIsRemoved(t *testing.T) {
-	type bin struct {
-		Aisle int
-		Site  *string
-	}
-	type fields = map[string]any
-	c := connect(t)
-	for _, key := range []fields{{"Aisle": 1}, {"Aisle": 1, "Site": nil, "Shelf": 2}} {
-		expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
-			tx.DropUnknownFields()
-			untyped := must(NewMap[any, int](tx))
-			must(untyped.InsertMany(tx, []Entry[any, int]{{key, 10}, {bin{Aisle: 2}, 20}}))
-			stock := must(As[Map[bin, int]](untyped))
-			must(stock.Entries(tx))
-			_, _, err := stock.Get(tx, bin{Aisle: 1})
-			expectError(t, err, ErrMisuse)
-			expectError(t, errorOf(stock.InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 1}, 9}})), ErrMisuse)
-			must(stock.InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 2}, 19}}))
-			must(must(NewMap[bin, int](tx)).InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 1}, 9}}))
-			if _, _, err := untyped.Remove(tx, key); err != nil {
-				return err
-			}
-			return errorOf(stock.InsertMany(tx, []Entry[bin, int]{{bin{Aisle: 1}, 9}}))
-		}), nil)
-	}
-}
-
 func TestTheEndOfAPageAddsNothingToTheFormsOfItsLastEntry(t *testing.T) {
 	found := must(Atomically(t.Context(), connect(t), func(tx *Tx) (forms, error) {
 		m := must(NewMap[int, any](tx))

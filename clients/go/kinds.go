@@ -348,14 +348,14 @@ func (m Map[K, V]) Len(tx *Tx) (int, error) {
 
 // Entries returns every entry, in no order. One transaction can read about 200,000.
 func (m Map[K, V]) Entries(tx *Tx) ([]Entry[K, V], error) {
-	return get[[]Entry[K, V]](tx, "map.entries", m.Handle)
+	return m.list(tx, nil, "map.entries")
 }
 
 // Page returns up to about a thousand entries, and the cursor of the next page, which is nil after
 // the last. Start from nil. Each page may be read in a transaction of its own. A page of a spread
 // map may be empty though it is not the last.
 func (m Map[K, V]) Page(tx *Tx, from *Cursor) (entries []Entry[K, V], next *Cursor, err error) {
-	err = tx.do(tuple{&entries, &next}, "map.page", m.Handle, from)
+	entries, err = m.list(tx, &next, "map.page", from)
 	return entries, next, err
 }
 
@@ -365,7 +365,7 @@ type Entry[K, V any] struct {
 	Value V
 }
 
-func (e *Entry[K, V]) fields() tuple { return tuple{entryKey{&e.Key}, entryValue{&e.Key, &e.Value}} }
+func (e *Entry[K, V]) fields() tuple { return tuple{&e.Key, entryValue{&e.Key, &e.Value}} }
 
 // A Cursor is where a page of a [Map] starts.
 type Cursor uint64

@@ -48,12 +48,12 @@ func pointee(t reflect.Type) reflect.Type {
 
 // NewOrderedMap makes an empty ordered map.
 func NewOrderedMap[K, V any](tx *Tx, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema))
+	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V]())
 }
 
 // NewSpreadOrderedMap is like [NewOrderedMap], but the entries are spread evenly over hosts.
 func NewSpreadOrderedMap[K, V any](tx *Tx, hosts []Host, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema))
+	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V]())
 }
 
 // A Range is some of an [OrderedMap]'s entries, in some order. The zero Range is all of them, in the
@@ -103,22 +103,22 @@ func (r Range) options() mapKey {
 
 // Range returns the entries in r, in its order.
 func (m OrderedMap[K, V]) Range(tx *Tx, r Range) ([]Entry[K, V], error) {
-	return get[[]Entry[K, V]](tx, "map.range", m.Handle, r.options())
+	return m.list(tx, nil, "map.range", r.options())
 }
 
 // First returns the entry at which r begins, and whether there is one.
 func (m OrderedMap[K, V]) First(tx *Tx, r Range) (Entry[K, V], bool, error) {
-	return optional(get[[]Entry[K, V]](tx, "map.first", m.Handle, r.options()))
+	return optional(m.list(tx, nil, "map.first", r.options()))
 }
 
 // Last returns the entry at which r ends, and whether there is one.
 func (m OrderedMap[K, V]) Last(tx *Tx, r Range) (Entry[K, V], bool, error) {
-	return optional(get[[]Entry[K, V]](tx, "map.last", m.Handle, r.options()))
+	return optional(m.list(tx, nil, "map.last", r.options()))
 }
 
 // RangePage returns the entries in r up to its limit, or else a thousand. Unless next is nil, set
 // r.Resume to it to go on. Each page may be read in a transaction of its own, or all in one snapshot.
 func (m OrderedMap[K, V]) RangePage(tx *Tx, r Range) (entries []Entry[K, V], next Bookmark, err error) {
-	err = tx.do(tuple{&entries, &next}, "map.range_page", m.Handle, r.options())
+	entries, err = m.list(tx, &next, "map.range_page", r.options())
 	return entries, next, err
 }

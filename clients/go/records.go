@@ -17,12 +17,27 @@ func (RecordMap[K, V]) kind() string { return "record-map" }
 
 // NewRecordMap makes an empty map of records in which the named fields are counters.
 func NewRecordMap[K, V any](tx *Tx, counters []string) (RecordMap[K, V], error) {
-	return create[RecordMap[K, V]](tx, "record_map", counters)
+	return create[RecordMap[K, V]](tx, "record_map", counters, namesOf[V]())
 }
 
 // NewSpreadRecordMap is like [NewRecordMap], but the records are spread evenly over hosts.
 func NewSpreadRecordMap[K, V any](tx *Tx, hosts []Host, counters []string) (RecordMap[K, V], error) {
-	return create[RecordMap[K, V]](tx, "spread_record_map", hostsOrAll(hosts), counters)
+	return create[RecordMap[K, V]](tx, "spread_record_map", hostsOrAll(hosts), counters, namesOf[V]())
+}
+
+// namesOf returns the stored names of the fields of a V, or nil unless it is stored by its fields.
+func namesOf[V any]() any {
+	record := pointee(reflect.TypeFor[V]())
+	if record.Kind() != reflect.Struct || layoutOf(record).isMarshaler {
+		return nil
+	}
+	names := []string{}
+	for _, f := range layoutOf(record).fields {
+		if f.name != unknownTag {
+			names = append(names, f.name)
+		}
+	}
+	return names
 }
 
 // Add raises a counter field. A first attempt leaves it to the commit to find a missing record.

@@ -25,7 +25,9 @@ func (c *Client) SnapshotFor(ctx context.Context, lifetime time.Duration, read f
 
 // Scan yields each entry that the map has in the snapshot s, in no order. An error ends it.
 func (m Map[K, V]) Scan(s *Tx) iter.Seq2[Entry[K, V], error] {
-	return scanItems[Entry[K, V]](s, m.Handle)
+	return scanPages(s, m.Handle, func(listed []listedEntry[K, V], _ pagePlace) ([]Entry[K, V], error) {
+		return m.checked(s, listed, false)
+	})
 }
 
 // Scan yields each index with its value in the snapshot s, in order. An error ends it.
@@ -64,22 +66,36 @@ type pagePlace struct {
 func (p *pagePlace) fields() tuple { return tuple{&p.first, &p.step, &p.next} }
 
 func scanItems[T any](s *Tx, collection Handle) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		scanElements[T](s, collection)(func(e Entry[int, T], err error) bool { return yield(e.Value, err) })
-	}
+	return scanPages(s, collection, func(items []T, _ pagePlace) ([]T, error) { return items, nil })
 }
 
 func scanElements[T any](s *Tx, collection Handle) iter.Seq2[Entry[int, T], error] {
-	return func(yield func(Entry[int, T], error) bool) {
+	return scanPages(s, collection, func(items []T, place pagePlace) ([]Entry[int, T], error) {
+		elements := make([]Entry[int, T], len(items))
+		for i, item := range items {
+			elements[i] = Entry[int, T]{place.first + i*place.step, item}
+		}
+		return elements, nil
+	})
+}
+
+// scanPages yields what convert makes of each page.
+func scanPages[T, U any](s *Tx, collection Handle, convert func([]T, pagePlace) ([]U, error)) iter.Seq2[U, error] {
+	return func(yield func(U, error) bool) {
 		for position := any(nil); ; {
 			var items []T
+			var converted []U
 			var place pagePlace
-			if err := s.do(tuple{homeless{&items, reflect.TypeFor[T]()}, &place}, "scan", collection, position); err != nil {
-				yield(Entry[int, T]{}, err)
+			err := s.do(tuple{homeless{&items, reflect.TypeFor[T]()}, &place}, "scan", collection, position)
+			if err == nil {
+				converted, err = convert(items, place)
+			}
+			if err != nil {
+				yield(*new(U), err)
 				return
 			}
-			for i, item := range items {
-				if !yield(Entry[int, T]{place.first + i*place.step, item}, nil) {
+			for _, it := range converted {
+				if !yield(it, nil) {
 					return
 				}
 			}

@@ -229,9 +229,6 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	if tx == nil || tx.attempt == nil {
 		return fmt.Errorf("%w: an operation needs the tx of a transaction", ErrMisuse)
 	}
-	if err := tx.forms.checkKeys(verb, arguments); err != nil {
-		return err
-	}
 	c := tx.client
 	e := exchanges.Get().(*exchange)
 	defer e.release()

@@ -225,7 +225,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Closing a connection lost the item of a deferred take](close-loses-a-deferred-item.md). **Open** for the variables that the item refers to.
 - [A rerun went on from an iterator's bad row](rerun-skips-a-bad-row.md).
 - [Leaving a feed or a snapshot hid a doubt](block-hides-a-doubt.md).
-- [A listed key missed its own entry](listed-key-misses-its-entry.md). **Open** in Python and Java, and for a later transaction in Rust and Go.
+- [A listed key missed its own entry](listed-key-misses-its-entry.md).
+- [An index on a field that its type lacks found nothing](index-on-a-missing-field.md).
 - [Go left out a field that a body had cleared](go-drops-a-cleared-field.md), and its scans kept every record.
 - [A pickled time lost its nanoseconds](pickle-drops-nanoseconds.md).
 - [A counter field outgrew its type](counter-outgrows-its-type.md).

@@ -8,4 +8,4 @@
 
 **The fix.** The note first counted only while the record's own encoding was the same. It then lost data in another way, and was [withdrawn](listed-key-misses-its-entry.md).
 
-**The test.** `aListedKeyThatHasBeenChangedIsAnotherKey`.
+**The test** went in release 0.5, where [no listing gives such a key](listed-key-misses-its-entry.md).

@@ -12,4 +12,6 @@ The time's note names the map that listed it, and there it has no such fallback.
 **What it cost.** Such a key reads a second cell. If a map lacks it, and has a neighbour at exactly that microsecond, it finds the neighbour, as it did in 0.3.
 Nothing tells the two cases apart.
 
-**The test.** `test_a_listed_time_finds_the_entry_that_release_0_3_made_with_it`.
+**Since release 0.5** such a lookup fails, and a note no longer names a map ([why](../listed-keys.md#times-with-nanoseconds)).
+
+**The test.** `test_a_lookup_that_only_the_whole_microsecond_would_answer_fails`.

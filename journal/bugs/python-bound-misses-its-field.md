@@ -29,7 +29,7 @@ nanoseconds, it looks through each key that it lists or converts.
 **What is left.** Text sorts before bytes in the stored trees, which all five languages share, and which do not know that a field is a UUID. To sort
 such text as bytes would reorder the text keys of programs that never meant them as UUIDs.
 
-The fallback to a microsecond has no fix. The manual of 0.3 says that a time loses its nanoseconds in a key. So one program has stored an event under
+The fallback to a microsecond cannot be made right, so [since release 0.5 it is a refusal](../listed-keys.md#times-with-nanoseconds). The manual of 0.3 says that a time loses its nanoseconds in a key. So one program has stored an event under
 its time, and must find it there, while another has stored a neighbour at the whole microsecond, and should not. Both maps have the same bytes, and both
 programs make the same call. The two times are also equal in Python. That was later run. The client of 0.3 filled both maps, and each had the key `2031-05-01T10:00:00Z`. With the fallback
 removed, the second program got its right answer, and the first no longer found the event that it had stored.

@@ -67,6 +67,14 @@ pub fn decode_job<'py>(py: Python<'py>, encoded: &[u8]) -> PyResult<Bound<'py, P
     to_python(py, reply::decode_job(encoded).map_err(exception)?)
 }
 
+/// Fails unless a key that was read from the feed would find the entry of its stored key.
+#[pyfunction]
+pub fn check_in_feed(variable: &str, stored: &[u8], key: &Bound<PyAny>) -> PyResult<()> {
+    let stored = reply::decode_job(stored).map_err(exception)?;
+    let arguments = vec![variable.into(), stored, key_from_python(key)?];
+    tessel_ffi::keys::check_in_feed(arguments.into()).map_err(exception)
+}
+
 /// A map's key. It is encoded with marks on its sets, times and decimals.
 #[pyclass(frozen)]
 pub struct Key(Py<PyAny>);
@@ -124,7 +132,7 @@ impl Encoder {
         let simplifier_of = SIMPLIFIER_OF.import(object.py(), "tessel._values", "simplifier_of")?;
         let simplifier = simplifier_of.call1((object.get_type(),))?;
         let Ok(names) = simplifier.cast_exact::<PyTuple>() else {
-            return self.encode(&simplifier.call1((object, self.is_key))?, depth);
+            return self.encode(&simplifier.call1((object,))?, depth);
         };
         self.enter(depth)?;
         let mut entries = Vec::with_capacity(names.len());
@@ -168,6 +176,7 @@ fn marked(object: &Bound<PyAny>, simple: Dynamic) -> PyResult<Dynamic> {
     let (mark, rest) = match (mark.extract::<Option<String>>()?.as_deref(), simple) {
         (Some("set"), Dynamic::Array(items)) => (Mark::Set, items),
         (Some("spellings"), Dynamic::Array(items)) => (Mark::Spellings, items),
+        (Some("rounded"), Dynamic::Array(items)) => (Mark::Rounded, items),
         (Some("time"), text) => (Mark::Time, vec![text]),
         (Some("decimal"), text) => (Mark::Decimal, vec![text]),
         (_, simple) => return Ok(simple),

@@ -18,7 +18,7 @@ from ._later import Later, expect, type_of_items
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_write, revive, unchanged
 from ._values.checking import stored_form
-from ._values.keys import listed_key
+from ._values.keys import listed_keys
 from ._values.overwriting import Loss
 from ._values.parts import copied
 from ._values.reading import reader_of
@@ -210,12 +210,28 @@ class Attempt(Variables):
             self._inexact[place] = copied(stored)
         return value
 
-    def _revive_entries(self, map: Handle, pairs: list[Any]) -> list[tuple[Any, Any]]:
-        """As `_revive_at`, for many of a map's keys and values."""
-        read_key, read = reader_of(map._type(0)).read, reader_of(map._type(1)).read
-        entries, map_id = [], map.id
-        for key, stored in pairs:
-            key, before = listed_key(read_key(key), map_id), unchanged.inexact_readings
+    def _list(self, map: Handle, verb: str, *args: Any) -> Any:
+        """Lists some entries of a map, and has their keys checked."""
+
+        def revived(reply: Any) -> tuple[Any, tuple[Any, ...]]:
+            pairs, *rest = reply if verb.endswith("page") else [reply]
+            keys, check = listed_keys([key for key, _ in pairs], map._type(0))
+            entries = self._revive_entries(map, keys, pairs)
+            if verb in ("first", "last"):
+                return entries[0] if entries else None, check
+            return (entries, *rest) if rest else entries, check and (*check, verb == "entries")
+
+        return self._ask_and_check(map, verb, args, revived)
+
+    @abstractmethod
+    def _ask_and_check(self, map: Handle, verb: str, args: tuple[Any, ...], then: Then) -> Any:
+        """As `_ask`, but `then` gives a result and the arguments, if any, of a check of keys."""
+
+    def _revive_entries(self, map: Handle, keys: list[Any], pairs: list[Any]) -> list[Any]:
+        """As `_revive_at`, for many of a map's values."""
+        entries, read = [], reader_of(map._type(1)).read
+        for key, (_, stored) in zip(keys, pairs, strict=True):
+            before = unchanged.inexact_readings
             entries.append((key, read(stored)))
             if unchanged.inexact_readings != before:
                 self._inexact[map, repr(key)] = copied(stored)
@@ -246,6 +262,9 @@ class Attempt(Variables):
     def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
         """An operation that may have to wait."""
         return self._wait(_encoded(self._native.apply, handle._reference, verb, args), verb, then)
+
+    def _task(self, handle: Handle, verb: str, args: tuple[Any, ...]) -> Any:
+        return _encoded(self._native.apply, handle._reference, verb, args)
 
     def _take_out(self, handle: Handle, verb: str, *args: Any, then: Callable[[Any], Any]) -> Any:
         """An operation that returns what it removes or replaces. It is undone if `then` fails."""

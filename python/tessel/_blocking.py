@@ -199,6 +199,12 @@ class Tx(Attempt):
         result = _block(task)
         return then(result) if then else result
 
+    def _ask_and_check(self, map: Handle, verb: str, args: tuple[Any, ...], then: Then) -> Any:
+        result, check = self._ask(map, verb, *args, then=then)
+        if check:
+            self._ask(map, "check_listed", *check)
+        return result
+
 
 class Snapshot(Tx):
     """One state of the whole cluster, from `Tessel.snapshot`. Any thread may read it."""

@@ -11,10 +11,11 @@ from ._client import Client
 from ._errors import Error, InDoubt
 from ._handle import Handle
 from ._kinds import TMap
-from ._native import decode_job
+from ._native import check_in_feed, decode_job
 from ._typing import Any
 from ._values import revive
-from ._values.keys import listed_key
+from ._values.keys import forms_of
+from ._values.parts import frozen
 
 
 class Change:
@@ -40,10 +41,16 @@ class Change:
         return self.key_as(self._key_type)
 
     def key_as(self, hint: Any) -> Any:
-        """The key as this type. `key` has the type of the map's handle that the feed was given."""
+        """The key as this type. `key` has the type of the map's handle that the feed was given.
+
+        It raises `WrongType` if the key would miss its entry. `key_as(None)` never does.
+        """
         if (key := decode_job(self._key)) is None:
             return None
-        return listed_key(revive(key, hint), self.variable)
+        key = frozen(revive(key, hint))
+        if hint is not None:
+            check_in_feed(self.variable, self._key, forms_of(key, hint))
+        return key
 
     @property
     def value(self) -> Any:
@@ -60,7 +67,7 @@ class Change:
         return None if (value := self.value) is None else revive(value, hint)
 
     def __repr__(self) -> str:
-        parts = (self.variable, self.op, self.key, self.field, self.value, self.old)
+        parts = (self.variable, self.op, self.key_as(None), self.field, self.value, self.old)
         return f"Change{parts!r}"
 
 

@@ -168,7 +168,7 @@ class TMap(Handle, Generic[K, T]):
 
         One transaction can read about 200,000 entries. Go through more by `page`.
         """
-        return tx._ask(self, "entries", then=lambda it: tx._revive_entries(self, it))
+        return tx._list(self, "entries")
 
     @operation
     def page(self, tx: Attempt, cursor: Any = None) -> tuple[list[tuple[K, T]], Any]:
@@ -177,9 +177,7 @@ class TMap(Handle, Generic[K, T]):
         Each page may be read in a transaction of its own. A key that is there throughout is then
         seen exactly once. A page of a spread map may be empty though it is not the last.
         """
-        return tx._ask(
-            self, "page", cursor, then=lambda it: (tx._revive_entries(self, it[0]), it[1])
-        )
+        return tx._list(self, "page", cursor)
 
     def _load_many(self, tx: Attempt, entries: list[tuple[K, T]]) -> Any:
         """As `insert_many`, for a load, which may replace values of another type."""
@@ -193,11 +191,11 @@ class TMap(Handle, Generic[K, T]):
         return tx._ask(self, "insert_many", Key(self._keys(keys)), values, then=check)
 
     def _key(self, key: K) -> Key:
-        return Key(spelled(key, self._type(0), self))
+        return Key(spelled(key, self._type(0)))
 
     def _keys(self, keys: Iterable[K]) -> list[Any]:
         hint = self._type(0)
-        return [spelled(key, hint, self) for key in keys]
+        return [spelled(key, hint) for key in keys]
 
     def _checked(self, values: list[T]) -> list[Any]:
         """What to store for values that replace nothing which the attempt has read."""

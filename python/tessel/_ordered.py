@@ -66,19 +66,17 @@ class TOrderedMap(TRecordMap[K, T]):
         An option that is None is left out, except for `equal` and `after`. None sorts first, so
         those two find the records that lack an indexed field, and those that have it.
         """
-        return tx._ask(
-            self, "range", self._given(range), then=lambda it: tx._revive_entries(self, it)
-        )
+        return tx._list(self, "range", self._given(range))
 
     @operation
     def first(self, tx: Attempt, **range: Unpack[Range]) -> tuple[K, T] | None:
         """The key and value at which a range begins, or None if it is empty."""
-        return self._end(tx, "first", range)
+        return tx._list(self, "first", self._given(range))
 
     @operation
     def last(self, tx: Attempt, **range: Unpack[Range]) -> tuple[K, T] | None:
         """The key and value at which a range ends, or None if it is empty."""
-        return self._end(tx, "last", range)
+        return tx._list(self, "last", self._given(range))
 
     @operation
     def range_page(
@@ -89,17 +87,7 @@ class TOrderedMap(TRecordMap[K, T]):
         Unless the bookmark is None, give it as `resume` to go on. Each page may be read in a
         transaction of its own, or all in one snapshot.
         """
-
-        def revived(page: list[Any]) -> tuple[list[tuple[K, T]], bytes | None]:
-            return tx._revive_entries(self, page[0]), page[1]
-
-        return tx._ask(self, "range_page", self._given(range), then=revived)
-
-    def _end(self, tx: Attempt, verb: str, range: Range) -> Any:
-        def revived(found: list[Any]) -> tuple[K, T] | None:
-            return tx._revive_entries(self, found)[0] if found else None
-
-        return tx._ask(self, verb, self._given(range), then=revived)
+        return tx._list(self, "range_page", self._given(range))
 
     def _given(self, range: Range) -> Key:
         given = {

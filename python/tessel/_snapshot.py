@@ -13,7 +13,7 @@ from ._kinds import TArray, TBag, TBoundedBag, TMap, TQueue, TSpreadArray
 from ._typing import Any
 from ._values import revive
 from ._values.hints import split
-from ._values.keys import listed_key
+from ._values.keys import listed_keys
 from ._values.reading import reader_of
 
 
@@ -21,6 +21,9 @@ def next_page(snapshot: Attempt, collection: Handle, position: Any) -> Any:
     """A scan's next items and its new position, or None at its end. Start from None."""
     if not isinstance(collection, TMap | TArray | TSpreadArray | TBag | TBoundedBag | TQueue):
         raise WrongType(f"{collection!r} is not a map, an array, a bag or a queue")
+    if isinstance(collection, TMap):
+        then = partial(_revived_entries, collection)
+        return snapshot._ask_and_check(collection, "scan", (position,), then)
     return snapshot._ask(collection, "scan", position, then=partial(_revived, collection))
 
 
@@ -33,15 +36,20 @@ def revive_and_forget(self: Attempt, place: object, stored: Any, hint: Any) -> A
     return revive(stored, hint)
 
 
+def _revived_entries(collection: Handle, page: Any) -> tuple[Any, tuple[Any, ...]]:
+    if page is None:
+        return None, ()
+    pairs, (_, _, position) = page
+    keys, check = listed_keys([key for key, _ in pairs], collection._type(0))
+    values = map(reader_of(collection._type(1)).read, (value for _, value in pairs))
+    return (zip(keys, values, strict=True), position), check
+
+
 def _revived(collection: Handle, page: Any) -> tuple[Iterable[Any], Any] | None:
     if page is None:
         return None
     items, (first, step, position) = page
     hint = collection._type()
-    if isinstance(collection, TMap):
-        read_key, read = reader_of(hint).read, reader_of(collection._type(1)).read
-        map_id = collection.id
-        return ((listed_key(read_key(key), map_id), read(value)) for key, value in items), position
     is_array = isinstance(collection, TArray | TSpreadArray)
     if is_array and hint is not None:
         hint = next(iter(split(hint)[1]), None)  # It is `TCounter`, or a `TVar` of some type.

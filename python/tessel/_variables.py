@@ -26,7 +26,7 @@ from ._ordered import TOrderedMap
 from ._typing import Any, TypeVar, overload
 from ._values import check_write, revive, type_of
 from ._values.hints import type_with
-from ._values.keys import decimal_fields
+from ._values.keys import decimal_fields, stored_fields
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -224,13 +224,14 @@ class Variables(ABC):
         self, counters: list[str], *, of: tuple[Any, ...] = (), host: int | None = None
     ) -> TRecordMap[Any, Any]:
         """As `map`, for records in which the fields that `counters` names are counters."""
-        return self._create("record_map", host, [counters], *of)
+        return self._create("record_map", host, [counters, _fields(of)], *of)
 
     def spread_record_map(
         self, hosts: Iterable[int] | None, counters: list[str], *, of: tuple[Any, ...] = ()
     ) -> TRecordMap[Any, Any]:
         """As `record_map`, but spread over `hosts`, or over the cluster if that is `None`."""
-        return self._create("spread_record_map", None, [self._hosts(hosts), counters], *of)
+        arguments = [self._hosts(hosts), counters, _fields(of)]
+        return self._create("spread_record_map", None, arguments, *of)
 
     def ordered_map(
         self,
@@ -247,9 +248,8 @@ class Variables(ABC):
         `numbers` has the indexed fields that hold decimals, unless `of` shows that. `counters` is
         as for `record_map`. None of these can be changed later.
         """
-        return self._create(
-            "ordered_map", host, [dict(indexes or {}), counters, _numbers(numbers, of)], *of
-        )
+        arguments = [dict(indexes or {}), counters, _numbers(numbers, of), _fields(of)]
+        return self._create("ordered_map", host, arguments, *of)
 
     def spread_ordered_map(
         self,
@@ -262,7 +262,7 @@ class Variables(ABC):
     ) -> TOrderedMap[Any, Any]:
         """As `ordered_map`, but spread over `hosts`, or over the cluster if that is `None`."""
         arguments = [self._hosts(hosts), dict(indexes or {}), counters, _numbers(numbers, of)]
-        return self._create("spread_ordered_map", None, arguments, *of)
+        return self._create("spread_ordered_map", None, [*arguments, _fields(of)], *of)
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""
@@ -327,6 +327,10 @@ def _numbers(declared: Sequence[str], of: tuple[Any, ...]) -> Sequence[str]:
     if isinstance(declared, str) or len(of) < 2:  # The library refuses text in place of a list.
         return declared
     return [*declared, *decimal_fields(of[1])]
+
+
+def _fields(of: tuple[Any, ...]) -> list[str] | None:
+    return stored_fields(of[1]) if len(of) > 1 else None
 
 
 def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:

@@ -302,6 +302,16 @@ class Tx(Attempt):
         if coroutine.cr_code is not Tx._finish.__code__:  # Those were counted when they were made.
             self._scopes.start(f"`{coroutine.__qualname__}`")
 
+    def _ask_and_check(self, map: Handle, verb: str, args: tuple[Any, ...], then: Then) -> Any:
+        async def both(task: _native.Task) -> Any:
+            result, check = await self._complete(task, then)
+            if check:
+                await self._complete(self._task(map, "check_listed", check), None)
+            return result
+
+        task = self._task(map, verb, args)
+        return self._finish(self._scopes.start(f"`{verb}`"), both, task)
+
     async def _complete(self, task: _native.Task, then: Then) -> Any:
         scope = await self._scopes.enter()
         try:

@@ -7,6 +7,7 @@ import random
 from dataclasses import dataclass, make_dataclass
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
+from functools import partial
 from multiprocessing.reduction import ForkingPickler
 from operator import eq, ge, gt, le, lt
 from typing import Annotated, Literal, NamedTuple
@@ -14,6 +15,7 @@ from uuid import UUID
 
 import pydantic
 import pytest
+from test_aio import asynchronous
 
 import tessel
 
@@ -159,43 +161,52 @@ class Shelf:
 AISLE = make_dataclass("Aisle", ["aisle"], frozen=True)(1)
 
 
-class KeyMissed(Exception):
-    """A listed key did not find its own entry."""
-
-
-@pytest.mark.xfail(strict=True, raises=KeyMissed)
-def test_known_issue_a_listed_key_that_has_gained_a_field_finds_its_entry(t):
-    stock = t.map(of=(Shelf, int))
-    t.atomically(stock.of().insert, AISLE, 10)
-    [(key, _)] = t.atomically(stock.items)
-    if t.atomically(stock.get, key) != 10:
-        raise KeyMissed
-
-
-@pytest.mark.parametrize("inserts_first", [True, False])
+@pytest.mark.parametrize("make", ["map", "spread_map"])
 @pytest.mark.parametrize(("kind", "old", "new"), [(Shelf, AISLE, Shelf(1)), (UUID, str(ID), ID)])
-def test_an_entry_is_converted_through_its_listed_key(t, kind, old, new, inserts_first):
-    stock = t.map(of=(kind, int))
-    t.atomically(stock.of().insert, old, 10)
-    [(key, count)] = t.atomically(stock.items)
-    steps = [(stock.insert, key, count), (stock.of().remove, old)]
-    for step in steps if inserts_first else reversed(steps):
-        t.atomically(*step)
-    assert t.atomically(stock.get, new) == 10 and t.atomically(stock.len) == 1
+def test_a_key_that_would_miss_its_entry_is_listed_once_it_is_converted(t, make, kind, old, new):
+    stock = getattr(t, make)(of=(kind, int))
+    with t.feed(None, stock) as feed:
+        t.atomically(stock.of().insert, old, 10)
+        [change] = next(iter(feed)).changes
+    for listing in (lambda: t.atomically(stock.items), lambda: change.key):
+        with pytest.raises(tessel.WrongType, match=f"the stored key .*(aisle|{ID})"):
+            listing()
+    [(key, count)] = t.atomically(stock.of().items)
+    t.atomically(lambda tx: (stock.of().remove(tx, key), stock.insert(tx, key, count)))
+    assert t.atomically(stock.items) == [(new, 10)]
 
 
-def test_a_listed_key_that_has_been_changed_is_another_key(t):
-    @dataclass
-    class Slot:
-        day: int
-        room: int = 0
+@asynchronous
+async def test_an_asyncio_listing_checks_its_keys_too(t, cluster):
+    stock = await t.map(of=(Shelf, int))
+    await t.atomically(stock.insert, Shelf(2), 20)
+    assert await t.atomically(stock.items) == [(Shelf(2), 20)]
+    await t.atomically(stock.of().insert, AISLE, 10)
+    with pytest.raises(tessel.WrongType, match="the stored key"):
+        await t.atomically(stock.page)
+    with pytest.raises(tessel.WrongType, match="the stored key"):
+        async with t.snapshot() as s:
+            [it async for it in s.scan(stock)]
 
-    bookings = t.map(of=(Slot, str))
-    t.atomically(bookings.of().insert, {"day": 1}, "tea")
-    [(key, _)] = t.atomically(bookings.items)
-    key.day = 2
-    assert t.atomically(bookings.insert, key, "rum") is None
-    assert t.atomically(bookings.of().get, {"day": 1}) == "tea"
+
+def test_a_key_that_has_a_dict_with_records_for_keys_is_listed(t):
+    routes, key = t.map(of=(dict[Shelf, int], str)), {Shelf(2, "north"): 1, Shelf(1): 2}
+    t.atomically(routes.insert, key, "own")
+    assert t.atomically(routes.items) == [(key, "own")]
+
+
+@pytest.mark.parametrize("field", ["prise", "by.name"])
+def test_an_index_or_a_counter_on_a_field_that_the_type_lacks_is_refused(t, field):
+    for kind in (Refund, Shelf | Refund):
+        for make in (
+            partial(t.ordered_map, indexes={"by": ["at", field]}),
+            partial(t.spread_ordered_map, counters=[field]),
+            partial(t.record_map, [field]),
+        ):
+            with pytest.raises(tessel.Misuse, match=f"no field `{field}`.*`price`"):
+                make(of=(int, kind))
+    t.ordered_map(indexes={"by": ["aisle", "price"]}, of=(int, Shelf | Refund))
+    t.ordered_map(indexes={"by": [field]}, of=(int, dict))
 
 
 def test_a_uuid_bound_is_not_compared_with_keys_that_are_texts_by_right(t):
@@ -226,7 +237,7 @@ def test_a_bound_finds_a_uuid_that_is_stored_as_text(t, bound):
 EDGES = {"start": ge, "after": gt, "before": lt, "through": le, "equal": eq}
 
 
-@pytest.mark.parametrize("index", [None, "by", "all", "pair"])
+@pytest.mark.parametrize("index", ["by", "all", "pair"])
 def test_any_bounds_find_uuids_whether_those_are_stored_as_text_or_as_bytes(t, index):
     @dataclass
     class Move:
@@ -251,7 +262,7 @@ def test_any_bounds_find_uuids_whether_those_are_stored_as_text_or_as_bytes(t, i
         page, resume = t.atomically(moves.range_page, index=index, limit=7, **options)
         return page + (found_in_pages(**options | {"resume": resume}) if resume else [])
 
-    t.load(moves.of(), {spelled(key): vars(Move(*spelled(key), spelled(key[::2]))) for key in keys})
+    t.load(moves.of(), {key: vars(Move(*spelled(key), spelled(key[::2]))) for key in keys})
     for _ in range(60):
         width = dice.randint(1, 3) if index == "all" else 3
         edges = dice.sample(list(EDGES), dice.randint(1, 2))
@@ -274,8 +285,10 @@ def test_a_listed_key_with_nanoseconds_never_finds_its_neighbour(t):
     scans = t.ordered_map(of=(tuple[datetime, int], str))
     t.load(scans.of(), {(TEN, 0): "neighbour", (NANOSECOND, 0): "own"})
     key, _ = t.atomically(scans.last)
-    assert [t.atomically(scans.remove, key) for _ in range(2)] == ["own", None]
-    assert t.atomically(scans.insert, key, "again") is None
+    assert t.atomically(scans.remove, key) == "own"
+    with pytest.raises(tessel.WrongType, match="whole microsecond"):
+        t.atomically(scans.remove, key)
+    assert t.atomically(scans.insert, (NANOSECOND, 0), "again") is None
 
 
 @dataclass(frozen=True)
@@ -301,7 +314,7 @@ def test_listed_keys_that_differ_in_nanoseconds_stay_apart_in_another_map(t, kin
 
 @pytest.mark.parametrize("make", ["map", "spread_map"])
 @pytest.mark.parametrize("kind", [datetime, tuple[datetime, int], Scan, frozenset[datetime]])
-def test_a_listed_time_finds_the_entry_that_release_0_3_made_with_it(t, make, kind):
+def test_a_lookup_that_only_the_whole_microsecond_would_answer_fails(t, make, kind):
     def key_at(at):
         return {datetime: at, Scan: Scan(at, 0), frozenset[datetime]: {at}}.get(kind, (at, 0))
 
@@ -309,8 +322,15 @@ def test_a_listed_time_finds_the_entry_that_release_0_3_made_with_it(t, make, ki
     t.atomically(events.of().insert, key_at(NANOSECOND), 1)
     t.atomically(done.of().insert, key_at(TEN), "old")
     [(key, _)] = t.atomically(events.items)
-    assert t.atomically(done.insert, key, "new") == "old"
-    assert t.atomically(done.len) == 1
+    for use in (
+        lambda: t.atomically(done.get, key),
+        lambda: t.atomically(done.insert, key, "new"),
+        lambda: t.atomically(done.get_many, [key_at(TEN), key]),
+        lambda: t.load(done, [(key, "new")]),
+    ):
+        with pytest.raises(tessel.WrongType, match="whole microsecond"):
+            use()
+    assert t.atomically(done.items) == [(key, "old")]
 
 
 def test_a_day_is_a_prefix_of_its_times(t):
@@ -322,11 +342,13 @@ def test_a_day_is_a_prefix_of_its_times(t):
         assert [key for key, _ in found] == times[1:3]
 
 
-def test_a_key_that_release_0_3_rounded_and_did_not_convert_is_found(t):
+def test_so_does_one_that_release_0_3_rounded_and_did_not_convert(t):
     scans = t.map(of=(tuple[UUID, datetime], str))
     t.atomically(scans.of().insert, (str(ID), TEN), "old")
     at = t.atomically(t.var(NANOSECOND).of(datetime).read)
-    assert t.atomically(scans.insert, (str(ID), at), "new") == "old"
+    with pytest.raises(tessel.WrongType, match="whole microsecond"):
+        t.atomically(scans.insert, (str(ID), at), "new")
+    assert t.atomically(scans.insert, (str(ID), at.replace()), "new") == "old"
 
 
 def test_keys_that_are_given_as_text_keep_their_nanoseconds(t):
@@ -384,22 +406,22 @@ def test_a_named_tuples_field_may_be_none_if_that_is_its_default(t):
     assert t.atomically(t.var(Visit(), of=Visit).read) == Visit()
 
 
-class Mismatched(Exception):
-    """A key or bound has missed its own entry, or found another."""
-
-
-@pytest.mark.xfail(strict=True, raises=Mismatched)
-def test_known_issue_a_uuid_that_is_stored_as_text_sorts_by_its_value(t):
+def test_a_uuid_key_that_is_stored_as_text_is_never_given_out_of_its_order(t):
     visits = t.ordered_map(of=(UUID, int))
     t.load(visits.of(), {UUID(int=1): 1, str(UUID(int=2)): 2})
-    if t.atomically(visits.first)[1] == 2:
-        raise Mismatched
+    with pytest.raises(tessel.WrongType, match=str(UUID(int=2))):
+        t.atomically(visits.first)
+
+
+class Mismatched(Exception):
+    """A range is out of order."""
 
 
 @pytest.mark.xfail(strict=True, raises=Mismatched)
-def test_known_issue_a_values_time_with_nanoseconds_never_finds_its_neighbour(t):
-    scans = t.map(of=(datetime, str))
-    t.atomically(scans.insert, TEN, "neighbour")
-    key = t.atomically(t.var(NANOSECOND).of(datetime).read)
-    if t.atomically(scans.get, key) == "neighbour":
+def test_known_issue_an_indexed_uuid_that_is_stored_as_text_sorts_by_its_value(t):
+    refunds = t.ordered_map(indexes={"by": ["by"]}, of=(int, Refund))
+    t.load(
+        refunds.of(), {1: {"at": TEN, "by": UUID(int=1)}, 2: {"at": TEN, "by": str(UUID(int=2))}}
+    )
+    if t.atomically(refunds.first, index="by")[0] == 2:
         raise Mismatched

@@ -124,7 +124,7 @@ def test_a_field_that_the_body_did_not_change_is_stored_as_it_was(t, style, hint
 
 
 @pytest.mark.parametrize("style", STYLES)
-def test_nanoseconds_follow_their_time_anywhere_but_into_a_key(t, style):
+def test_nanoseconds_follow_their_time_anywhere(t, style):
     kind = record(style, at=datetime)
     event, bag = t.atomically(t.var({"at": NANOS}).of(kind).read), t.bag(of=kind)
     t.atomically(t.var([NANOS] * 5000).of(list[datetime]).read)  # Others come and go meanwhile.
@@ -133,7 +133,8 @@ def test_nanoseconds_follow_their_time_anywhere_but_into_a_key(t, style):
 
     table = t.map()
     t.atomically(table.insert, event.at, "found")
-    assert t.atomically(table.get, event.at.replace()) == "found"
+    assert t.atomically(table.get, event.at) == "found"
+    assert t.atomically(table.get, event.at.replace()) is None
 
 
 def test_a_time_that_is_no_longer_in_use_is_forgotten(t):

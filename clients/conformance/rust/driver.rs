@@ -4,6 +4,8 @@
 
 #![allow(clippy::unit_arg, reason = "`nil(statement)` keeps each expression to one line")]
 
+mod relist;
+
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::time::Duration;
@@ -374,6 +376,10 @@ impl<'a> Place<'a> {
             }
             "read_vars" | "read_counters" => {
                 operations::read_many(self.tx(), &args.rest(Arguments::handle)?).await?
+            }
+            "relist" => {
+                let (map, keys, route) = (args.handle()?, args.text()?, args.text()?);
+                Box::pin(relist::relist(self.tx(), map, &keys, &route)).await?
             }
             "scan" => {
                 let (collection, mut items, mut position) = (args.handle()?, Vec::new(), NIL);

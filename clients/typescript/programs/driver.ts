@@ -158,6 +158,14 @@ const functions: Table = {
   keep_older: async ({ tx }, from) => void (keptStock = await readStock(tx, from)),
   store_kept: ({ tx }, to, more) => storeStock(tx, to, keptStock, more),
   wait_out: ({ tx }, delay) => delay.wait(tx),
+  async relist({ tx }, map, _keys, route) {
+    const entries = [];
+    if (route === "scan") for await (const entry of tx.scan(map)) entries.push(entry);
+    else entries.push(...(route === "page" ? (await map.page(tx))[0] : await map.entries(tx)));
+    const pairs = [];
+    for (const [key, value] of entries) pairs.push([value, (await map.get(tx, key)) ?? -1]);
+    return pairs;
+  },
   async scan({ tx }, collection) {
     const items = [];
     for await (const item of tx.scan(collection)) items.push(item);

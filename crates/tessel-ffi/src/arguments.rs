@@ -29,6 +29,11 @@ impl FromIterator<Dynamic> for Arguments {
 }
 
 impl Arguments {
+    /// The next argument, which stays in place.
+    pub(crate) fn peek_mut(&mut self) -> Option<&mut Dynamic> {
+        self.0.front_mut()
+    }
+
     /// The next argument, unless there are no more.
     pub fn if_given(&mut self) -> Option<Dynamic> {
         self.0.pop_front()

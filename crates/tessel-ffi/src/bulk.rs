@@ -7,7 +7,7 @@ use tessel::{
     AnyHandle, AnyMap, Dynamic, Error, Kind, TMap, TOrderedMap, TRecordMap, TSpreadMap, Tessel,
 };
 
-use crate::Arguments;
+use crate::{Arguments, keys};
 
 type Entries = Vec<(Dynamic, Dynamic)>;
 
@@ -43,7 +43,13 @@ pub async fn load(
     mut args: Arguments,
     may_replace: bool,
 ) -> Result<Dynamic, Error> {
-    let (map, chunk) = (args.handle()?, args.entries()?);
+    let map = args.handle()?;
+    let both = args.peek_mut().map_or_else(Vec::new, keys::take_rounded);
+    if !both.is_empty() {
+        let (map, both) = (map.clone(), std::sync::Arc::new(both));
+        tessel.atomically(async move |tx| keys::refuse_rounded(tx, &map, &both).await).await?;
+    }
+    let chunk = args.entries()?;
     let next_len = next_chunk_len(&chunk);
     let is_stored = match map.kind() {
         Kind::SpreadMap => store::<TSpreadMap<_, _>>(&tessel, &map, chunk, may_replace).await?,

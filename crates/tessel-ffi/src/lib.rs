@@ -24,6 +24,7 @@ mod fault;
 pub mod feed;
 pub mod holds;
 mod jobs;
+pub mod keys;
 pub mod later;
 mod limit;
 pub mod operations;

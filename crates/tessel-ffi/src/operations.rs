@@ -16,7 +16,7 @@ use tessel::{
 use crate::bulk::found;
 use crate::jobs::{lease, work_queue};
 use crate::later::{self, Results};
-use crate::{Arguments, ErrorKind, Fault, ordered};
+use crate::{Arguments, ErrorKind, Fault, keys, ordered};
 
 /// Makes a variable.
 pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
@@ -60,6 +60,7 @@ fn hosts_or_all(tx: &Tx, args: &mut Arguments) -> Attempt<std::sync::Arc<[tessel
 fn new_record_map(tx: &Tx, hosts: &[tessel::HostId], mut args: Arguments) -> Attempt<AnyHandle> {
     let counters = args.list()?.rest(Arguments::text)?;
     let counters = Vec::from_iter(counters.iter().map(String::as_str));
+    ordered::check_fields(&counters, args)?;
     Ok(tx.spread_record_map::<Dynamic, Dynamic>(hosts, &counters)?.erase())
 }
 
@@ -97,6 +98,14 @@ pub async fn apply(
 ) -> Attempt<Dynamic> {
     if matches!(verb, "write_result" | "push_result" | "put_result") {
         return Box::pin(later::store(tx, target, args.number()?)).await;
+    }
+    if prefix(target.kind()) == Kind::Map.word() {
+        if verb == "check_listed" {
+            return Box::pin(keys::check_listed(tx, target, args)).await.map(nil);
+        }
+        if let both @ [_, ..] = &args.peek_mut().map_or_else(Vec::new, keys::take_rounded)[..] {
+            Box::pin(keys::refuse_rounded(tx, target, both)).await?;
+        }
     }
     match target.kind() {
         _ if verb == "scan" => Box::pin(crate::scan::scan(tx, target, args)).await,

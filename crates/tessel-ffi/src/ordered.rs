@@ -8,7 +8,8 @@ use crate::Arguments;
 /// The verbs that [`read`] takes.
 pub const VERBS: [&str; 4] = ["range", "range_page", "first", "last"];
 
-/// Makes a map from its indexes, each a name with a list of fields, and the names of its counter fields.
+/// Makes a map from its indexes, each a name with a list of fields, the names of its counter fields and of its
+/// numbers, and perhaps those of all its records' fields.
 pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHandle> {
     let mut schema = Schema::new();
     for (name, mut fields) in named(args.value())? {
@@ -21,7 +22,14 @@ pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHand
     for field in args.optional(|it| it.list()?.rest(Arguments::text))?.unwrap_or_default() {
         schema = schema.number(&field);
     }
+    check_fields(&schema.fields(), args)?;
     Ok(tx.spread_ordered_map::<Dynamic, Dynamic>(hosts, &schema)?.erase())
+}
+
+/// Checks the fields that a new map `declares` against the next argument, unless that is nil.
+pub(crate) fn check_fields(declares: &[&str], mut args: Arguments) -> Result<(), Error> {
+    let Some(has) = args.optional(|it| it.list()?.rest(Arguments::text))? else { return Ok(()) };
+    tessel::binding::check_fields(declares, &Vec::from_iter(has.iter().map(String::as_str)))
 }
 
 /// Gives a list of `[key, value]`. For a page it gives that list and a bookmark.

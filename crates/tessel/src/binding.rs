@@ -12,10 +12,12 @@ use tessel_worker::{self as worker, Forking, Stop};
 use crate::handle::EXTENSION;
 pub use crate::handle::holding::Opaque;
 use crate::key::index_of;
+pub use crate::key::listed::{Extent, check as check_listed, check_in_feed as check_key_in_feed};
 pub use crate::key::orders::may_lose_key;
 pub use crate::key::sorting::Collation;
 pub use crate::key::{Mark, Placing};
 pub use crate::kinds::ordered_map::layout::{Order, OrderedLayout};
+pub use crate::kinds::record_map::fields::check_fields;
 pub use crate::kinds::record_map::layout::RecordLayout;
 pub use crate::kinds::respread::{Respread, parts_of_spread, respread};
 pub use crate::kinds::spread::place_of as part_of_spread_map;
@@ -209,6 +211,11 @@ pub fn variable(handle: &AnyHandle) -> Variable {
 pub fn index_of_name(name: &str) -> Result<u64, Error> {
     crate::names::check(name)?;
     value::encode(name, ClusterId::default()).map(index_of)
+}
+
+/// The form in which a new entry stores a marked key.
+pub fn canonical_key(tx: &Tx, key: &Dynamic) -> Result<Dynamic, Error> {
+    Ok(crate::key::Canonical::of(tx, key)?.place.key)
 }
 
 /// A stored value, unless it is not MessagePack or is nested too deeply.

@@ -196,10 +196,10 @@ impl Tessel {
         fn timer() -> Result<TTimer>;
         fn work_queue<T>(max_tries: u32) -> Result<TWorkQueue<T>>;
         fn copied<T: Storable>(value: T) -> Result<TCopied<T>>;
-        fn ordered_map<K, V>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
-        fn spread_ordered_map<K, V>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
-        fn record_map<K, V>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
-        fn spread_record_map<K, V>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
+        fn ordered_map<K, V: DeserializeOwned>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
+        fn spread_ordered_map<K, V: DeserializeOwned>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
+        fn record_map<K, V: DeserializeOwned>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
+        fn spread_record_map<K, V: DeserializeOwned>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
         fn spread_map<K, V>() -> Result<TSpreadMap<K, V>>;
         fn spread_array<T: Serialize + DeserializeOwned>(len: u64, fill: T) -> Result<TSpreadArray<TVar<T>>>;
         fn spread_counters(len: u64, fill: i64) -> Result<TSpreadArray<TCounter>>;

@@ -7,10 +7,12 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessel_wire::Value;
+use tessel_wire::pointers::pointers_in;
 use tessel_wire::snapshot::{self as wire, Contents};
 use tessel_worker::SNAPSHOT_LIFETIME;
 
 use crate::handle::holding;
+use crate::key::listed::Extent;
 use crate::{
     AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Reason, Result, TArray, TBag,
     TBoundedBag, TMap, TQueue, TSpreadArray, TSpreadMap, Tessel, Tx,
@@ -172,10 +174,10 @@ impl Page {
         self.values()?.iter().zip(self.from..).map(|(it, index)| tx.decode(it, id(index))).collect()
     }
 
-    /// Leaves out the values that are not wanted.
-    pub(crate) fn only(mut self, is_wanted: impl Fn(&Value) -> bool) -> Self {
+    /// Leaves out each record whose counts the host could not fill in.
+    pub(crate) fn without_spoilt(mut self) -> Self {
         if let Contents::Values(values) = &mut self.contents {
-            values.retain(is_wanted);
+            values.retain(|stored| pointers_in(stored).next().is_none());
         }
         self
     }
@@ -193,7 +195,7 @@ impl Page {
         Ok(contents.map(|(nth, content)| (first + nth as u64 * step, content)).collect())
     }
 
-    pub(crate) fn entries<K, V>(self, tx: &Tx) -> Result<Vec<(K, V)>>
+    pub(crate) async fn entries<K, V>(self, tx: &Tx, map: &AnyHandle) -> Attempt<Vec<(K, V)>>
     where
         K: Serialize + DeserializeOwned,
         V: Serialize + DeserializeOwned,
@@ -202,7 +204,7 @@ impl Page {
         for stored in self.values()? {
             entries.append(&mut tx.decode_with::<_, V>(stored, self.part)?);
         }
-        Ok(entries)
+        tx.typed_keys(map, entries, Extent::Part).await
     }
 
     fn items<T: Serialize + DeserializeOwned>(self, tx: &Tx) -> Result<Vec<T>> {
@@ -223,9 +225,25 @@ macro_rules! collections {
     )+};
 }
 
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collection for TMap<K, V> {
+    type Item = (K, V);
+
+    async fn decode(&self, tx: &Tx, page: Page) -> Attempt<Vec<(K, V)>> {
+        page.entries(tx, &self.erase()).await
+    }
+}
+
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collection
+    for TSpreadMap<K, V>
+{
+    type Item = (K, V);
+
+    async fn decode(&self, tx: &Tx, page: Page) -> Attempt<Vec<(K, V)>> {
+        page.entries(tx, &self.erase()).await
+    }
+}
+
 collections! {
-    TMap<K: DeserializeOwned, V: DeserializeOwned> => (K, V), Page::entries;
-    TSpreadMap<K: DeserializeOwned, V: DeserializeOwned> => (K, V), Page::entries;
     TArray<E: Element> => (u64, E::Content), Page::indexed::<E>;
     TSpreadArray<E: Element> => (u64, E::Content), Page::indexed::<E>;
     TBag<T: DeserializeOwned> => T, Page::items;

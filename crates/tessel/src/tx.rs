@@ -59,7 +59,6 @@ pub(crate) struct Notes {
     /// When the first of the delays that it found running ends.
     pub(crate) alarm: Option<Instant>,
     pub(crate) unknown: Unknown,
-    pub(crate) misread: crate::key::listed::Misread,
     /// What a binding may have to [give back](crate::taking::give_back), by token.
     pub(crate) taken: std::collections::BTreeMap<u64, worker::Writes>,
     pub(crate) spread_hosts: crate::kinds::spread_hosts::SpreadHosts,

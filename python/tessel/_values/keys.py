@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import operator
 import sys
 from collections.abc import Iterator
 from types import UnionType
@@ -13,19 +12,22 @@ from .._typing import Any
 from .bounds import serialized
 from .codecs import codec_for, mark_of_codec
 from .hints import (
+    fields_of,
     hints_of,
-    is_dataclass,
+    is_model,
     is_plain_type,
     is_record,
     is_typed_dict,
     item_hints,
     split,
+    unstored,
 )
 from .overwriting import read_aside
-from .parts import attributes_of, frozen, walk
+from .parts import copied, frozen, walk
+from .reading import reader_of
 from .simple import is_simple
-from .storing import Spellings
-from .unchanged import note_in_key, precise_form, precise_times, was_in_key, without_note
+from .storing import Rounded, Spellings
+from .unchanged import precise_times, without_note
 
 
 def converted(value: Any, hint: Any) -> Any:
@@ -36,27 +38,30 @@ def converted(value: Any, hint: Any) -> Any:
     return value if read is None else read
 
 
-def spelled(key: Any, hint: Any, map: Handle) -> Any:
+def spelled(key: Any, hint: Any) -> Any:
     """What to look a key up by. A new entry gets the converted key.
 
-    An entry is also found if an earlier release has stored its key as it was given, or if another
-    language has stored the nanoseconds that the key was read with. Release 0.3 dropped those from
-    any key.
+    An entry is also found if an earlier release has stored its key as it was given. If only the
+    whole microsecond of a time that was read with nanoseconds has an entry, the lookup fails.
     """
-    precise, own = _precise(key), _unrounded(key, converted(key, hint))
-    times = precise_times(key)
-    # In the map that listed it, the entry at the whole microsecond is a neighbour's.
-    if any(was_in_key(it) not in (False, map.id) for it in times):
-        return Spellings(_native.as_stored(key), key, own, _rounded(key, times), own)
-    if precise is not key:
-        return Spellings(precise, key, own)
+    if times := precise_times(key):
+        return Rounded(forms_of(key, hint), forms_of(_rounded(key, times), hint))
+    return forms_of(key, hint)
+
+
+def forms_of(key: Any, hint: Any) -> Any:
+    """The spellings under which a key's own entry may be stored."""
+    own = converted(key, hint)
     return key if key is own else Spellings(key, own)
 
 
-def listed_key(key: Any, map_id: str) -> Any:
-    """A key that was read from this map, in a hashable form that keeps its nanoseconds."""
-    note_in_key(key := frozen(key), map_id)
-    return key
+def listed_keys(stored: list[Any], hint: Any) -> tuple[list[Any], tuple[Any, ...]]:
+    """Reads the keys of a listing. It also gives the arguments of their check, if they need one."""
+    if hint is None or is_plain_type(hint):
+        return list(map(frozen, stored)), ()
+    read = reader_of(hint).read
+    keys = [frozen(read(copied(it))) for it in stored]
+    return keys, (stored, _native.Key([forms_of(it, hint) for it in keys])) if keys else ()
 
 
 def _rounded(key: Any, times: list[Any]) -> Any:
@@ -65,17 +70,6 @@ def _rounded(key: Any, times: list[Any]) -> Any:
 
     kept = {id(it): it for it in walk(key) if isinstance(it, Handle) or codec_for(type(it))}
     return deepcopy(key, kept | {id(it): without_note(it) for it in times})
-
-
-def _unrounded(given: Any, own: Any) -> Any:
-    """Has `own` keep the nanoseconds of each time that was given as text or read from a key."""
-    if own is not given and (times := precise_times(own)):
-        noted = precise_times(given)
-        rounded = [precise_form(it) for it in noted if not was_in_key(it)]
-        for time in times:
-            if precise_form(time) not in rounded:
-                note_in_key(time)
-    return own
 
 
 def spelled_bound(bound: Any, hint: Any) -> Any:
@@ -105,7 +99,7 @@ def bound_on_keys(bound: Any, hint: Any) -> Any:
         hints = (*item_hints(len(bound), kind, parts), *[None] * len(bound))
         return list(map(bound_on_keys, bound, hints))
     own = converted(bound, hint)
-    return _precise(own if _is_stored_otherwise(bound, own) else bound)
+    return own if _is_stored_otherwise(bound, own) else bound
 
 
 def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
@@ -117,12 +111,12 @@ def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
     for kind, name, field in _fields(hint):
         for part in given:
             if (stored := serialized(part, kind, name)) is not None:
-                yield name, _precise(part), stored
+                yield name, part, stored
             elif _is_stored_otherwise(part, own := bound_on_keys(part, field)):
-                yield name, _precise(part), own if _is_mixed(field) else _with_texts(own)
-                yield name, _precise(part), _precise(part)
+                yield name, part, own if _is_mixed(field) else _with_texts(own)
+                yield name, part, part
             elif any(map(_is_uuid, walk(own))):
-                yield name, _precise(part), own if _is_mixed(field) else _with_texts(own)
+                yield name, part, own if _is_mixed(field) else _with_texts(own)
 
 
 def is_prefix_as_given(prefix: Any) -> bool:
@@ -154,16 +148,6 @@ def _is_stored_otherwise(given: Any, own: Any) -> bool:
     return bool(_native.as_stored(given) != _native.as_stored(own))
 
 
-def _precise(key: Any) -> Any:
-    """`key`, with the text that each of its times was read from, if that had nanoseconds."""
-    if is_dataclass(type(key)) and not codec_for(type(key)) and precise_times(key):
-        return {name: _precise(it) for name, it in attributes_of(key).items()}
-    if not _is_tuple(key):
-        return precise_form(key) or key
-    items = list(map(_precise, key))
-    return key if all(map(operator.is_, items, key)) else items
-
-
 def _is_tuple(value: Any) -> bool:
     return isinstance(value, (list, tuple))
 
@@ -178,3 +162,22 @@ def decimal_fields(hint: Any) -> list[str]:
         return {isinstance(it, type) and mark_of_codec(it) for it in kinds} == {"decimal"}
 
     return [name for _, name, field in _fields(hint) if is_decimal(field)]
+
+
+def stored_fields(hint: Any) -> list[str] | None:
+    """The fields that a record, or any of a union of records, is stored with, if its type tells."""
+    kind, parts = split(hint)
+    if kind is UnionType:
+        each = [stored_fields(it) for it in parts if split(it)[0] is not type(None)]
+        return None if None in each else [name for it in each for name in it or ()]
+    if not isinstance(kind, type) or codec_for(kind):
+        return None
+    if is_typed_dict(kind):
+        return list(hints_of(kind, parts))
+    if not is_record(kind) or _has_serializer(kind):
+        return None
+    return [name for name in fields_of(kind) if name not in unstored(kind)]
+
+
+def _has_serializer(record: Any) -> bool:
+    return bool(is_model(record) and record.__pydantic_decorators__.model_serializers)

@@ -13,7 +13,7 @@ from .codecs import codec_for, mark_of_codec
 from .hints import fields_of, is_dataclass, is_enum, is_model
 from .parts import holds_iterator
 from .simple import is_simple
-from .unchanged import note_set, precise_form, was_in_key
+from .unchanged import note_set, precise_form
 from .unknown import check_models, check_unmarked, class_of, has_layout, layout_of
 
 
@@ -24,19 +24,23 @@ class Spellings:
         self.forms = forms
 
 
+class Rounded(Spellings):
+    """A key that has times with nanoseconds, and the same without. A map never uses the second."""
+
+
 @per_type
-def simplifier_of(kind: Any) -> Callable[[Any, bool], Any] | tuple[str, ...]:
+def simplifier_of(kind: Any) -> Callable[[Any], Any] | tuple[str, ...]:
     """Tells the native encoder how to store a class that cannot be stored as it is.
 
     That is either the names of the fields to store, or a function that converts a value by one step
-    towards one that can be stored. The function is also told whether the value is in a map's key.
+    towards one that can be stored.
     """
     if issubclass(kind, Handle):
-        return lambda handle, _: handle._reference
-    if kind is Spellings:
-        return lambda key, _: key.forms
+        return lambda handle: handle._reference
+    if issubclass(kind, Spellings):
+        return lambda key: key.forms
     if codec := codec_for(kind):
-        return lambda value, is_key: _with_nanoseconds(value, is_key) or codec.encode(value)
+        return lambda value: precise_form(value) or codec.encode(value)
     if is_model(kind):
         return _simplify_model
     if is_dataclass(kind):
@@ -45,12 +49,7 @@ def simplifier_of(kind: Any) -> Callable[[Any, bool], Any] | tuple[str, ...]:
     return _simplify_enum if is_enum(kind) else _simplify_other
 
 
-def _with_nanoseconds(time: Any, is_key: bool) -> Any:
-    """Times that are equal in Python are one key, unless they were read from different keys."""
-    return (not is_key or was_in_key(time)) and precise_form(time)
-
-
-def _simplify_model(model: Any, _: bool) -> Any:
+def _simplify_model(model: Any) -> Any:
     check_models(model)
     if not is_simple(model, type(model)) and holds_iterator(model):
         raise BadValue(
@@ -60,18 +59,18 @@ def _simplify_model(model: Any, _: bool) -> Any:
     return model.model_dump(by_alias=False, round_trip=True)
 
 
-def _simplify_dataclass(record: Any, _: bool) -> Any:
+def _simplify_dataclass(record: Any) -> Any:
     check_unmarked(record)
     return layout_of(record) | {name: getattr(record, name) for name in fields_of(class_of(record))}
 
 
-def _simplify_enum(member: Any, _: bool) -> Any:
+def _simplify_enum(member: Any) -> Any:
     if member._name_ not in type(member)._member_map_:
         raise BadValue(f"{member!r} has no name to be stored by; use an `IntFlag`")
     return member._name_
 
 
-def _simplify_other(value: Any, _: bool) -> Any:
+def _simplify_other(value: Any) -> Any:
     if isinstance(value, (set, frozenset)):
         # In order, so that the same set is always the same bytes. A map finds the entries of
         # earlier versions by this order, so it must not change.
@@ -89,8 +88,8 @@ def _simplify_other(value: Any, _: bool) -> Any:
 
 def mark_of(value: Any) -> str | None:
     """What a map must be told of this part of a key, to find it by any key that is equal."""
-    if type(value) is Spellings:
-        return "spellings"
+    if isinstance(value, Spellings):
+        return "rounded" if type(value) is Rounded else "spellings"
     is_set = isinstance(value, (set, frozenset)) and not codec_for(type(value))
     return "set" if is_set else mark_of_codec(type(value))
 
@@ -109,5 +108,5 @@ def _in_order(item: Any) -> Any:
     if codec_for(type(item)) or is_model(type(item)):
         return _native.as_stored(item)
     if is_dataclass(type(item)):
-        item = tuple(_simplify_dataclass(item, False).values())
+        item = tuple(_simplify_dataclass(item).values())
     return tuple(map(_in_order, item)) if isinstance(item, tuple) else item

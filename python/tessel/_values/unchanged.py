@@ -26,8 +26,7 @@ from .unknown import Trial
 #: This changes with each inexact reading, in any thread.
 inexact_readings = 0
 
-#: By its id, each time that was read without its nanoseconds, its stored form, and whether that
-#: was in a map's key.
+#: By its id, each time that was read without its nanoseconds, and its stored form.
 _precise = Notes()
 #: During a merge, the text of each set that has been stored. Its items cannot be paired with the
 #: old ones, which may be in another order.
@@ -44,10 +43,10 @@ def note_set(items: list[Any]) -> None:
         sets.add(repr(_native.as_stored(items)))
 
 
-def note_precise(time: Any, stored: Any, in_key: bool = False) -> None:
+def note_precise(time: Any, stored: Any) -> None:
     if _merging.get() is not None:
         return
-    _precise.put(time, stored, in_key)
+    _precise.put(time, stored)
     _keep_notes_in_copies(type(time))
 
 
@@ -66,11 +65,11 @@ def _keep_notes_in_copies(kind: type) -> None:
 
 def _reduce_with_note(time: Any) -> Any:
     plain, stored = time.__reduce_ex__(4), precise_form(time)
-    return (_restore_with_note, (*plain, stored, was_in_key(time))) if stored else plain
+    return (_restore_with_note, (*plain, stored)) if stored else plain
 
 
-def _restore_with_note(kind: type, arguments: tuple[Any, ...], stored: Any, in_key: bool) -> Any:
-    note_precise(time := kind(*arguments), stored, in_key)
+def _restore_with_note(kind: type, arguments: tuple[Any, ...], stored: Any) -> Any:
+    note_precise(time := kind(*arguments), stored)
     return time
 
 
@@ -79,13 +78,13 @@ def _reduce_for_any_program(time: Any) -> Any:
     if not stored:
         return plain
     note = tuple(stored.items()) if isinstance(stored, dict) else stored
-    return with_optional_note(time, plain, (note, was_in_key(time)), _restore_if_imported)
+    return with_optional_note(time, plain, (note, True), _restore_if_imported)
 
 
 def _restore_if_imported(note: Any, time: Any) -> Any:
-    """Stored pickles name this function."""
-    stored, in_key = note
-    note_precise(time, dict(stored) if isinstance(stored, tuple) else stored, in_key)
+    """Stored pickles name this function. Only release 0.4 reads the second item of a note."""
+    stored, _ = note
+    note_precise(time, dict(stored) if isinstance(stored, tuple) else stored)
     return time
 
 
@@ -103,17 +102,6 @@ def precise_form(time: Any) -> Any:
 def precise_times(value: Any) -> list[Any]:
     """The parts of `value` that have a `precise_form`."""
     return [it for it in walk(value) if id(it) in _precise] if _precise else []
-
-
-def note_in_key(key: Any, map_id: str | bool = True) -> None:
-    """Notes that the times in `key` were read from a map's key."""
-    for time in precise_times(key):
-        _precise[id(time)] = time, precise_form(time), map_id
-
-
-def was_in_key(time: Any) -> str | bool:
-    """If it was listed, this is the id of its map."""
-    return (entry := _precise.get(id(time))) is not None and entry[2]
 
 
 def merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:

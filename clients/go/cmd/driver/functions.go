@@ -89,6 +89,9 @@ func (p place) functions() map[string]any {
 		"max_tries":       func(queue any) (any, error) { return property(queue, "MaxTries") },
 		"dead_letters":    func(queue any) (any, error) { return property(queue, "DeadLetters") },
 		"spread-array.at": func(array any, index int) (any, error) { return property(array, "At", p.tx, index) },
+		"relist": func(m any, keys, route string) ([]any, error) {
+			return relist(p.tx, untyped(m), keys, route)
+		},
 		"scan": func(collection any) (items []any, err error) {
 			scan, _ := property(collection, "Scan", p.tx)
 			for item, failure := range reflect.ValueOf(scan).Seq2() {

@@ -36,6 +36,7 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
             Dynamic::Nil
         }
         "cluster_of" => arguments.text()?.parse::<Position>()?.cluster().0.cast_signed().into(),
+        "check_listed" => crate::keys::check_in_feed(arguments).map(|()| Dynamic::Nil)?,
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
         "dead_letters" => operations::dead_letters(&arguments.handle()?)?.to_dynamic(),

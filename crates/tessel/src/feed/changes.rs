@@ -1,5 +1,6 @@
 //! Turning the cells that a transaction changed into the keys and values that a program knows.
 
+use std::any::type_name;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
@@ -15,6 +16,8 @@ use super::Position;
 use super::consumers::{PREFIX, is_saved_position};
 use super::selection::{Role, Selection};
 use crate::binding::RecordLayout;
+use crate::key::listed;
+use crate::key::marking::marked;
 use crate::{Dynamic, Error, Id, Kind, Result, unknown, value};
 
 /// What one committed transaction did to the variables that a feed follows.
@@ -84,9 +87,11 @@ impl Op {
 }
 
 impl Change {
-    /// The key, as a type of the program's.
+    /// The key, as a type of the program's. It is [`Error::WrongType`] if that would miss the key's entry.
     pub fn key_as<K: Serialize + DeserializeOwned>(&self) -> Result<K> {
-        self.typed(&self.key)
+        let key = value::decode(&value::encode(&self.key, self.cluster)?, self.variable)?;
+        let both = (&self.key, &marked(&key)?);
+        listed::check_in_feed(self.cluster, self.variable, both, type_name::<K>()).map(|()| key)
     }
 
     /// The value, as a type of the program's.

@@ -36,6 +36,15 @@ impl<T: Serialize, const KEY: bool> Marked<T, KEY> {
     }
 }
 
+/// A key, a bound or a record, with its marks.
+pub(crate) fn marked(value: &impl Serialize) -> crate::Result<crate::Dynamic> {
+    with_marks(value).map_err(crate::Error::Unencodable)
+}
+
+pub(crate) fn with_marks(value: &impl Serialize) -> Result<crate::Dynamic, String> {
+    value::parse(&value::pack(&Marked::<_, true>(value))?[..].into())
+}
+
 /// What a newtype wraps, and whether that newtype is all that a `Some` holds.
 struct Wrapped<T, const KEY: bool>(Marked<T, KEY>, bool);
 

@@ -35,6 +35,9 @@ pub enum Mark {
     /// Spellings of a whole key. The first that has an entry is used, and otherwise the last. In a bound
     /// of a range, any part may have spellings.
     Spellings = b'o',
+    /// A whole key that has a time with nanoseconds, and then the same at the whole microsecond. Only a binding's
+    /// requests have it.
+    Rounded = b'r',
     /// The text of a decimal in a Rust wrapper, which earlier releases took for plain text.
     WrappedDecimal = b'w',
     /// The bytes of an `i128`.
@@ -53,6 +56,17 @@ impl Mark {
     pub(crate) fn on(part: &Dynamic) -> Option<(Self, &[Dynamic])> {
         let (first, rest) = part.as_array()?.split_first()?;
         Some((Self::of(first)?, rest))
+    }
+
+    /// Whether any part of a key has a mark.
+    fn is_in(key: &Dynamic) -> bool {
+        match key {
+            Dynamic::Array(items) => items.iter().any(Self::is_in),
+            Dynamic::Map(entries) => {
+                entries.iter().any(|it| Self::is_in(&it.0) || Self::is_in(&it.1))
+            }
+            other => Self::of(other).is_some(),
+        }
     }
 
     fn of(item: &Dynamic) -> Option<Self> {
@@ -93,12 +107,6 @@ pub(crate) struct Places {
 }
 
 impl Places {
-    /// Refuses a key that would miss an entry of these `parts` that it has been [listed] from.
-    pub fn check_listed(&self, tx: &Tx, parts: &[Id]) -> Result<()> {
-        let others = self.earlier.iter().map(|it| &it.key);
-        tx.check_listed(parts.iter().map(|it| it.var), self.canonical.index, others)
-    }
-
     /// The places of `key` in the map `id`.
     pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
         let encoded = crate::value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster)?;
@@ -222,12 +230,14 @@ impl Placing {
 impl Place {
     /// Whether an entry that is stored with the key `stored` is this key's.
     pub fn matches(&self, tx: &Tx, stored: &Dynamic) -> bool {
-        if self.key.is_str() {
-            return *stored == self.key;
-        }
-        let encoded = |key| compared_as(tx.welcome.cluster, key, Form::Canonical).ok();
-        *stored == self.key || encoded(stored) == encoded(&self.key)
+        is_same(tx.welcome.cluster, stored, &self.key)
     }
+}
+
+/// Whether two stored keys are equal.
+fn is_same(cluster: ClusterId, stored: &Dynamic, other: &Dynamic) -> bool {
+    let encoded = |key| compared_as(cluster, key, Form::Canonical).ok();
+    stored == other || !other.is_str() && encoded(stored) == encoded(other)
 }
 
 /// Whether all the forms of a marked key are the same, as they are for text, integers and tuples of those.

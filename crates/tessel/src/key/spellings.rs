@@ -5,7 +5,8 @@
 
 use std::slice::from_ref;
 
-use super::{Mark, text};
+use super::sorting::Collation;
+use super::{Mark, text, wide};
 use crate::Dynamic;
 
 /// The spellings of a marked key that are to be looked for first, and then its own.
@@ -21,7 +22,7 @@ pub(super) fn split(key: Dynamic) -> (Vec<Dynamic>, Dynamic) {
 }
 
 /// A marked key as release 0.3 has it, which takes a wrapped decimal for its text.
-pub(crate) fn as_in_0_3(key: &Dynamic) -> Dynamic {
+fn as_in_0_3(key: &Dynamic) -> Dynamic {
     respelled(key, Mark::WrappedDecimal, |text| Some(text.clone()))
 }
 
@@ -47,8 +48,17 @@ pub(crate) fn all(bound: &Dynamic) -> Vec<Dynamic> {
     }
 }
 
+impl Collation {
+    /// A marked key of an ordered map, as its record map has it.
+    pub(crate) fn spell(self, marked: &Dynamic) -> Dynamic {
+        let mut key = marked.clone();
+        wide::settle(self, marked, &mut key);
+        with_javascript_times(if self == Self::V0_3 { as_in_0_3(&key) } else { key })
+    }
+}
+
 /// The same key, which also finds an entry whose instants JavaScript has spelled. A whole second has `.000` there.
-pub(crate) fn with_javascript_times(key: Dynamic) -> Dynamic {
+fn with_javascript_times(key: Dynamic) -> Dynamic {
     let (others, own) = split(key.clone());
     let padded = respelled(&own, Mark::Time, |given| {
         let time =

@@ -11,14 +11,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tessel_wire::{Due, Key, Shape, Value, VarId};
 
 use super::spread::place_of;
 use crate::handle::typed_handle;
+use crate::key::listed::Extent;
 use crate::key::{Place, Places};
-use crate::{AnyHandle, AnyMap, Attempt, Dynamic, Error, Id, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, AnyMap, Attempt, Dynamic, Error, Id, Kind, Result, Tessel, Tx, value};
 
 /// Millions of entries on one host, under one reference.
 ///
@@ -83,9 +84,7 @@ struct Search {
 
 impl Search {
     fn new(tx: &Tx, parts: &[Id], key: &impl Serialize) -> Result<Self> {
-        let places = Places::of(tx, key, parts[0])?;
-        places.check_listed(tx, parts)?;
-        let Places { canonical, earlier, earlier_spread } = places;
+        let Places { canonical, earlier, earlier_spread } = Places::of(tx, key, parts[0])?;
         let table = |index| parts[place_of(index, parts.len())].var;
         let (home, mut cells) = (table(canonical.index), Vec::new());
         for table in earlier_spread.into_iter().map(table).filter(|&it| it != home) {
@@ -310,7 +309,10 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     where
         K: Serialize + DeserializeOwned,
     {
-        tx.listing("`TMap::entries`", move || all_pages(|cursor| self.page(tx, cursor)))
+        tx.listing("`TMap::entries`", move || async move {
+            let entries = all_pages(|cursor| self.stored_page(tx, cursor)).await?;
+            tx.typed_keys(&self.any, entries, Extent::Whole).await
+        })
     }
 
     /// Up to about a thousand entries, and where the next page starts unless this is the last.
@@ -321,6 +323,18 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     where
         K: Serialize + DeserializeOwned,
     {
+        tx.operation("`TMap::page`", async move {
+            let (entries, next) = self.stored_page(tx, from).await?;
+            Ok((tx.typed_keys(&self.any, entries, Extent::Part).await?, next))
+        })
+    }
+
+    /// As [`Self::page`], with the keys as they are stored.
+    pub(super) fn stored_page(
+        &self,
+        tx: &Tx,
+        from: Cursor,
+    ) -> impl Future<Output = Attempt<Page<Dynamic, V>>> {
         tx.listing("`TMap::page`", move || async move {
             let table = tx.admit(self)?.var;
             let listing = tx.core.list(table, from.0).await?;
@@ -330,7 +344,6 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             for stored in &values {
                 entries.append(&mut self.entries_in(tx, stored)?);
             }
-            tx.note_listed(table, &values, &entries);
             Ok((entries, listing.next.map(Cursor)))
         })
     }
@@ -346,6 +359,26 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             tx.decode_with::<_, V>(stored, self.id())
         }
     }
+}
+
+/// The stored key of the entry that each of `keys` finds, in a map that has these parts.
+pub(crate) async fn stored_keys_in(
+    tx: &Tx,
+    parts: &[Id],
+    keys: &[Dynamic],
+) -> Attempt<Vec<Option<Dynamic>>> {
+    let searches = keys.iter().map(|key| Search::new(tx, parts, key)).collect();
+    let found = |Search { earlier, canonical }| {
+        for (cell, place) in earlier.into_iter().chain([canonical]) {
+            let entries = value::parse::<Vec<(Dynamic, IgnoredAny)>>(&tx.core.reread(cell)?);
+            let mut keys = entries.into_iter().flatten().map(|(key, _)| key);
+            if let Some(key) = keys.find(|it| place.matches(tx, it)) {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    };
+    Search::read_all(tx, searches).await?.into_iter().map(found).collect()
 }
 
 /// When the entry in a cell that has been read expires, if it does.

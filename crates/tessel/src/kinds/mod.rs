@@ -8,7 +8,7 @@ mod copied;
 mod counter;
 pub(crate) mod directories;
 mod jobs;
-mod map;
+pub(crate) mod map;
 mod mvar;
 pub(crate) mod ordered_map;
 mod queue;

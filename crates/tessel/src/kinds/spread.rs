@@ -17,9 +17,10 @@ use tessel_wire::forward::Moved;
 use tessel_wire::{Content, Due, HostId, Shape, Value};
 
 use super::counter::starting_at;
-use super::map::{AsKey, Cursor, Page};
+use super::map::{AsKey, Cursor, Page, all_pages};
 use crate::handle::typed_handle;
 use crate::key::Places;
+use crate::key::listed::Extent;
 use crate::{
     AnyHandle, AnyMap, Attempt, Dynamic, Element, Error, Handle, Id, Kind, Result, TArray,
     TCounter, TMap, TVar, Tessel, Tx, binding, value,
@@ -129,7 +130,6 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
     async fn part_for(&self, tx: &Tx, key: &impl Serialize) -> Attempt<TMap<K, V>> {
         let places = Places::of(tx, key, self.id())?;
         let parts = tx.parts_of(&self.any).await?;
-        places.check_listed(tx, &parts)?;
         let part = |index| self.any.part(parts[place_of(index, parts.len())]).cast::<TMap<K, V>>();
         let canonical = part(places.canonical.index)?;
         let mut tried = Vec::new();
@@ -162,8 +162,9 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
     {
         tx.listing("`TSpreadMap::entries`", move || async move {
             let parts = self.parts(tx).await?;
-            let entries = try_join_all(parts.iter().map(|part| part.entries(tx))).await?;
-            Ok(entries.into_iter().flatten().collect())
+            let each = parts.iter().map(|part| all_pages(|cursor| part.stored_page(tx, cursor)));
+            let entries = try_join_all(each).await?.into_iter().flatten().collect();
+            tx.typed_keys(&self.any, entries, Extent::Whole).await
         })
     }
 
@@ -175,7 +176,8 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
         tx.operation("`TSpreadMap::page`", async move {
             let parts = self.parts(tx).await?;
             let place = place_of(from.0, parts.len());
-            let (entries, next) = parts[place].page(tx, from).await?;
+            let (entries, next) = parts[place].stored_page(tx, from).await?;
+            let entries = tx.typed_keys(&self.any, entries, Extent::Part).await?;
             Ok((entries, next.or_else(|| first_index(place + 1, parts.len()).map(Cursor))))
         })
     }

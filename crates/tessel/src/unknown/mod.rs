@@ -155,7 +155,7 @@ impl Tx {
         Some(Box::pin(check))
     }
 
-    fn holding_handles<T>(&self, value: &Value, decode: impl FnOnce() -> T) -> T {
+    pub(crate) fn holding_handles<T>(&self, value: &Value, decode: impl FnOnce() -> T) -> T {
         if value.refs().is_empty() {
             return decode();
         }

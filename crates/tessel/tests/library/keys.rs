@@ -59,6 +59,17 @@ mod chrono {
     #[derive(serde::Serialize, serde::Deserialize)]
     #[serde(transparent)]
     pub struct Instant(pub String);
+
+    /// It spells UTC as `+00:00`, as Python does.
+    #[derive(serde::Deserialize)]
+    #[serde(transparent)]
+    pub struct Zoned(pub String);
+
+    impl serde::Serialize for Zoned {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            to.serialize_str(&self.0.replace('Z', "+00:00"))
+        }
+    }
 }
 
 #[tokio::test]
@@ -199,68 +210,110 @@ fn older_bin(aisle: u8) -> Dynamic {
     Dynamic::Map(vec![("aisle".into(), aisle.into())])
 }
 
+/// Checks that a listing was refused for this stored key.
+#[track_caller]
+fn assert_refuses<T>(listed: Result<T, Error>, stored: &str) {
+    match listed {
+        Err(Error::WrongType { reason, .. }) => assert!(reason.contains(stored), "{reason}"),
+        other => panic!("the key {stored} was not refused: {:?}", other.err()),
+    }
+}
+
 #[tokio::test]
-async fn a_listed_key_that_would_miss_its_entry_is_refused_until_that_is_removed() {
+async fn no_listing_gives_a_key_that_would_miss_its_entry() {
     let (tessel, _folder) = alone().await;
     let record = &Dynamic::Map(vec![("count".into(), 1.into())]);
     macro_rules! check {
         ($kind:ident, $make:expr) => {{
-            let body = async |tx: &Tx| {
-                let older: tessel::$kind<Dynamic, Dynamic> = $make(tx)?;
-                let stock: tessel::$kind<Bin, Dynamic> = older.clone().erase().cast()?;
-                for aisle in 0..8 {
-                    older.insert(tx, older_bin(aisle), record).await?;
-                }
-                let copy = tx.tmap::<Bin, Dynamic>()?;
-                for (key, record) in stock.entries(tx).await? {
-                    assert!(stock.get(tx, &key).await.is_err(), "the key missed its own entry");
-                    assert!(stock.insert_many(tx, &[(&key, &record)]).await.is_err());
-                    copy.insert(tx, &key, &record).await?;
-                    older.remove(tx, older_bin(key.aisle)).await?;
-                    stock.insert(tx, &key, &record).await?;
-                }
-                for (key, record) in stock.entries(tx).await? {
-                    assert_eq!(stock.get(tx, &key).await?, Some(record));
-                }
-                stock.len(tx).await
+            let older: tessel::$kind<Dynamic, Dynamic> =
+                tessel.atomically(async |tx| $make(tx)).await.unwrap();
+            let stock: tessel::$kind<Bin, Dynamic> = older.clone().erase().cast().unwrap();
+            let feed = tessel.feed("it", [stock.erase()]).await.unwrap();
+            tessel
+                .atomically(async |tx| older.insert(tx, older_bin(1), record).await)
+                .await
+                .unwrap();
+            let stored = r#"{"aisle": 1}"#;
+            assert_refuses(tessel.atomically(async |tx| stock.entries(tx).await).await, stored);
+            let page = async |tx: &Tx| stock.page(tx, Default::default()).await;
+            assert_refuses(tessel.atomically(page).await, stored);
+            assert_refuses(
+                tessel.snapshot(async |s| s.scan(&stock).next_page().await).await,
+                stored,
+            );
+            assert_refuses(feed.next().await.unwrap()[0].changes[0].key_as::<Bin>(), stored);
+            tessel.drop_feed("it").await.unwrap();
+            let convert = async |tx: &Tx| {
+                assert!(stock.entries(tx).await.is_err());
+                older.remove(tx, older_bin(1)).await?;
+                stock.insert(tx, Bin { aisle: 1, site: None }, record).await?;
+                stock.get(tx, &stock.entries(tx).await?[0].0).await
             };
-            assert_eq!(tessel.atomically(body).await.unwrap(), 8);
+            assert_eq!(tessel.atomically(convert).await.unwrap().as_ref(), Some(record));
         }};
     }
     check!(TMap, |tx: &Tx| tx.tmap());
-    check!(TSpreadMap, |tx: &Tx| tx.spread_map(&[tx.home(); 3]));
+    check!(TSpreadMap, |tx: &Tx| tx.spread_map(&[tx.home()]));
     check!(TRecordMap, |tx: &Tx| tx.record_map(&["count"]));
 }
 
 #[tokio::test]
 async fn an_ordered_map_refuses_only_the_listed_keys_that_it_would_miss() {
     let (tessel, _folder) = alone().await;
-    let body = async |tx: &Tx| {
-        let wide = tx.ordered_map::<i128, u8>(&tessel::Schema::new())?;
-        wide.insert_many(tx, &[(i128::MIN, 1), (-1, 1), (1, 1), (i128::MAX, 1)]).await?;
-        for (key, _) in wide.entries(tx).await? {
-            assert_eq!(wide.get(tx, key).await?, Some(1));
-        }
-        let texts = tx.ordered_map::<String, u8>(&tessel::Schema::new())?;
-        texts.insert(tx, "2031-01-01T00:00:00.000Z", 1).await?;
-        texts.insert(tx, "2032-01-01T01:00:00+01:00", 2).await?;
-        let times: tessel::TOrderedMap<chrono::Instant, u8> = texts.erase().cast()?;
-        let listed = times.entries(tx).await?;
-        Ok([times.get(tx, &listed[0].0).await.ok(), times.get(tx, &listed[1].0).await.ok()])
+    let wide = tessel.ordered_map::<i128, u8>(&tessel::Schema::new()).await.unwrap();
+    let (feed, keys) =
+        (tessel.feed("it", [wide.erase()]).await.unwrap(), [i128::MIN, -1, 1, i128::MAX]);
+    tessel
+        .atomically(async |tx| wide.insert_many(tx, &keys.map(|it| (it, 1))).await)
+        .await
+        .unwrap();
+    let listed = tessel.atomically(async |tx| wide.entries(tx).await).await.unwrap();
+    assert_eq!(listed, keys.map(|it| (it, 1)));
+    let scanned = tessel.snapshot(async |s| s.scan(&wide).next_page().await).await;
+    assert_eq!(scanned.unwrap().unwrap().len(), keys.len());
+    for change in &feed.next().await.unwrap()[0].changes {
+        assert!(keys.contains(&change.key_as().unwrap()));
+    }
+
+    let texts = tessel.ordered_map::<String, u8>(&tessel::Schema::new()).await.unwrap();
+    let times: tessel::TOrderedMap<chrono::Instant, u8> = texts.erase().cast().unwrap();
+    let list_with = async |text: &str| {
+        let body = async |tx: &Tx| {
+            texts.insert(tx, text, 1).await?;
+            times.entries(tx).await
+        };
+        tessel.atomically(body).await
     };
-    assert_eq!(tessel.atomically(body).await.unwrap(), [Some(Some(1)), None]);
+    assert_eq!(list_with("2031-01-01T00:00:00.000Z").await.unwrap().len(), 1);
+    assert_refuses(list_with("2032-01-01T01:00:00+01:00").await, "2032-01-01T01:00:00+01:00");
+    assert_refuses(list_with("2031-01-01T00:00:00Z").await, "2031-01-01T00:00:00.000Z");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the key missed its own entry")]
-async fn known_issue_a_key_that_an_earlier_transaction_listed_finds_its_entry() {
+async fn no_listing_gives_a_key_that_would_find_another_entry() {
     let (tessel, _folder) = alone().await;
-    let older = tessel.tmap::<Dynamic, u8>().await.unwrap();
-    tessel.atomically(async |tx| older.insert(tx, older_bin(1), 10).await).await.unwrap();
-    let stock: TMap<Bin, u8> = older.erase().cast().unwrap();
-    let listed = tessel.atomically(async |tx| stock.entries(tx).await).await.unwrap();
-    let found = tessel.atomically(async |tx| stock.get(tx, &listed[0].0).await).await;
-    assert_eq!(found.unwrap(), Some(10), "the key missed its own entry");
+    let texts = tessel.tmap::<String, u8>().await.unwrap();
+    let times: TMap<chrono::Zoned, u8> = texts.erase().cast().unwrap();
+    let insert = async |text| tessel.atomically(async |tx| texts.insert(tx, text, 1).await).await;
+    let page = async |tx: &Tx| times.page(tx, Default::default()).await;
+    insert("2031-01-01T00:00:00Z").await.unwrap();
+    assert_eq!(tessel.atomically(page).await.unwrap().0.len(), 1);
+    insert("2031-01-01T00:00:00+00:00").await.unwrap();
+    assert_refuses(tessel.atomically(page).await, "2031-01-01T00:00:00Z");
+    assert_refuses(tessel.atomically(async |tx| times.entries(tx).await).await, "00:00:00Z");
+}
+
+#[tokio::test]
+async fn an_index_or_a_counter_on_a_field_that_the_type_lacks_is_refused() {
+    let (tessel, _folder) = alone().await;
+    let schema = tessel::Schema::new;
+    for schema in [schema().index("by", &["aisle", "sight"]), schema().counter("sight")] {
+        let why = tessel.ordered_map::<u8, Bin>(&schema).await.unwrap_err().to_string();
+        assert!(why.contains("no field `sight`") && why.contains("`aisle`, `site`"), "{why}");
+        tessel.ordered_map::<u8, Dynamic>(&schema).await.unwrap();
+    }
+    assert!(tessel.record_map::<u8, Bin>(&["count"]).await.is_err());
+    tessel.ordered_map::<u8, Bin>(&schema().index("by", &["site"]).counter("aisle")).await.unwrap();
 }
 
 /// A whole second as TypeScript gives it to an ordered map. A new entry gets the spelling that ends in `end`.

@@ -20,9 +20,10 @@ use self::layout::OrderedLayout;
 pub use self::range::{Bookmark, Range};
 use self::search::{Search, cells_of};
 use super::map::{Cursor, Page};
+use super::record_map::fields::check_fields_of;
 use crate::handle::typed_handle;
-use crate::key::sorting::Collation;
-use crate::key::{spellings, wide};
+use crate::key::listed::Extent;
+use crate::key::marking::marked;
 use crate::{
     AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result, TRecordMap,
     Tessel, Tx,
@@ -107,6 +108,13 @@ impl Schema {
         self
     }
 
+    /// Every field that it names.
+    #[doc(hidden)]
+    pub fn fields(&self) -> Vec<&str> {
+        let indexed = self.indexes.iter().flat_map(|(_, fields)| fields);
+        indexed.chain(&self.counters).chain(&self.numbers).map(String::as_str).collect()
+    }
+
     fn indexed_numbers(&self) -> BTreeSet<String> {
         let fields = self.indexes.iter().flat_map(|(_, fields)| fields);
         fields.filter(|field| self.numbers.contains(field)).cloned().collect()
@@ -157,14 +165,7 @@ macro_rules! as_in_a_record_map {
 impl OrderedLayout {
     /// A key with its marks, as the record map has it.
     fn key(&self, key: &impl Serialize) -> Result<Dynamic> {
-        let marked = range::marked(key)?;
-        let collation = self.orders[0].collation;
-        let mut key = marked.clone();
-        wide::settle(collation, &marked, &mut key);
-        if collation == Collation::V0_3 {
-            key = spellings::as_in_0_3(&key);
-        }
-        Ok(spellings::with_javascript_times(key))
+        Ok(self.orders[0].collation.spell(&marked(key)?))
     }
 
     fn keys(&self, keys: &[impl Serialize]) -> Result<Vec<Dynamic>> {
@@ -233,7 +234,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
     /// See [`TRecordMap::page`].
     pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>> {
         tx.operation("`TOrderedMap::page`", async move {
-            self.open::<K>(tx).await?.1.page(tx, from).await
+            let (entries, next) = self.open::<K>(tx).await?.1.stored_page(tx, from).await?;
+            Ok((tx.typed_keys(&self.any, entries, Extent::Part).await?, next))
         })
     }
 
@@ -285,7 +287,9 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
             let found = search.run(tx, &tables, most).await?;
             let cells = cells_of(&tables, &found);
             let last = found.last().filter(|_| found.len() == most);
-            Ok((records.entries_at(tx, &cells).await?, last.map(|it| Bookmark(it.to_vec().into()))))
+            let entries = records.entries_at(tx, &cells).await?;
+            let entries = tx.typed_keys(&self.any, entries, Extent::Part).await?;
+            Ok((entries, last.map(|it| Bookmark(it.to_vec().into()))))
         };
         Box::pin(tx.listing("`TOrderedMap::range`", read)).await
     }
@@ -297,19 +301,22 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collectio
     type Item = (K, V);
 
     async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
-        self.open::<K>(tx).await?.1.decode(tx, page).await
+        page.without_spoilt().entries(tx, &self.any).await
     }
 }
 
 impl Tx {
     /// Creates an empty ordered map on [`home`](Self::home). It comes to exist if the transaction commits.
-    pub fn ordered_map<K, V>(&self, schema: &Schema) -> Attempt<TOrderedMap<K, V>> {
+    pub fn ordered_map<K, V: DeserializeOwned>(
+        &self,
+        schema: &Schema,
+    ) -> Attempt<TOrderedMap<K, V>> {
         self.spread_ordered_map(&[self.home], schema)
     }
 
     /// As [`ordered_map`](Self::ordered_map), with a part on each of `hosts`. The hash of a key chooses its part,
     /// so using one key involves one host.
-    pub fn spread_ordered_map<K, V>(
+    pub fn spread_ordered_map<K, V: DeserializeOwned>(
         &self,
         hosts: &[HostId],
         schema: &Schema,
@@ -318,6 +325,7 @@ impl Tx {
             return Err(Error::Invalid("an ordered map needs at least one host".into()).into());
         }
         schema.check().map_err(Error::Invalid)?;
+        check_fields_of::<V>(&schema.fields())?;
         let counters = Vec::from_iter(schema.counters.iter().map(String::as_str));
         let records = self.record_map_on::<K, V>(hosts, &counters)?;
         let orders = [Default::default()].into_iter().chain(schema.indexes.clone());
@@ -338,12 +346,18 @@ impl Tx {
 
 impl Tessel {
     /// As [`Tx::ordered_map`], in a transaction of its own.
-    pub async fn ordered_map<K, V>(&self, schema: &Schema) -> Result<TOrderedMap<K, V>> {
+    pub async fn ordered_map<K, V: DeserializeOwned>(
+        &self,
+        schema: &Schema,
+    ) -> Result<TOrderedMap<K, V>> {
         self.atomically(async |tx| tx.ordered_map(schema)).await
     }
 
     /// As [`ordered_map`](Self::ordered_map), with a part on [every host](Self::spread_hosts).
-    pub async fn spread_ordered_map<K, V>(&self, schema: &Schema) -> Result<TOrderedMap<K, V>> {
+    pub async fn spread_ordered_map<K, V: DeserializeOwned>(
+        &self,
+        schema: &Schema,
+    ) -> Result<TOrderedMap<K, V>> {
         let hosts = self.spread_hosts().await?;
         self.atomically(async |tx| tx.spread_ordered_map(&hosts, schema)).await
     }

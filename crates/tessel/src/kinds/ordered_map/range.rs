@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Order, OrderedLayout};
-use crate::key::marking::Marked;
-use crate::{Bytes, Dynamic, Error, Result, value};
+use crate::key::marking::with_marks;
+use crate::{Bytes, Dynamic, Error, Result};
 
 /// Some of a [`TOrderedMap`](crate::TOrderedMap)'s entries, in some order.
 ///
@@ -116,13 +116,4 @@ impl Range {
             Error::Invalid(format!("the map has no index `{name}`; its indexes are {names:?}"))
         })
     }
-}
-
-/// A key, a bound or a record, with its marks.
-pub(super) fn marked(value: &impl Serialize) -> Result<Dynamic> {
-    with_marks(value).map_err(Error::Unencodable)
-}
-
-fn with_marks(value: &impl Serialize) -> Result<Dynamic, String> {
-    value::parse(&value::pack(&Marked::<_, true>(value))?[..].into())
 }

@@ -13,7 +13,7 @@ use tessel_worker::tree::{Edit, Entry};
 
 use super::TOrderedMap;
 use super::layout::OrderedLayout;
-use super::range::marked;
+use crate::key::marking::marked;
 use crate::key::wide;
 use crate::kinds::record_map::slot::Slot;
 use crate::{AnyMap, Attempt, Dynamic, Result, Tx, exact, value};

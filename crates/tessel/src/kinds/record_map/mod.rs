@@ -1,8 +1,9 @@
 //! Maps of records in which some fields are counters.
 
 mod bulk;
+pub(crate) mod fields;
 pub(crate) mod layout;
-pub(super) mod slot;
+pub(crate) mod slot;
 #[cfg(test)]
 mod spoilt_tests;
 mod width;
@@ -17,7 +18,6 @@ use std::time::SystemTime;
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::pointers::pointers_in;
 use tessel_wire::{Content, Due, HostId, Key, Shape, Value, VarId};
 use tessel_worker::FieldChange;
 
@@ -26,6 +26,7 @@ use self::slot::{Loaded, Slot, entries_in, fill_counts, read_fields};
 use super::map::{AsKey, Cursor, Page, all_pages, expiry_at, len_of};
 use super::spread::{first_index, place_of};
 use crate::handle::typed_handle;
+use crate::key::listed::Extent;
 use crate::later::{self, Integer};
 use crate::{AnyHandle, Attempt, Collection, Dynamic, Error, Kind, Result, Tessel, Tx, value};
 
@@ -295,11 +296,26 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
     /// See [`TMap::entries`](crate::TMap::entries). Each counter field counts as an entry towards
     /// that limit.
     pub fn entries(&self, tx: &Tx) -> impl Future<Output = Attempt<Vec<(K, V)>>> {
-        tx.listing("`TRecordMap::entries`", move || all_pages(|cursor| self.page(tx, cursor)))
+        tx.listing("`TRecordMap::entries`", move || async move {
+            let entries = all_pages(|cursor| self.stored_page(tx, cursor)).await?;
+            tx.typed_keys(&self.any, entries, Extent::Whole).await
+        })
     }
 
     /// See [`TSpreadMap::page`](crate::TSpreadMap::page).
     pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>> {
+        tx.operation("`TRecordMap::page`", async move {
+            let (entries, next) = self.stored_page(tx, from).await?;
+            Ok((tx.typed_keys(&self.any, entries, Extent::Part).await?, next))
+        })
+    }
+
+    /// As [`Self::page`], with the keys as they are stored.
+    pub(super) fn stored_page(
+        &self,
+        tx: &Tx,
+        from: Cursor,
+    ) -> impl Future<Output = Attempt<Page<Dynamic, V>>> {
         tx.listing("`TRecordMap::page`", move || async move {
             let layout = tx.layout_of(&self.any).await?;
             let (parts, most) = (&layout.parts, layout.page_len());
@@ -321,7 +337,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
     }
 
     /// Reads the entries in these cells, with their counts.
-    pub(super) async fn entries_at(&self, tx: &Tx, cells: &[Key]) -> Attempt<Vec<(K, V)>> {
+    pub(super) async fn entries_at(&self, tx: &Tx, cells: &[Key]) -> Attempt<Vec<(Dynamic, V)>> {
         let (layout, values) = (tx.layout_of(&self.any).await?, tx.core.read_many(cells).await?);
         let mut entries = Vec::new();
         if layout.counters.is_empty() {
@@ -332,7 +348,6 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
         } else {
             entries = self.whole_entries(tx, |nth| cells[nth].var, &values).await?;
         }
-        tx.note_listed(self.id().var, &values, &entries);
         Ok(entries)
     }
 
@@ -342,15 +357,14 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
         tx: &Tx,
         table: impl Fn(usize) -> VarId,
         cells: &[Value],
-    ) -> Attempt<Vec<(K, V)>> {
+    ) -> Attempt<Vec<(Dynamic, V)>> {
         let (mut entries, mut tables) = (Vec::with_capacity(cells.len()), Vec::new());
         for (nth, stored) in cells.iter().enumerate() {
             entries.append(&mut entries_in(stored, self.id())?);
             tables.resize(entries.len(), table(nth));
         }
         fill_counts(tx, &tables, &mut entries).await?;
-        let typed = |(key, record): &_| Ok((self.typed(tx, key)?, self.typed(tx, record)?));
-        entries.iter().map(typed).collect()
+        entries.into_iter().map(|(key, record)| Ok((key, self.typed(tx, &record)?))).collect()
     }
 }
 
@@ -360,20 +374,22 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collectio
     type Item = (K, V);
 
     async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
-        // The host has filled in the counts, except those of a spoilt record.
-        Ok(page.only(|stored| pointers_in(stored).next().is_none()).entries(tx)?)
+        page.without_spoilt().entries(tx, &self.any).await
     }
 }
 
 impl Tx {
     /// Creates an empty map on [`home`](Self::home), for records in which the fields that `counters`
     /// names are counters. It comes to exist if the transaction commits.
-    pub fn record_map<K, V>(&self, counters: &[&str]) -> Attempt<TRecordMap<K, V>> {
+    pub fn record_map<K, V: DeserializeOwned>(
+        &self,
+        counters: &[&str],
+    ) -> Attempt<TRecordMap<K, V>> {
         self.spread_record_map(&[self.home], counters)
     }
 
     /// As [`record_map`](Self::record_map), with a part on each of `hosts`.
-    pub fn spread_record_map<K, V>(
+    pub fn spread_record_map<K, V: DeserializeOwned>(
         &self,
         hosts: &[HostId],
         counters: &[&str],
@@ -382,6 +398,7 @@ impl Tx {
             let why = "a record map needs at least one host, and at least one counter field";
             return Err(Error::Invalid(why.into()).into());
         }
+        fields::check_fields_of::<V>(counters)?;
         self.record_map_on(hosts, counters)
     }
 
@@ -411,12 +428,18 @@ impl Tx {
 
 impl Tessel {
     /// As [`Tx::record_map`], in a transaction of its own.
-    pub async fn record_map<K, V>(&self, counters: &[&str]) -> Result<TRecordMap<K, V>> {
+    pub async fn record_map<K, V: DeserializeOwned>(
+        &self,
+        counters: &[&str],
+    ) -> Result<TRecordMap<K, V>> {
         self.atomically(async |tx| tx.record_map(counters)).await
     }
 
     /// As [`record_map`](Self::record_map), with a part on [every host](Self::spread_hosts).
-    pub async fn spread_record_map<K, V>(&self, counters: &[&str]) -> Result<TRecordMap<K, V>> {
+    pub async fn spread_record_map<K, V: DeserializeOwned>(
+        &self,
+        counters: &[&str],
+    ) -> Result<TRecordMap<K, V>> {
         let hosts = self.spread_hosts().await?;
         self.atomically(async |tx| tx.spread_record_map(&hosts, counters)).await
     }

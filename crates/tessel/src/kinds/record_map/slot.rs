@@ -65,7 +65,7 @@ impl Loaded {
 
 impl<'a> Slot<'a> {
     pub async fn of(tx: &'a Tx, map: &AnyHandle, key: &impl Serialize) -> Attempt<Self> {
-        let mut slot = [Self::asked(tx, map.id(), tx.layout_of(map).await?, key)?];
+        let mut slot = [Self::new(tx, map.id(), tx.layout_of(map).await?, key)?];
         if !slot[0].key.others.is_empty() {
             Box::pin(Self::respell(tx, &mut slot, false)).await?;
         }
@@ -94,7 +94,7 @@ impl<'a> Slot<'a> {
         are_written: bool,
     ) -> Attempt<Vec<Self>> {
         let layout = tx.layout_of(map).await?;
-        let slots = keys.iter().map(|key| Self::asked(tx, map.id(), layout.clone(), key));
+        let slots = keys.iter().map(|key| Self::new(tx, map.id(), layout.clone(), key));
         let mut slots = slots.collect::<Result<Vec<_>>>()?;
         Box::pin(Self::respell(tx, &mut slots, are_written)).await.map(|()| slots)
     }
@@ -141,12 +141,6 @@ impl<'a> Slot<'a> {
             }
         }
         Ok(false)
-    }
-
-    /// As [`Self::new`], for a key that the program has given.
-    fn asked(tx: &'a Tx, map: Id, layout: Arc<RecordLayout>, key: &impl Serialize) -> Result<Self> {
-        let slot = Self::new(tx, map, layout, key)?;
-        tx.check_listed([map.var], slot.hash(), &slot.key.others).map(|()| slot)
     }
 
     fn new(tx: &'a Tx, map: Id, layout: Arc<RecordLayout>, key: &impl Serialize) -> Result<Self> {

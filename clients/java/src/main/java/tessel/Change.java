@@ -35,12 +35,12 @@ public final class Change {
 
   /** A map's key, an array's index, or a number for an item of a bag or queue. Otherwise null. */
   public <K> K key(Class<K> type) {
-    return decode(KEY, type);
+    return checkedKey(type);
   }
 
   /** As {@link #key(Class)}, for a generic type. */
   public <K> K key(TypeOf<K> type) {
-    return decode(KEY, type.type);
+    return checkedKey(type.type);
   }
 
   /** The new value or count, or the item that was put or taken. Null if there is none. */
@@ -61,6 +61,15 @@ public final class Change {
   /** As {@link #old(Class)}, for a generic type. */
   public <T> T old(TypeOf<T> type) {
     return decode(OLD, type.type);
+  }
+
+  private <K> K checkedKey(Type type) {
+    ListedKey<K> listed = decode(KEY, TypeOf.generic(ListedKey.class, type));
+    if (type != Object.class) {
+      Encoder.Key key = new Encoder.Key(listed.key());
+      Native.askProcess(Object.class, "check_listed", variable(), listed.stored(), key);
+    }
+    return listed.key();
   }
 
   private <T> T decode(int part, Type type) {

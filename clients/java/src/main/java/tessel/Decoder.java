@@ -95,6 +95,10 @@ final class Decoder {
   }
 
   private Object value(Type type) {
+    if (raw(type) == ListedKey.class) {
+      Encoder.Encoded stored = Encoder.Encoded.ofBytes(unpacker.peek());
+      return new ListedKey<>(stored, value(argument(type, 0)));
+    }
     if (raw(type) != IfItFits.class) {
       return convert(unpacker.next(), type);
     }

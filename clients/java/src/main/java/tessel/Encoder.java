@@ -37,6 +37,10 @@ final class Encoder {
 
   /** A value as it was at one moment. Its handles keep their variables until it is stored. */
   record Encoded(byte[] bytes, List<Record> records, List<Handle> handles) {
+    static Encoded ofBytes(byte[] bytes) {
+      return new Encoded(bytes, List.of(), List.of());
+    }
+
     static Encoded of(Object value) {
       Encoder encoder = new Encoder(new ArrayList<>());
       encoder.value(value, 0);

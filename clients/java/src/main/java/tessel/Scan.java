@@ -14,7 +14,7 @@ final class Scan<T> implements Iterator<T> {
   private final Handle collection;
   private final Type page;
   private final boolean isIndexed;
-  private Iterator<Object> items = Collections.emptyIterator();
+  private Iterator<?> items = Collections.emptyIterator();
   private long index;
   private long step;
   private Object position;
@@ -37,6 +37,15 @@ final class Scan<T> implements Iterator<T> {
     return () -> new Scan<>(snapshot, array, content, true);
   }
 
+  static <K, V> Iterable<Map.Entry<K, V>> ofEntries(Tx snapshot, TMap<K, V> map) {
+    return () -> new Scan<>(snapshot, map, map.listedEntry(), false);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <K, V> List<?> checked(TMap<K, V> map, List<?> listed) {
+    return ListedKey.checked(snapshot, map, (List<Map.Entry<ListedKey<K>, V>>) listed, false);
+  }
+
   @Override
   public boolean hasNext() {
     while (!items.hasNext()) {
@@ -44,7 +53,8 @@ final class Scan<T> implements Iterator<T> {
       if (next == null) {
         return false;
       }
-      items = next.getKey().iterator();
+      List<?> listed = next.getKey();
+      items = (collection instanceof TMap<?, ?> map ? checked(map, listed) : listed).iterator();
       index = (Long) next.getValue().get(0);
       step = (Long) next.getValue().get(1);
       position = next.getValue().get(2);

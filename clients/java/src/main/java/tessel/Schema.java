@@ -65,4 +65,12 @@ public record Schema(
     }
     return all;
   }
+
+  /** The stored names of the fields of a class, or null unless it is stored by its fields. */
+  static List<String> namesIn(Class<?> values) {
+    if (!values.isRecord() || Codec.of(values) != null) {
+      return null;
+    }
+    return RecordShape.of(values).names().stream().filter(it -> !it.equals(Field.UNKNOWN)).toList();
+  }
 }

@@ -81,7 +81,7 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
 
   /** Every entry, in no order. One transaction can read about 200,000. */
   public List<Map.Entry<K, V>> entries(Tx tx) {
-    return tx.ask(entryList(), "map.entries", this);
+    return ListedKey.checked(tx, this, tx.ask(entryList(), "map.entries", this), true);
   }
 
   /** Whether it has {@code key}. */
@@ -98,8 +98,9 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
    */
   public Page<K, V> page(Tx tx, BigInteger from) {
     Type pair = TypeOf.generic(Map.Entry.class, entryList(), BigInteger.class);
-    Map.Entry<List<Map.Entry<K, V>>, BigInteger> page = tx.ask(pair, "map.page", this, from);
-    return new Page<>(page.getKey(), page.getValue());
+    Map.Entry<List<Map.Entry<ListedKey<K>, V>>, BigInteger> page =
+        tx.ask(pair, "map.page", this, from);
+    return new Page<>(ListedKey.checked(tx, this, page.getKey(), false), page.getValue());
   }
 
   private Optional<V> optional(Tx tx, String verb, Object... arguments) {
@@ -121,6 +122,10 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   }
 
   Type entryList() {
-    return TypeOf.generic(List.class, TypeOf.generic(Map.Entry.class, content(0), content(1)));
+    return TypeOf.generic(List.class, listedEntry());
+  }
+
+  Type listedEntry() {
+    return TypeOf.generic(Map.Entry.class, TypeOf.generic(ListedKey.class, content(0)), content(1));
   }
 }

@@ -41,12 +41,13 @@ public final class TOrderedMap<K, V> extends TRecordMap<K, V> {
    */
   public RangePage<K, V> rangePage(Tx tx, Range range) {
     Type pair = TypeOf.generic(Map.Entry.class, entryList(), Object.class);
-    Map.Entry<List<Map.Entry<K, V>>, Object> page =
+    Map.Entry<List<Map.Entry<ListedKey<K>, V>>, Object> page =
         tx.ask(pair, "map.range_page", this, range.options());
-    return new RangePage<>(page.getKey(), (byte[]) page.getValue());
+    return new RangePage<>(
+        ListedKey.checked(tx, this, page.getKey(), false), (byte[]) page.getValue());
   }
 
   private List<Map.Entry<K, V>> read(Tx tx, String verb, Range range) {
-    return tx.ask(entryList(), verb, this, range.options());
+    return ListedKey.checked(tx, this, tx.ask(entryList(), verb, this, range.options()), false);
   }
 }

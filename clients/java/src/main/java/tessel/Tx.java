@@ -212,21 +212,30 @@ public final class Tx {
 
   /** As {@link #map}, for records in which the named fields are counters. */
   public <K, V> TRecordMap<K, V> recordMap(Class<K> keys, Class<V> values, List<String> counters) {
-    return create(TypeOf.generic(TRecordMap.class, keys, values), "record_map", counters);
+    return create(
+        TypeOf.generic(TRecordMap.class, keys, values),
+        "record_map",
+        counters,
+        Schema.namesIn(values));
   }
 
   /** As {@link #recordMap}, but its records are spread evenly over {@code hosts}. */
   public <K, V> TRecordMap<K, V> spreadRecordMap(
       List<Integer> hosts, Class<K> keys, Class<V> values, List<String> counters) {
     Type type = TypeOf.generic(TRecordMap.class, keys, values);
-    return create(type, "spread_record_map", hosts, counters);
+    return create(type, "spread_record_map", hosts, counters, Schema.namesIn(values));
   }
 
   /** Makes a map that is sorted by its keys, and by the indexes in {@code schema}. */
   public <K, V> TOrderedMap<K, V> orderedMap(Class<K> keys, Class<V> values, Schema schema) {
     Type type = TypeOf.generic(TOrderedMap.class, keys, values);
     return create(
-        type, "ordered_map", schema.indexes(), schema.counters(), schema.numbersIn(values));
+        type,
+        "ordered_map",
+        schema.indexes(),
+        schema.counters(),
+        schema.numbersIn(values),
+        Schema.namesIn(values));
   }
 
   /** As {@link #orderedMap}, but its entries are spread evenly over {@code hosts}. */
@@ -239,7 +248,8 @@ public final class Tx {
         hosts,
         schema.indexes(),
         schema.counters(),
-        schema.numbersIn(values));
+        schema.numbersIn(values),
+        Schema.namesIn(values));
   }
 
   /**
@@ -323,7 +333,7 @@ public final class Tx {
 
   /** Each entry that a map has in this snapshot, in no order. */
   public <K, V> Iterable<Map.Entry<K, V>> scan(TMap<K, V> map) {
-    return Scan.ofItems(this, map, TypeOf.generic(Map.Entry.class, map.content(0), map.content(1)));
+    return Scan.ofEntries(this, map);
   }
 
   /** Each item that a bag has in this snapshot. */

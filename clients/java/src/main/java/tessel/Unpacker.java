@@ -74,6 +74,15 @@ final class Unpacker {
     }
   }
 
+  /** The bytes of the next value, which is still to be read. */
+  byte[] peek() {
+    int start = buffer.position();
+    skip();
+    byte[] bytes = new byte[buffer.position() - start];
+    buffer.position(start).get(start, bytes);
+    return bytes;
+  }
+
   /** An unsigned number of 1, 2 or 4 bytes, for an order of 0, 1 or 2. */
   private int length(int order) {
     return switch (order) {

@@ -83,39 +83,31 @@ class ValuesTest {
   }
 
   @Test
-  void known_issue_aListedKeyFindsItsOwnEntry() {
+  void aKeyThatWouldMissItsEntryIsListedOnceItIsConverted() {
     record Bin(int aisle, Optional<String> site) {}
     TMap<Object, Integer> stored = tessel.atomically(tx -> tx.map(Object.class, Integer.class));
-    tessel.run(tx -> stored.insert(tx, Map.of("aisle", 1), 10));
+    try (Feed feed = tessel.feed(null, stored)) {
+      tessel.run(tx -> stored.insert(tx, Map.of("aisle", 1), 10));
+      Change change = feed.next().getFirst().changes().getFirst();
+      assertFails(WRONG_TYPE, () -> change.key(Bin.class));
+      assertEquals(Map.of("aisle", 1L), change.key(Map.class));
+    }
     var stock = stored.as(new TypeOf<TMap<Bin, Integer>>() {});
-    Bin key = tessel.atomically(stock::entries).getFirst().getKey();
-    Optional<Integer> found = tessel.atomically(tx -> stock.get(tx, key));
-    assertThrows(AssertionError.class, () -> assertEquals(Optional.of(10), found));
-  }
-
-  @Test
-  void aListedKeyThatHasBeenChangedIsAnotherKey() {
-    record Place(List<String> path, Optional<String> lot) {}
-    TMap<Object, String> stored = tessel.atomically(tx -> tx.map(Object.class, String.class));
-    Object aisle = Map.of("path", List.of("aisle"));
-    tessel.run(tx -> stored.insert(tx, aisle, "the aisle"));
-    var places = stored.as(new TypeOf<TMap<Place, String>>() {});
-    Place key = tessel.atomically(places::entries).getFirst().getKey();
-    key.path().add("shelf");
-    assertEquals(Optional.empty(), tessel.atomically(tx -> places.insert(tx, key, "the shelf")));
-    assertEquals(Optional.of("the aisle"), tessel.atomically(tx -> stored.get(tx, aisle)));
-  }
-
-  @Test
-  void anEntryIsConvertedThroughItsListedKey() {
-    record Bin(int aisle, Optional<String> site) {}
-    TMap<Object, Integer> stored = tessel.atomically(tx -> tx.map(Object.class, Integer.class));
-    tessel.run(tx -> stored.insert(tx, Map.of("aisle", 1), 10));
-    var stock = stored.as(new TypeOf<TMap<Bin, Integer>>() {});
-    Bin key = tessel.atomically(stock::entries).getFirst().getKey();
-    tessel.run(tx -> stock.insert(tx, key, 10));
-    tessel.run(tx -> stored.remove(tx, Map.of("aisle", 1)));
+    assertFails(WRONG_TYPE, () -> tessel.atomically(stock::entries));
+    Bin key = new Bin(1, Optional.empty());
+    tessel.run(tx -> stock.insert(tx, key, stored.remove(tx, Map.of("aisle", 1)).orElseThrow()));
     assertEquals(List.of(Map.entry(key, 10)), tessel.atomically(stock::entries));
+  }
+
+  @Test
+  void anIndexOrACounterOnAFieldThatTheTypeLacksIsRefused() {
+    record Bin(int aisle, @Field("place") String site) {}
+    for (Schema schema : List.of(new Schema().index("by", "site"), new Schema().counter("site"))) {
+      assertFails(MISUSE, () -> tessel.run(tx -> tx.orderedMap(Long.class, Bin.class, schema)));
+      tessel.run(tx -> tx.orderedMap(Long.class, Object.class, schema));
+    }
+    assertFails(MISUSE, () -> tessel.run(tx -> tx.recordMap(Long.class, Bin.class, List.of("n"))));
+    tessel.run(tx -> tx.orderedMap(Long.class, Bin.class, new Schema().index("by", "place")));
   }
 
   @Test

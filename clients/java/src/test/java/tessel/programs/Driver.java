@@ -235,6 +235,7 @@ public final class Driver {
       case "retry" -> tx.retry();
       case "attempt" -> (long) tx.attempt();
       case "reason" -> tx.reason();
+      case "relist" -> Relist.of(tx, (Handle) first, (String) args[1], (String) args[2]);
       case "scan" -> scan(tx, (Handle) first);
       case "read_vars" -> tx.readVars((List) Arrays.asList(args));
       case "read_counters" -> tx.readCounters((List) Arrays.asList(args));
