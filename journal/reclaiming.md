@@ -287,7 +287,7 @@ Instead each trace works it out afresh, from who is enrolled and what is prepare
 to a participant, a dropped record is like a released one. Only `resolve` asks a further question, and only after a refusal.
 
 The costs: a session that holds nothing now enrols too, in one more round before its first commit. And the id of a doubt, whose process
-has exited, is good for ten traces unless `--keep-outcomes` says more. Ten fits the five minutes that garbage is allowed. Both checks from
+has exited, was good for ten traces unless `--keep-outcomes` said more. Ten fit the five minutes that garbage is allowed. It is [now eight](bugs/close-loses-a-deferred-item.md). Both checks from
 outside resolve every doubt at their very end, so they raise it.
 
 ## Known costs

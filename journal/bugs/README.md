@@ -222,7 +222,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [An interruption hid the commit of a feed](feed-interrupted-in-python.md).
 - [A feed's position passed a reply on its way](position-passes-a-reply.md).
 - [A `resolve` that could not start said that nothing was applied](resolve-refused-before-it-starts.md).
-- [Closing a connection lost the item of a deferred take](close-loses-a-deferred-item.md). **Open** for the variables that the item refers to.
+- [Closing a connection lost the item of a deferred take](close-loses-a-deferred-item.md).
 - [A rerun went on from an iterator's bad row](rerun-skips-a-bad-row.md).
 - [Leaving a feed or a snapshot hid a doubt](block-hides-a-doubt.md).
 - [A listed key missed its own entry](listed-key-misses-its-entry.md).

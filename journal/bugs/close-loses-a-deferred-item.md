@@ -21,25 +21,30 @@ so that no log gets an item. That much still gives the outcome, and a request fo
 session. If the worker had, its variable had been deleted. Now a session lingers until its process has asked for such results, or exits (`later/unresolved.rs`).
 A program that never asks therefore keeps one connection for each that it has closed with such a doubt.
 
-**Once the process has gone.** A host dropped any results that had handles as soon as their session was known to be gone, since a record may be kept for days and garbage
-for only five minutes. `resolve_with_results` then said that the commit was applied, with an empty list. So did a second request after a close, since the first had ended the session.
+**Once the process has gone.** At first a host dropped any results that had handles as soon as their session was known to be gone, since a record may be kept for days
+and garbage for only five minutes. `resolve_with_results` then said that the commit was applied, with an empty list. It now says "forgotten" if any participant may have dropped them
+(`results_that_one_host_has_forgotten_are_not_called_empty`).
 
-The invariant is now that a record has its results for as long as it lasts (`reclaim/outcomes.rs`). They keep their variables until the session is gone and the commit is eight
-collection periods old, which is 160 s. The host then logs them again without their references, which a replica of 0.3 applies in the same way. By then every participant has decided
-the commit, so none stores such a result. Whoever resolves it finds the references again in the bytes, and holds the variables that are still there.
+Release 0.4 gave a record two lifetimes. It kept its results' bytes for `--keep-outcomes` periods, and their variables for eight, after which `release_results` logged them again without references.
+That gave out handles on deleted variables in three ways. The outcome outlasted the eight periods. The cluster's clock, which measured them, leaps at a failover: an outside test saw 13.6 s in place of 16.
+And a take that the worker ran had logged nothing, so its variables went at the first collection after its exit. `3eb9b55d` has that code.
 
-Reading that code showed another way to an empty list. Participants forget a commit at different times, and one that still knows its outcome may be asked for that alone.
-`resolve_with_results` now says "forgotten" then (`results_that_one_host_has_forgotten_are_not_called_empty`).
+**The rule now.** A record holds its results' variables for exactly as long as it lasts, and the default is eight periods, which fits P5.
 
-**What it cost.** What only a killed worker's last takes refer to is reclaimed about two minutes later than before. Their bytes stay for `--keep-outcomes`.
+- A worker that runs a take itself adds a `Write::Hold` with the item's references, at the host that stored the item. That adds no participant, and the write counts as a stored reference for listing,
+  registration and the barrier. The host's record is then an `Outcome::Holding`. An item with no handle costs nothing.
+- A claim's lease is a handle on its queue, and no record had held that. It uses the same variant, since to count it in `Returned` would have changed the digest that replicas of 0.4 compare.
+- Participants drop their records at different times, and a resolver may be paused at any point. So it declares its own holds first, and then asks the item's host whether the record is still there.
 
-**What is left.** The item's variables may have been deleted, and then reading one is `NotFound`. They cannot last as long as every outcome, since P5 allows five minutes to what no
-process or name can reach. If the worker ran the take, they can go at the first collection after its exit. An export would keep them, but a doubt means that the cluster
-may be out of reach, and to export at every such commit would keep all that busy consumers take. A leader of 0.3 still drops the results.
+| rejected | why |
+| --- | --- |
+| Every `Take` holds its item's references, with no new write. | A killed worker's plain pops would keep garbage too, and an item that the attempt put itself has no `Take`. |
+| Every participant holds them. | Each would have to be listed at each variable's own host, which would become a participant. |
+| The age of the commit also ends a record. | A process that stays in doubt for long and then dies would leave no time to resolve it. |
 
-**The tests.** `test_interrupted.py` has a program in another language resolve each doubt. There are also
-`an_item_that_the_worker_took_outlasts_its_connection`, `test_an_interruption_just_after_the_commit_loses_no_item`, and the story
-`a_dead_workers_item_lasts_as_long_as_its_outcome`. The later finds and what is left are in `test_outcomes.py`.
+**What it costs.** A failover starts the eight periods again, so such garbage can outlast five minutes. Each claim's release makes its queue a suspect, so a busy queue is examined in every period. That was not timed.
+Before an upgrade is finalised nothing can log the new write, and a leader of 0.4 still strips old records, so `with_refs` stays.
 
-A failover can shorten the 160 s. With a period of 2 s and nodes that were killed, an outside test saw variables go after 13.6 s in place of 16. The likely cause is that
-`release_results` measures age by the cluster's clock, which leaps at a failover. That is not confirmed, and not fixed.
+**The tests.** `test_interrupted.py` has a program in another language resolve each doubt. There are also `an_item_that_the_worker_took_outlasts_its_connection`,
+`test_outcomes.py`, and the stories `a_dead_workers_item_keeps_its_variable_as_long_as_its_outcome`, `own_results_are_held` and `results_need_their_record`.
+With `--deferred` the simulator kills workers and reads every handle that a resolution gives. Without `OwnResultsAreHeld`, 31 of its first 600 seeds failed.

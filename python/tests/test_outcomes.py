@@ -191,20 +191,18 @@ def test_a_block_that_cannot_be_left_cleanly_keeps_a_doubt(t, cluster, block):
         asyncio.run(in_asyncio())
 
 
-def take_in_doubt(address, in_worker, name=None):
+def take_in_doubt(address, in_worker, is_job=False):
     """Leaves the take of an item with a handle in doubt, though applied, and closes."""
     with tessel.connect(address) as t:
-        orders, limit = t.queue(), 0.002
-        if name:
-            t.register(name, t.var("tea"))
+        orders, limit = t.work_queue(3) if is_job else t.bag(), 0.002
 
         def order(tx):
-            orders.push(tx, tx.lookup(name) if name else tx.var("tea"))
+            orders.put(tx, tx.var("tea"))
 
         def take(tx):
             if in_worker:
                 orders.len(tx)
-            tx.take_later(orders)
+            tx.claim_later(orders, seconds=600) if is_job else tx.take_later(orders)
 
         while True:
             t.atomically(order)
@@ -231,46 +229,20 @@ def test_a_doubts_item_keeps_its_variables_after_a_close_until_it_is_asked_for(l
         eventually(lambda: lone.is_collected(garbage))
 
 
-@contextlib.contextmanager
-def doubt_of_an_ended_process(folder, in_worker, name=None):
-    """A cluster that remembers outcomes for hours, and a doubt from several collections ago."""
-    settings = {"TESSEL_RECLAIM_EVERY": "0.1", "TESSEL_KEEP_OUTCOMES": "100000"}
-    with cluster_of(1, folder, **settings) as cluster:
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-            taking = pool.submit(take_in_doubt, cluster.address, in_worker, name)
-            id = taking.result(PATIENCE)
-        for _ in range(3):
-            cluster.outlast_garbage()
-        yield cluster, id
-
-
 @pytest.mark.parametrize("in_worker", [False, True])
-def test_a_doubts_item_with_a_handle_outlasts_its_process(tmp_path, in_worker):
-    with (
-        doubt_of_an_ended_process(tmp_path, in_worker) as (cluster, id),
-        tessel.connect(cluster.address) as t,
-    ):
+@pytest.mark.parametrize("is_job", [False, True])
+def test_a_doubts_item_keeps_its_variables_as_long_as_its_outcome(tmp_path, in_worker, is_job):
+    """Nothing else leads to the item's variable, or to the queue of a job's lease."""
+    settings = {"TESSEL_RECLAIM_EVERY": "0.1", "TESSEL_KEEP_OUTCOMES": "100000"}
+    with cluster_of(1, tmp_path, **settings) as cluster:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            id = pool.submit(take_in_doubt, cluster.address, in_worker, is_job).result(PATIENCE)
         for _ in range(2):
-            [item] = t.resolve_with_results(id)
-            assert isinstance(item.get(), tessel.TVar)
-
-
-def test_an_old_doubts_item_keeps_a_variable_that_is_still_there(tmp_path):
-    with (
-        doubt_of_an_ended_process(tmp_path, False, "stock") as (cluster, id),
-        tessel.connect(cluster.address) as t,
-    ):
-        results = t.resolve_with_results(id)
-        t.unregister("stock")
-        cluster.outlast_garbage()
-        assert t.atomically(results[0].get().read) == "tea"
-
-
-@pytest.mark.xfail(strict=True, raises=tessel.NotFound)
-def test_known_issue_a_doubts_item_keeps_its_variable_as_long_as_its_outcome(tmp_path):
-    with (
-        doubt_of_an_ended_process(tmp_path, True) as (cluster, id),
-        tessel.connect(cluster.address) as t,
-    ):
-        [item] = t.resolve_with_results(id)
-        assert t.atomically(item.get().read) == "tea"
+            for _ in range(5):
+                cluster.outlast_garbage()
+            with tessel.connect(cluster.address) as t:
+                [item] = [it.get() for it in t.resolve_with_results(id)]
+                assert t.atomically((item.job if is_job else item).read) == "tea"
+                assert not is_job or t.atomically(item.lease.expires) is not None
+                del item
+            gc.collect()

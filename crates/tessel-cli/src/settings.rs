@@ -106,7 +106,8 @@ pub struct Settings {
     #[serde(deserialize_with = "period_in_file")]
     pub reclaim_every: Option<f64>,
     /// For how many --reclaim-every periods the commits of a worker that is gone can still be
-    /// resolved. Use the same value on every node [default: 10]
+    /// resolved. The variables in their results are kept as long. Use the same value on every node
+    /// [default: 8]
     #[arg(long, env = "TESSEL_KEEP_OUTCOMES", value_name = "PERIODS")]
     pub keep_outcomes: Option<u32>,
     /// Run the event loop on this CPU core alone. Keep everything else off that core, including the

@@ -202,6 +202,19 @@ pub enum Outcome {
     /// As `Committed`, with the results of its deferred operations. They count as stored references.
     /// Since format 0.3.
     Returned(#[serde(deserialize_with = "crate::codec::shared")] Arc<deferred::Returns>),
+    /// As `Committed` or `Returned`, for a commit whose results need more variables than those would hold.
+    /// Since format 0.5.
+    Holding(Arc<Holding>),
+}
+
+/// The record of a commit whose worker ran a deferred take itself, or whose results have a lease.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    pub timestamp: Timestamp,
+    /// The results, if a host ran the operations.
+    pub returns: Option<Arc<deferred::Returns>>,
+    /// These count as stored references, as those in `returns` do.
+    pub vars: Vec<VarId>,
 }
 
 impl Outcome {
@@ -210,8 +223,24 @@ impl Outcome {
         match self {
             Self::Committed(timestamp) => Some(*timestamp),
             Self::Returned(returns) => Some(returns.timestamp),
+            Self::Holding(holding) => Some(holding.timestamp),
             Self::Prepared(_) | Self::Fenced | Self::Arrived(_) => None,
         }
+    }
+
+    /// The results of the operations that a host ran for the commit.
+    pub fn returns(&self) -> Option<&Arc<deferred::Returns>> {
+        match self {
+            Self::Returned(returns) => Some(returns),
+            Self::Holding(holding) => holding.returns.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// The variables that this record holds for the commit's results.
+    pub fn held(&self) -> impl Iterator<Item = VarId> {
+        let more = if let Self::Holding(holding) = self { &holding.vars[..] } else { &[] };
+        self.returns().into_iter().flat_map(|it| it.refs()).chain(more.iter().copied())
     }
 }
 

@@ -368,6 +368,9 @@ pub enum Write {
     /// Writes to a [work queue](crate::jobs). At a job's key the value is its record, or is empty. At a
     /// lease's key it is an `Ending`. At an item's key it is empty, and removes that item wherever it is.
     Job(Key, Value),
+    /// Changes nothing, but the commit's record holds the variables that the value refers to. They are those of
+    /// a result that the worker has itself taken from this bag or queue. Since format 0.5.
+    Hold(VarId, Value),
 }
 
 impl Write {
@@ -376,6 +379,7 @@ impl Write {
         match *self {
             Self::Set(key, _) | Self::Add(key, _) | Self::SetResult(key, _) => key,
             Self::Put(var, _) | Self::Take(Key { var, .. }) | Self::PutResult(var, _) => var.head(),
+            Self::Hold(source, _) => source.head(),
             Self::Update(ref update) => update.key,
             Self::Job(key, _) if JobKey::of(key.index) == JobKey::Item => key.var.head(),
             Self::Expect(key, _) | Self::Job(key, _) => key,
@@ -390,6 +394,7 @@ impl Write {
     pub fn value(&self) -> Option<&Value> {
         match self {
             Self::Set(_, value) | Self::Put(_, value) | Self::Job(_, value) => Some(value),
+            Self::Hold(_, refs) => Some(refs),
             _ => None,
         }
     }
@@ -465,11 +470,13 @@ impl Part {
         self.creates.iter().any(|(_, shape)| matches!(shape, Shape::RecordTable))
     }
 
-    /// Every variable that it names.
+    /// Every variable that it names, and the root of each work queue that it claims from.
     pub fn used(&self) -> impl Iterator<Item = VarId> {
         let referrers = self.registration.iter().flat_map(|it| &it.referrers);
         let listed = referrers.flat_map(|(_, vars)| vars).copied();
-        self.touched().chain(self.refs()).chain(listed)
+        let claims = self.takes().flat_map(|take| &take.sources).filter(|it| it.lease.is_some());
+        let queues = claims.map(|source| crate::jobs::root_of(source.var));
+        self.touched().chain(self.refs()).chain(listed).chain(queues)
     }
 
     /// The variables that it relies on or writes to.

@@ -1,7 +1,7 @@
 //! The id of a commit in doubt, which has all that any process needs to learn the commit's outcome and results.
 //!
-//! A host logs the results of the deferred operations that it runs. Those that the worker ran itself reach no host,
-//! so the id carries them. As text they follow a `+`, in hexadecimal, with a checksum.
+//! A host logs the results of the deferred operations that it runs. Of those that the worker ran itself it logs only
+//! the references, so the id carries them. As text they follow a `+`, in hexadecimal, with a checksum.
 
 use std::fmt;
 use std::str::FromStr;

@@ -35,8 +35,8 @@ pub struct History {
     pub taken_over: BTreeMap<AttemptId, Time>,
     /// The claims of jobs that attempts have deferred, each with the length of its lease.
     deferred_claims: BTreeMap<AttemptId, (Later, Duration)>,
-    /// The results that have references, as they are without those.
-    bare_results: BTreeMap<TxId, Vec<deferred::Returned>>,
+    /// The results that the ids of commits in doubt carry, since their workers ran the operations.
+    pub own_results: BTreeMap<TxId, Vec<deferred::Returned>>,
     /// What the commits of such claims came to.
     pub(crate) claim_events: BTreeMap<TxId, Vec<TimerEvent>>,
     /// Every handle that a program has kept.
@@ -566,6 +566,10 @@ impl History {
                 self.evaluated(id, returns);
                 self.shown(node, id, returns.timestamp)
             }
+            Outcome::Holding(holding) => {
+                holding.returns.iter().for_each(|returns| self.evaluated(id, returns));
+                self.shown(node, id, holding.timestamp)
+            }
             Outcome::Prepared(proposal) => {
                 *self.prepares.entry(id).or_default() += 1;
                 if self.prepares[&id] == proposal.hosts.len() {
@@ -603,13 +607,6 @@ impl History {
 
     /// Notes the results that a leader has logged for a commit, or that a worker has been sent.
     fn evaluated(&mut self, id: TxId, returns: &deferred::Returns) {
-        // The old record of a worker that is gone has only the bytes of its results.
-        if self.bare_results.get(&id) == Some(&returns.results) {
-            return;
-        }
-        if returns.refs().next().is_some() {
-            self.bare_results.insert(id, returns.without_refs().results);
-        }
         let results = &returns.results;
         let Some(Commit { attempt, evaluated, .. }) = self.commits.get_mut(&id) else { return };
         let attempt @ (call, nth) = *attempt;

@@ -140,7 +140,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         plan.hardware.format = tessel_wire::Format::OLDEST;
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
-    let plan = if options.deferred { plan.deferring() } else { plan };
+    let plan = if options.deferred { plan.deferring(&mut dice) } else { plan };
     let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
     let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
     let plan = if options.links { plan.with_broken_links(&mut dice) } else { plan };

@@ -127,11 +127,22 @@ impl Mix {
             if !self.doubts.borrow().is_empty() && dice.chance(0.1) {
                 let doubt = dice.pick(&self.doubts.borrow());
                 context.resolve(&doubt).await;
+                if self.plan.reads_results {
+                    context.read_results(&doubt).await;
+                }
             }
             if dice.chance(1.0 / BURST as f64) {
                 let until_next = us(period - context.now().0 % period);
                 context.sleep(until_next + dice.span(us(10), ms(10))).await;
             }
+        }
+    }
+
+    /// Reads the results of every call that has ended in doubt.
+    pub async fn read_all_results(self: Rc<Self>, context: Context) {
+        let doubts = self.doubts.borrow().clone();
+        for doubt in &doubts {
+            context.read_results(doubt).await;
         }
     }
 

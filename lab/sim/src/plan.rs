@@ -48,6 +48,8 @@ pub(crate) struct Plan {
     pub has_trees: bool,
     pub has_feed: bool,
     pub has_spreads: bool,
+    /// Whether whoever resolves a doubt also reads the variables in its results.
+    pub reads_results: bool,
 }
 
 impl Plan {
@@ -66,7 +68,7 @@ impl Plan {
             mbit_per_second: None,
             pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
             costs: Costs::default(),
-            retention: Retention(dice.pick(&[0, 0, 1, 10])),
+            retention: Retention(dice.pick(&[0, 0, 1, 8])),
             direct_enrolments: None,
             firm_after: None,
             guesses_recklessly: false,
@@ -107,6 +109,7 @@ impl Plan {
             has_trees: false,
             has_feed: false,
             has_spreads: false,
+            reads_results: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.
@@ -122,8 +125,15 @@ impl Plan {
         Self { calls: 40, is_large: true, ..self }
     }
 
-    /// Makes deferred operations the commonest theme.
-    pub fn deferring(mut self) -> Self {
+    /// Makes deferred operations the commonest theme. Half of the runs also leave many calls in doubt, and kill workers.
+    pub fn deferring(mut self, dice: &mut Dice) -> Self {
+        // In an older format, nothing holds the results that a worker has taken itself.
+        self.reads_results = self.hardware.format >= Format::V0_5;
+        if dice.chance(0.5) {
+            self.hazards.extend(vec![Hazard::WorkerKill; 1 + self.hazards.len() / 3]);
+            self.hardware.retention = Retention(dice.pick(&[1, 8, 8]));
+            self.haste = 0.3;
+        }
         self.themes.extend(vec![Theme::Deferred; 2 * self.themes.len()]);
         self
     }

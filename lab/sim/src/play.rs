@@ -1,5 +1,6 @@
 //! The main part of a seeded run: the load, the faults and the final checks.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use tessel_host::RandomScheduler;
@@ -110,6 +111,17 @@ pub fn play(
     }
 
     world.settle()?;
+    if plan.reads_results {
+        // By then a collection has had its chance to delete what only a killed worker's results refer to.
+        world.run_for(3 * world.pace().0);
+        let is_done = Rc::new(Cell::new(false));
+        let (mix, done) = (mix.clone(), is_done.clone());
+        world.spawn(dice.pick(&world.workers()), async move |context| {
+            mix.read_all_results(context).await;
+            done.set(true);
+        });
+        world.run_until("every doubt's results to be read", |_| is_done.get())?;
+    }
     spread_load.iter().try_for_each(|it| it.wind_down(world))?;
     world.complete(dice.pick(&world.workers()), mix.stir())?;
     feed.map_or(Ok(()), |feed| feed.judge(world))?;

@@ -12,8 +12,7 @@ use tessel_sim::deferred::Deferred;
 use tessel_sim::history::End;
 use tessel_sim::{Fault, Hardware, KindStep, Patience, Step, World, ms, rules};
 use tessel_wire::host::{Reply, Request};
-use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, Key, NodeId, Query, Shape, VarId, reclaim};
+use tessel_wire::{HostId, Key, NodeId, Query, Shape, TxId, VarId, reclaim};
 use tessel_worker::{Items, Store};
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -354,47 +353,76 @@ fn releases_follow_holds() {
     });
 }
 
-/// The worker dies before it has released its commit, whose record is then kept for others to resolve.
-#[test]
-fn a_dead_workers_results_keep_nothing() -> Verdict {
-    let hardware = Hardware { retention: tessel_reclaim::Retention(1000), ..Hardware::plain(3, 3) };
-    let world = &mut World::ready_on(hardware, 0)?;
+/// Worker 1 takes the only handle on a variable, is left in doubt, and dies. Returns the commit and the variable.
+fn die_in_doubt(world: &mut World, is_in_worker: bool) -> Verdict<(TxId, VarId)> {
     let [jobs] = queues(world, [1])?;
     post_only_handle(world, jobs)?;
-    world.hold(|packet| matches!(packet.reply(), Some(Reply::Returned(_))));
-    begin(world, 1, [claim(&[jobs])]);
+    world.hold(|it| matches!(it.reply(), Some(Reply::Returned(_) | Reply::Vote(_))));
+    let steps = is_in_worker.then_some(Len(jobs)).into_iter().chain([claim(&[jobs])]);
+    let call = world.call_with(1, Vec::from_iter(steps), Patience::Deadline(ms(50)));
+    world.run_for(ms(60));
+    let Some((_, End::InDoubt(id))) = world.history().calls[call].end else { panic!("no doubt") };
+    assert_eq!(world.history().own_results[&id].len(), usize::from(is_in_worker));
     world.inflict(Fault::KillWorker(1));
     release(world)?;
-    world.judge(Fences::MayStay)
+    let var = world.history().handles[0].var;
+    Ok((id, var))
+}
+
+/// Has worker 2 read the variables in a commit's results. Returns how many it was given.
+fn read_results(world: &mut World, id: TxId) -> usize {
+    let before = world.history().handles.len();
+    world.read_results(2, id);
+    world.run_for(ms(500));
+    world.history().handles.len() - before
 }
 
 /// Another process may have the id of a dead worker's commit, and ask for its item.
 #[test]
-fn a_dead_workers_item_lasts_as_long_as_its_outcome() -> Verdict {
-    let hardware = Hardware { retention: tessel_reclaim::Retention(1000), ..Hardware::plain(3, 3) };
-    let world = &mut World::ready_on(hardware, 0)?;
-    let [jobs] = queues(world, [1])?;
-    post_only_handle(world, jobs)?;
-    let var = world.history().handles[0].var;
-    transact(world, 1, [claim(&[jobs])])?;
-    world.inflict(Fault::KillWorker(1));
-    let items = |world: &World| {
-        let state = world.node(NodeId(1)).unwrap().state(A.host()).unwrap().state();
-        Vec::from_iter(state.outcomes().filter_map(|(_, outcome)| match outcome {
-            Outcome::Returned(returns) => Some(returns.results[0].value.bytes().to_vec()),
-            _ => None,
-        }))
-    };
-    let taken = items(world);
-    assert_eq!(taken.len(), 1);
-    world.run_for(5 * MINUTE / 2);
-    assert_eq!((&items(world), world.residence(var)), (&taken, reclaim::Residence::Live));
-    // A failover does not put off the end.
-    world.inflict(Fault::Kill(NodeId(1)));
-    world.settle()?;
-    world.run_for(2 * MINUTE);
-    assert_eq!((&items(world), world.residence(var)), (&taken, reclaim::Residence::Gone));
-    world.judge(Fences::MayStay)
+fn a_dead_workers_item_keeps_its_variable_as_long_as_its_outcome() -> Verdict {
+    for (is_in_worker, periods) in [(false, 8), (true, 8), (false, 40), (true, 40)] {
+        let retention = tessel_reclaim::Retention(periods);
+        let world = &mut World::ready_on(Hardware { retention, ..Hardware::plain(3, 3) }, 0)?;
+        let (id, var) = die_in_doubt(world, is_in_worker)?;
+        world.run_for(world.pace().0 * periods);
+        assert_eq!(read_results(world, id), 1);
+        world.run_for(world.pace().0 * 7 - ms(1000));
+        assert_eq!(world.residence(var), reclaim::Residence::Gone);
+        assert_eq!(read_results(world, id), 0);
+        world.judge(Fences::MayStay)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn own_results_are_held() {
+    needs(rules::OwnResultsAreHeld, &[Promise::Reclaimed], |world| {
+        let (id, _) = die_in_doubt(world, true)?;
+        world.inflict(Fault::Kill(NodeId(1)));
+        world.settle()?;
+        world.run_for(2 * MINUTE);
+        assert_eq!(read_results(world, id), 1);
+        Ok(())
+    });
+}
+
+/// The outcome is dropped after it has been resolved, and before the resolver's hold has reached the variable's host.
+#[test]
+fn results_need_their_record() {
+    for is_in_worker in [false, true] {
+        needs(rules::ResultsNeedTheirRecord, &[Promise::Reclaimed], |world| {
+            let (id, _) = die_in_doubt(world, is_in_worker)?;
+            world.read_results(2, id);
+            world.hold(|it| {
+                it.to == NodeId(3)
+                    && matches!(it.reply(), Some(Reply::Returned(_) | Reply::Vote(_)))
+            });
+            world.run_for(5 * MINUTE);
+            release(world)?;
+            world.run_for(ms(500));
+            Ok(())
+        });
+    }
 }
 
 // Standing.

@@ -80,7 +80,9 @@ impl Heat {
 impl Window {
     fn sample(&mut self, part: &Part, state: &State, weight: u32) {
         self.seen += weight;
-        let writes = part.writes.iter().filter(|it| !matches!(it, tessel_wire::Write::Expect(..)));
+        let writes = part.writes.iter().filter(|it| {
+            !matches!(it, tessel_wire::Write::Expect(..) | tessel_wire::Write::Hold(..))
+        });
         for write in writes.take(KEYS_PER_PART) {
             let tally = Tally { samples: 1, writes: weight, conflicts: 0 };
             self.tallies.entry(write.cell()).or_default().add(tally);

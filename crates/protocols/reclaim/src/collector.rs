@@ -334,8 +334,6 @@ impl Collector {
                     self.orphans.settle(now);
                     if !leader.pause().stops_forgetting(now) {
                         self.orphans.forget(self.retention, pace, now, step.speculative);
-                        let cluster_time = leader.participant().cluster_time(now);
-                        self.orphans.release_results(pace, now, cluster_time, step.speculative);
                     }
                     if now >= self.hurried_until {
                         self.due = self.due.max(now + pace.retry());

@@ -22,12 +22,10 @@
 //!   were born before it answers. An enrolment that is older than a commit was therefore present
 //!   whenever the hosts were asked about that commit, and `resolve` relies only on such an
 //!   enrolment.
-//! - A record has its results for as long as it lasts. It gives up only their references sooner, since
-//!   no process or name holds those variables. By then every participant has decided the commit, so
-//!   no host stores a result without its references.
+//! - A record holds its results' variables for exactly as long as it lasts, whether a host or the
+//!   worker ran the operations.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tessel_base::Time;
@@ -43,17 +41,14 @@ use crate::rules;
 /// The most sessions that one host tracks. Any others wait until these are forgotten.
 const MAX_SESSIONS: usize = 1 << 16;
 
-/// For how many periods after a commit its results keep their variables, though its session is gone.
-/// Garbage must go within fifteen periods, and this leaves time for several collections.
-const RESULTS_KEEP_VARIABLES: u32 = 8;
-
 /// For how many periods the outcomes of a session that is gone can still be resolved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retention(pub u32);
 
 impl Default for Retention {
+    /// What only a record holds must go within fifteen periods, and this leaves time for several collections.
     fn default() -> Self {
-        Self(10)
+        Self(8)
     }
 }
 
@@ -130,30 +125,6 @@ impl Orphans {
     /// To be called once every host has responded.
     pub fn settle(&mut self, now: Time) {
         self.unsettled().for_each(|(_, orphan)| orphan.gone_since = Some(now));
-    }
-
-    /// Lets go of the variables in old results. The age of the commit counts too, since a failover restarts
-    /// `gone_since`.
-    pub fn release_results(
-        &self,
-        pace: Pace,
-        now: Time,
-        cluster_time: Timestamp,
-        host: &mut SpeculativeState,
-    ) {
-        for orphan in self.sessions.values() {
-            let Some(since) = orphan.gone_since else { continue };
-            for &id in &orphan.commits {
-                let Some(Outcome::Returned(returns)) = host.state().outcome(id) else { continue };
-                let age = Duration::from_micros(cluster_time.0.saturating_sub(returns.timestamp.0));
-                if age.max(now - since) >= pace.0.saturating_mul(RESULTS_KEEP_VARIABLES)
-                    && returns.refs().next().is_some()
-                {
-                    let bare = Outcome::Returned(returns.without_refs().into());
-                    host.mutation(Mutation::Outcome(id, Some(bare)));
-                }
-            }
-        }
     }
 
     /// Drops the records that have been kept for long enough, having first logged that they may be

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use tessel_state::State;
 use tessel_wire::VarId;
-use tessel_wire::log::Outcome;
 
 use super::collector::Unheard;
 
@@ -13,12 +12,8 @@ use super::collector::Unheard;
 pub fn of_sessions(sessions: &Unheard, state: &State) -> BTreeMap<VarId, u64> {
     let mut counts = BTreeMap::new();
     for (id, outcome) in state.outcomes().take_while(|_| !sessions.is_empty()) {
-        if let Outcome::Returned(returns) = outcome
-            && sessions.contains_key(&id.session)
-        {
-            for &var in returns.results.iter().flat_map(|it| it.value.refs()) {
-                *counts.entry(var).or_default() += 1;
-            }
+        if sessions.contains_key(&id.session) {
+            outcome.held().for_each(|var| *counts.entry(var).or_default() += 1);
         }
     }
     counts

@@ -362,14 +362,14 @@ impl State {
     }
 
     fn set_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
-        if let Some(Outcome::Returned(new)) = &outcome {
+        if let Some(new) = &outcome {
             self.variables.references.add_results(new);
         }
         let old = match outcome {
             Some(new) => self.outcomes.insert(id, new),
             None => self.outcomes.swap_remove(&id),
         };
-        if let Some(Outcome::Returned(old)) = &old {
+        if let Some(old) = &old {
             self.variables.references.remove_results(old);
         }
         old

@@ -13,7 +13,7 @@
 use std::iter::once;
 
 use imbl::OrdMap;
-use tessel_wire::deferred::Returns;
+use tessel_wire::log::Outcome;
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::reclaim::Counts;
 use tessel_wire::{Block, HostId, VarId};
@@ -127,15 +127,15 @@ impl References {
 
     /// Counts the references in a commit's results, which keep their variables until the commit is
     /// forgotten. By then its worker has declared its own holds.
-    pub(super) fn add_results(&mut self, returns: &Returns) {
-        for result in returns.results.iter().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
-            self.add(Source::Name, result.value.refs(), |_| false);
+    pub(super) fn add_results(&mut self, outcome: &Outcome) {
+        for var in outcome.held().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
+            self.add(Source::Name, &[var], |_| false);
         }
     }
 
-    pub(super) fn remove_results(&mut self, returns: &Returns) {
-        for result in returns.results.iter().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
-            self.remove(Source::Name, result.value.refs());
+    pub(super) fn remove_results(&mut self, outcome: &Outcome) {
+        for var in outcome.held().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
+            self.remove(Source::Name, &[var]);
         }
     }
 

@@ -5,6 +5,8 @@
 //! gone (`reclaim/outcomes.rs`). So the worker believes a refusal only if a participant says that
 //! it has dropped no record that old, or some host says that the session is still enrolled.
 
+use std::collections::BTreeSet;
+
 use tessel_wire::deferred::Returned;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Query, Recollection, Timestamp, Value};
@@ -32,9 +34,9 @@ impl Worker {
     /// As [`Self::resolve`], and also gives the results of the operations that a host ran for the commit.
     /// If the worker ran them, and the commit was applied, it gives `own_results`.
     ///
-    /// The commit's record keeps what they refer to, for a little longer than the session that made it lasts. Any
-    /// other session therefore waits until the hosts of those variables have heard of its own holds. An older
-    /// record has only the results' bytes, in which `with_refs` finds the references again.
+    /// The commit's record holds the variables that they refer to, and may be dropped at any moment once its
+    /// session is gone. So any other session declares its own holds, and then checks that the record is still
+    /// there. Release 0.4 left old records only the results' bytes, in which `with_refs` finds the references.
     pub async fn resolve_with_results(
         &self,
         doubt: &InDoubt,
@@ -56,6 +58,14 @@ impl Worker {
         if doubt.id.session != self.session().names.session {
             for var in Vec::from_iter(results.iter().flat_map(Returned::handles)) {
                 through_outages(|| self.enrol_hold(var)).await?;
+            }
+            let holding = results.iter().filter(|it| it.handles().next().is_some());
+            let holders = BTreeSet::from_iter(holding.filter_map(|it| Some(it.source?.host)));
+            for host in holders.into_iter().filter(|_| rules::ResultsNeedTheirRecord.kept()) {
+                let answer = through_outages(|| self.ask(host, Query::Recollect(doubt.id))).await?;
+                if matches!(answer, Answer::Recollection(Recollection::PerhapsForgotten)) {
+                    return Ok((Resolution::Forgotten, Vec::new()));
+                }
             }
         }
         Ok((resolution, adopted))

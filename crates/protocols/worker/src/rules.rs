@@ -129,6 +129,10 @@ tessel_base::rules! {
     OnlyLoneTakesStand,
     /// A commit whose results hold references is released only on a connection that its decider has enrolled.
     ReleasesFollowHolds,
+    /// A commit names the variables of the takes that the worker has run itself, so that its record holds them.
+    OwnResultsAreHeld,
+    /// Another session gets a commit's results only if their record has outlasted its own holds' arrival.
+    ResultsNeedTheirRecord,
     /// The request that withdraws a claim is cancelled before that claim's commit is released.
     WithdrawalEndsBeforeRelease,
 

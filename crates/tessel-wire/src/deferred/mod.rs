@@ -56,12 +56,6 @@ impl Returns {
     pub fn refs(&self) -> impl Iterator<Item = VarId> {
         self.results.iter().flat_map(|it| it.value.refs()).copied()
     }
-
-    /// The same results, which keep no variable. Their bytes still spell each handle.
-    pub fn without_refs(&self) -> Self {
-        let bare = |it: &Returned| Returned { value: it.value.bytes().into(), ..it.clone() };
-        Self { results: self.results.iter().map(bare).collect(), ..*self }
-    }
 }
 
 /// The result of one operation.

@@ -1,7 +1,8 @@
 //! Keeping the results of commits in doubt until this process has asked for them.
 //!
-//! Results keep their variables only while the session that made the commit lasts. Closing a connection is one way to
-//! leave a commit in doubt, so such a session [lingers](crate::link::anchor), as it does for a handle.
+//! Results and their variables are kept only briefly once the session that made the commit has ended. Closing a
+//! connection is one way to leave a commit in doubt, so such a session [lingers](crate::link::anchor),
+//! as it does for a handle.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -87,7 +87,9 @@ impl NodeOptions {
     }
 
     /// For how many of those periods a worker's commits can still be [resolved](Tessel::resolve)
-    /// once the worker is gone. It should be the same on every node. The default is 10.
+    /// once the worker is gone. It should be the same on every node. The default is 8.
+    ///
+    /// An outcome holds the variables in its results, so a higher value keeps those for longer too.
     pub fn keep_outcomes(self, periods: u32) -> Self {
         Self { retention: Retention(periods), ..self }
     }

@@ -128,7 +128,7 @@ pub fn readdress(value: Value, cluster: ClusterId, host: impl Fn(HostId) -> Host
     Value::new(&bytes, refs)
 }
 
-/// The same value, with its references listed again if a host has dropped them.
+/// The same value, with its references listed again if a host of release 0.4 has dropped them.
 pub(crate) fn with_refs(value: &Value) -> Value {
     if !value.refs().is_empty() {
         return value.clone();

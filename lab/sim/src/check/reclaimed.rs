@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
-use tessel_wire::log::Outcome;
+use tessel_wire::jobs::root_of;
 use tessel_wire::{Timestamp, TxId, VarId};
 
 use super::residue::is_orphan;
@@ -40,12 +40,17 @@ pub fn resolvable(world: &World, serial: &Serial) -> BTreeSet<VarId> {
         .collect::<Vec<_>>();
     let states = replicas.into_iter().filter_map(|(host, id)| world.node(id)?.state(host));
     let mut found = Vec::new();
-    for (id, outcome) in states.flat_map(|it| it.state().outcomes()) {
-        if let Outcome::Returned(returns) = outcome
-            && is_in_doubt(&world.history(), id)
-            && !is_orphan(world, id)
-        {
-            found.extend(returns.refs());
+    let states = states.map(|it| it.state());
+    for (state, (id, outcome)) in
+        states.flat_map(|it| it.outcomes().map(move |record| (it, record)))
+    {
+        if is_in_doubt(&world.history(), id) && !is_orphan(world, id) {
+            found.extend(outcome.held());
+            // The model has no work queues. A lease holds the root of one, which refers to its two parts.
+            for var in outcome.held() {
+                let parts = state.cell(var.head()).map_or(&[][..], |it| it.content.refs());
+                found.extend(parts.iter().filter(|_| parts.iter().any(|&it| root_of(it) == var)));
+            }
         }
     }
     reached_from(found, serial, Timestamp::LIMIT)

@@ -66,12 +66,14 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
         }
         let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
             Outcome::Prepared(..) | Outcome::Arrived(_) => false,
-            Outcome::Committed(_) | Outcome::Returned(_)
+            Outcome::Committed(_) | Outcome::Returned(_) | Outcome::Holding(_)
                 if fences == Fences::MustGo && is_orphan(world, *id) =>
             {
                 false
             }
-            Outcome::Committed(_) | Outcome::Returned(_) => may_be_asked_about(world, *id),
+            Outcome::Committed(_) | Outcome::Returned(_) | Outcome::Holding(_) => {
+                may_be_asked_about(world, *id)
+            }
             Outcome::Fenced => fences == Fences::MayStay,
         };
         if let Some((id, outcome)) = state.outcomes().find(|record| !may_stay(record)) {

@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use tessel_base::Time;
-use tessel_wire::VarId;
-use tessel_worker::{Failure, InDoubt, SNAPSHOT_LIFETIME, Stop, Tx};
+use tessel_wire::{Value, VarId};
+use tessel_worker::{Failure, InDoubt, Later, SNAPSHOT_LIFETIME, Stop, Tx};
 
 use super::body::{Body, Halt};
 use super::context::Context;
 use super::kept_handles::HandleUse;
 use super::step::Step;
-use crate::history::{AttemptId, End};
+use crate::history::{AttemptId, End, Handle};
+use crate::ms;
 use crate::timer_events::TimerEvent;
 
 /// How a caller waits.
@@ -87,7 +88,13 @@ impl Context {
             self.sleep(span).await;
         });
         let (end, doubt) = match select(outcome, walks_away).await {
-            Either::Left((outcome, _)) => ending(outcome.result),
+            Either::Left((outcome, _)) => {
+                if let Err(Failure::InDoubt(doubt)) = &outcome.result {
+                    let results = outcome.own_results.iter().filter_map(Later::get).collect();
+                    self.history.borrow_mut().own_results.insert(doubt.id, results);
+                }
+                ending(outcome.result)
+            }
             Either::Right(_) => (End::Abandoned, None),
         };
         if end == End::Done {
@@ -185,5 +192,27 @@ impl Context {
         if let Ok(resolution) = self.worker.resolve(doubt).await {
             self.history.borrow_mut().resolved(doubt.id, resolution);
         }
+    }
+
+    /// Asks for the results of a commit in doubt, and reads each variable in them.
+    pub async fn read_results(&self, doubt: &InDoubt) {
+        let own = self.history.borrow().own_results.get(&doubt.id).cloned().unwrap_or_default();
+        let Ok((_, results)) = self.worker.resolve_with_results(doubt, own, Value::clone).await
+        else {
+            return;
+        };
+        let (worker, from) = (self.number, self.now());
+        let values = Vec::from_iter(results.iter().filter_map(Later::get).map(|it| it.value));
+        let vars = Vec::from_iter(values.iter().flat_map(Value::refs).copied());
+        let first = self.history.borrow().handles.len();
+        let handles = vars.iter().map(|&var| Handle { worker, var, from, until: Time::NEVER });
+        self.history.borrow_mut().handles.extend(handles);
+        for var in &vars {
+            self.call(&[Step::Read(var.head())], Patience::Deadline(ms(1000))).await;
+        }
+        let now = self.now();
+        self.history.borrow_mut().handles[first..][..vars.len()]
+            .iter_mut()
+            .for_each(|it| it.until = now);
     }
 }

@@ -377,6 +377,13 @@ impl World {
         self.spawn(worker, async move |context| context.resolve(&doubt).await);
     }
 
+    /// Has `worker` ask for the results of a commit, and read each variable in them.
+    pub fn read_results(&mut self, worker: usize, id: TxId) {
+        let hosts = self.history().commits[&id].hosts.clone();
+        let doubt = InDoubt { cluster: self.map.cluster, id, hosts };
+        self.spawn(worker, async move |context| context.read_results(&doubt).await);
+    }
+
     /// Has `worker` export a variable that it holds.
     pub fn export(&mut self, worker: usize, var: VarId, life: Duration) {
         self.spawn(worker, async move |context| drop(context.worker.export(var, life).await));

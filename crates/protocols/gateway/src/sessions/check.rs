@@ -48,6 +48,13 @@ impl Sessions {
             return Err(Response::Again);
         }
 
+        let mut writes = message.request.parts().flat_map(|part| &part.writes);
+        if transport.map.formats.in_use < Format::V0_5
+            && writes.any(|it| matches!(it, Write::Hold(..)))
+        {
+            return Err(Response::Again);
+        }
+
         // A watch is retried until it is set, so a watch on a host that never joins would never
         // end.
         if matches!(message.request, Request::Park(_)) && demand.max_host.0 > newest {

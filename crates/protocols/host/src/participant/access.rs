@@ -92,6 +92,9 @@ impl<'a> Preview<'a> {
                 continue;
             }
             let variable = self.variable(write.cell().var).ok_or(Refusal::Missing(write.cell()))?;
+            if let Write::Hold(..) = write {
+                continue;
+            }
             match write.storing(Value::default()) {
                 Some(_) if !is_plain(variable) => return Err(Refusal::WrongKind(write.cell())),
                 Some(stored) => variable.add_accesses(&stored, &mut accesses)?,
@@ -155,6 +158,7 @@ pub fn is_well_formed(host: HostId, part: &Part) -> bool {
                 && value.refs().len() <= limits::VALUE_REFS
         }
         Write::Add(..) | Write::SetResult(..) | Write::PutResult(..) | Write::Expect(..) => true,
+        Write::Hold(_, refs) => refs.bytes().is_empty(),
         Write::TakeFirst(_) | Write::Update(_) => false,
     };
     part.creates.iter().all(creatable)

@@ -13,8 +13,8 @@ use tessel_shapes::Effect;
 use tessel_wire::deferred::{Returned, Returns};
 use tessel_wire::feed::Edit;
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::log::{Arrival, Mutation, Outcome};
-use tessel_wire::{Cell, Format, Key, Shape, Timestamp, Write};
+use tessel_wire::log::{Arrival, Holding, Mutation, Outcome};
+use tessel_wire::{Cell, Format, Key, Shape, Timestamp, VarId, Write};
 
 use super::put_back;
 use super::recovery::Recovery;
@@ -97,12 +97,7 @@ impl Participant {
     ) -> Vec<Key> {
         let results = returns.as_ref().map_or(&[][..], |it| &it.results);
         let changed = self.apply_part(proposal, timestamp, results, step);
-        match returns {
-            Some(it) => step
-                .speculative
-                .mutation(Mutation::Outcome(proposal.id, Some(Outcome::Returned(it)))),
-            None => self.record(proposal, timestamp, step),
-        }
+        self.record(proposal, timestamp, returns, step);
         changed
     }
 
@@ -174,8 +169,32 @@ impl Participant {
         changed
     }
 
-    fn record(&mut self, proposal: &Proposal, timestamp: Timestamp, step: &mut Step) {
-        let outcome = if proposal.members.is_empty() {
+    /// The variables that a commit's results need, besides those in the values of `returns`.
+    fn held_by(&self, proposal: &Proposal, returns: Option<&Returns>) -> Vec<VarId> {
+        let own_results = proposal.part.writes.iter().flat_map(|write| match write {
+            Write::Hold(_, value) => value.refs(),
+            _ => &[],
+        });
+        let leases = returns.iter().flat_map(|it| &it.results).filter_map(|it| it.lease.as_ref());
+        let may_hold = self.timer_clocks.format() >= Format::V0_5;
+        let queues = leases.map(|it| it.lease.0).filter(|var| may_hold && var.host == self.host);
+        own_results.copied().chain(queues).collect()
+    }
+
+    fn record(
+        &mut self,
+        proposal: &Proposal,
+        timestamp: Timestamp,
+        returns: Option<Arc<Returns>>,
+        step: &mut Step,
+    ) {
+        let vars = self.held_by(proposal, returns.as_deref());
+        let outcome = if !vars.is_empty() {
+            self.barrier.record(vars.iter().copied());
+            Outcome::Holding(Arc::new(Holding { timestamp, returns, vars }))
+        } else if let Some(returns) = returns {
+            Outcome::Returned(returns)
+        } else if proposal.members.is_empty() {
             Outcome::Committed(timestamp)
         } else {
             self.sweep_later(step.now);
@@ -210,7 +229,7 @@ impl Participant {
         let key = write.cell();
         let variable = step.state().variable(key.var).expect("a valid part's variables exist");
         let effect = match write {
-            Write::Expect(..) => return None,
+            Write::Expect(..) | Write::Hold(..) => return None,
             Write::Set(_, cell) if let Some(old) = variable.timer() => variable
                 .effect(&Write::Set(key, self.timer_clocks.rewrite(old, cell)), timestamp)?,
             Write::Set(_, cell)

@@ -168,7 +168,7 @@ impl Participant {
                     self.add_prepared(Prepared::inherited(proposal.clone(), accesses, step.now));
                     self.inherit_vote(id, step);
                 }
-                Outcome::Committed(_) | Outcome::Returned(_) => {}
+                Outcome::Committed(_) | Outcome::Returned(_) | Outcome::Holding(_) => {}
             }
         }
     }

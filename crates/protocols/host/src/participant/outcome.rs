@@ -50,12 +50,14 @@ impl Participant {
         };
         let vote = match step.state().outcome(id) {
             Some(Outcome::Prepared(_)) => Vote::Yes(self.log_vote(id, step)),
-            Some(Outcome::Committed(timestamp)) => Vote::Committed(*timestamp),
-            Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.timestamp),
-            Some(Outcome::Returned(returns)) => {
+            Some(outcome) if let Some(returns) = outcome.returns() => {
                 self.reply_with_vote(asker, Reply::Returned(returns.clone()), step);
                 return None;
             }
+            Some(Outcome::Committed(timestamp)) => Vote::Committed(*timestamp),
+            Some(Outcome::Returned(returns)) => Vote::Committed(returns.timestamp),
+            Some(Outcome::Holding(holding)) => Vote::Committed(holding.timestamp),
+            Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.timestamp),
             Some(Outcome::Fenced) => absent,
             None => {
                 if id.born >= step.state().watermark() && rules::FenceBeforeNo.kept() {
@@ -181,9 +183,10 @@ impl Participant {
             return self.outbox.now(asker, Reply::Busy);
         }
         for id in ids {
-            if let Some(Outcome::Committed(_) | Outcome::Arrived(_) | Outcome::Returned(_)) =
-                step.state().outcome(id)
-            {
+            if !matches!(
+                step.state().outcome(id),
+                None | Some(Outcome::Prepared(_) | Outcome::Fenced)
+            ) {
                 step.speculative.mutation(Mutation::Outcome(id, None));
             }
         }
@@ -233,7 +236,10 @@ impl Participant {
                     self.sweep_later(step.now);
                 }
                 Outcome::Fenced | Outcome::Arrived(_) => self.sweep_later(step.now),
-                Outcome::Prepared(_) | Outcome::Committed(_) | Outcome::Returned(_) => {}
+                Outcome::Prepared(_)
+                | Outcome::Committed(_)
+                | Outcome::Returned(_)
+                | Outcome::Holding(_) => {}
             }
         }
         if let Some(last) = swept.iter().max() {

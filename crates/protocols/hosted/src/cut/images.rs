@@ -190,10 +190,9 @@ fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + 
 
 /// Which of these transactions an image lacks, and the results that it has of the others.
 fn find(state: &State, mut ids: Vec<TxId>) -> Report {
-    let returns = Vec::from_iter(ids.iter().filter_map(|&id| match state.outcome(id)? {
-        Outcome::Returned(returns) => Some((id, returns.clone())),
-        _ => None,
-    }));
+    let returns = Vec::from_iter(
+        ids.iter().filter_map(|&id| Some((id, state.outcome(id)?.returns()?.clone()))),
+    );
     ids.retain(|&id| matches!(state.outcome(id), None | Some(Outcome::Fenced)));
     if returns.is_empty() { Report::Lacks(ids) } else { Report::Found(ids, returns) }
 }

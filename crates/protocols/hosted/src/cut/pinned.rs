@@ -63,8 +63,7 @@ impl<Cut: Copy + Eq> Pinned<Cut> {
         for (_, outcome) in state.outcomes() {
             match outcome {
                 Outcome::Prepared(proposal) => refs.extend(proposal.part.refs()),
-                Outcome::Returned(returns) => refs.extend(refs_in(returns)),
-                Outcome::Committed(_) | Outcome::Arrived(_) | Outcome::Fenced => {}
+                _ => refs.extend(outcome.returns().into_iter().flat_map(|it| refs_in(it))),
             }
         }
         self.last_number += 1;

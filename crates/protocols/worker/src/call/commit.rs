@@ -26,7 +26,7 @@ pub enum Sent {
 
 impl Call {
     pub(super) async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        let parts = attempt.changes.parts(&attempt.view);
+        let mut parts = attempt.changes.parts(&attempt.view);
         if parts.is_empty() {
             let presumed = attempt.has_presumed();
             return if presumed {
@@ -34,6 +34,9 @@ impl Call {
             } else {
                 boxed(|| self.confirm(attempt)).await
             };
+        }
+        if !attempt.results.is_empty() {
+            Box::pin(self.worker.hold_own_results(attempt, &mut parts)).await?;
         }
         match self.send(attempt, parts).await? {
             Sent::Committed(_) => Ok(Finish::Done),

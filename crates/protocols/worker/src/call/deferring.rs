@@ -11,13 +11,15 @@
 //! A take whose supplies are on two hosts is sent to one of them at a time. The first host's supplies are
 //! the guard of the second's.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
 use tessel_wire::worker::{Reason, Response};
 use tessel_wire::{
-    Answer, Ask, Bounds, Found, Lock, Query, ReadCondition, Refusal, Timestamp, Want, Write,
+    Answer, Ask, Bounds, Format, Found, Lock, Query, ReadCondition, Refusal, Timestamp, Value,
+    VarId, Want, Write,
 };
 
 use super::commit::{Parts, Sent};
@@ -325,6 +327,31 @@ impl Call {
 }
 
 impl Worker {
+    /// Has the commit's record hold the variables of the results that an attempt has worked out in place. Each
+    /// is held at the host of its item, which has stored those references already.
+    pub(super) async fn hold_own_results(
+        &self,
+        attempt: &Attempt,
+        parts: &mut Parts,
+    ) -> Result<(), Error> {
+        let mut held = BTreeMap::<VarId, BTreeSet<VarId>>::new();
+        for result in attempt.results.iter().filter_map(Later::provisional) {
+            for (source, var) in result.handles().filter_map(|var| Some((result.source?, var))) {
+                held.entry(source).or_default().insert(var);
+            }
+        }
+        if !held.is_empty()
+            && rules::OwnResultsAreHeld.kept()
+            && self.has_format(Format::V0_5).await?
+        {
+            for (source, vars) in held {
+                let hold = Write::Hold(source, Value::new(b"", Vec::from_iter(vars)));
+                parts.entry(source.host).or_default().writes.push(hold);
+            }
+        }
+        Ok(())
+    }
+
     /// Copies of the results that an attempt has worked out in place, which can outlast it. No host has
     /// them, so they are kept in case its commit is left in doubt.
     pub(super) fn copy_results(&self, attempt: &Attempt) -> Vec<Later> {
