@@ -31,7 +31,8 @@ figures are of the commit and the machine that it names. Older entries use older
 | [sponsors](sponsors.md) | enrolments that do not grow as workers times hosts | current |
 | [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours | current, except for its first design |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts, and [two processes as one node](bugs/two-processes-as-one-node.md) |
-| [two-machines](two-machines.md) | commits wait for a second machine, and repairs do not | current |
+| [two-machines](two-machines.md) | commits wait for a second machine, and repairs do not | history: [founding](founding.md) replaced it |
+| [founding](founding.md) | a cluster is on one machine or on three and more, and stays so; why witnesses went | current |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
 | [admission](admission.md) | one rule for when a restarted replica takes part, its exhaustive search, and what no rule can tell apart | current |

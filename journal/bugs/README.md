@@ -37,7 +37,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A replica that had its leader's whole log never counted as caught up](follower-never-counts-as-caught-up.md).
 - [Restarts waited for a member that should have been logged out](restart-waits-for-a-dead-member.md).
 - [A new host waited for a seed that had been removed](new-host-waits-for-a-removed-seed.md).
-- [An emptied witness vouched for an old disk, which then wiped the majority](emptied-witness-vouches.md). **Open** in part.
+- [An emptied witness vouched for an old disk, which then wiped the majority](emptied-witness-vouches.md).
 - [An emptied second machine is rebuilt from the first one's old disk](emptied-joiner-follows-an-old-disk.md).
 - [An emptied joiner leads its host on an old configuration](emptied-joiner-leads-an-old-configuration.md).
 - [A host that had lost one disk asked for a loss to be accepted](move-to-a-folder-being-rebuilt.md). **Open** in part.
@@ -363,7 +363,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Calling off a move put two replicas on one machine](called-off-move-crowds-a-machine.md).
 - [A node that returned joined its stand-in on one machine](returning-node-joins-its-stand-in.md).
 - [A node that returned was not ready until a lost one returned too](returned-node-waits-for-a-lost-one.md).
-- [A host used only two of the cluster's three machines](host-on-two-of-three-machines.md). It is **open** if one is down before hosts have spread to all three.
+- [A host used only two of the cluster's three machines](host-on-two-of-three-machines.md).
 - [A join was refused in a healthy cluster](join-refused-in-a-healthy-cluster.md), while another node was joining or restarting.
 - [A host kept its one replica among three active nodes](host-keeps-one-replica.md), while a third machine was out of service.
 - [Two `remove --gone` at once stranded a host](two-nodes-declared-gone-at-once.md).

@@ -27,3 +27,5 @@ In format 0.3, a joiner's host is not protected by a disk from before its first 
 `it_finds_one_that_rebuilds_the_only_other_machine_that_it_knows`. `one_restarted_machine_rebuilds_no_other` is a story in both formats, and
 `one_restarted_machine_rebuilds_the_other_only_once_an_operator_accepts_the_risk` has real processes. The reported faults, on machines in network namespaces, gave an old value, a lost write and diverged replicas before the fix.
 After it every host waited, and the cluster was healthy with no operator once the network was mended.
+
+**Since 0.5** no cluster has this shape, since [a cluster is on one machine or on at least three](../founding.md). Commit 3eb9b55d has the code and the tests that this page names.

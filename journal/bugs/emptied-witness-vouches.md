@@ -25,3 +25,5 @@ A second witness in `--peers` closes all three.
 **The tests.** The search of recoveries now has a witness with no replica, and growth that the first machine's `--peers` do not follow. It finds the loss with the rule switched off:
 `a_witness_whose_folder_is_empty_or_a_copy_vouches_for_no_old_disk`, and the two expected failures after it.
 `copies_of_a_host_that_is_all_on_one_machine_do_not_leap` is a story.
+
+**Since 0.5** no cluster has this shape, since [a cluster is on one machine or on at least three](../founding.md). Commit 3eb9b55d has the code and the tests that this page names.

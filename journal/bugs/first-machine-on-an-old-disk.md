@@ -16,3 +16,5 @@ running shows that the disk is not old. Copies of a quorum's running nodes wait 
 **A second case.** An outside test of the fix found that only the leader's `--peers` were checked before a host spread. That node holds no one back on a disk
 from before it had a replica. Now each answer says whether its node lacks a seed on another machine, and a host does not leave while a permanent neighbour does.
 `tessel status` names those nodes. Answers can say so only once the upgrade is finalised. The test is `nor_if_the_first_node_to_get_the_new_peers_had_no_replica_then`.
+
+**Since 0.5** no cluster has this shape, since [a cluster is on one machine or on at least three](../founding.md). Commit 3eb9b55d has the code and the tests that this page names.

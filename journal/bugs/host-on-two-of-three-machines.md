@@ -44,3 +44,5 @@ known to be absent, so that one which has been switched off does not count as ru
 `placement/tests.rs`. With real processes, `a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_up` and
 `a_join_does_not_count_on_a_drained_machine_that_has_been_switched_off`.
 `known_issue_hosts_spread_to_a_third_machine_that_joins_during_an_outage` is expected to fail.
+
+**Since 0.5** no cluster has this shape, since [a cluster is on one machine or on at least three](../founding.md). Commit 3eb9b55d has the code and the tests that this page names.

@@ -18,3 +18,5 @@ it has spread, its restarted replicas wait for the permanent nodes of other mach
 
 **The test.** `an_old_folder_of_a_whole_machine_serves_nothing_once_the_cluster_has_grown` in `tessel-cli/tests/processes/siblings.rs`, with two
 nodes and with three. The simulator has no siblings.
+
+**Since 0.5** no cluster has this shape, since [a cluster is on one machine or on at least three](../founding.md). Commit 3eb9b55d has the code and the tests that this page names.

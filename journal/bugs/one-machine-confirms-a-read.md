@@ -11,3 +11,5 @@
 **The cost.** None in steady use, since the leader already asked the other machine first.
 
 **The tests.** `a_machine_with_two_replicas_confirms_no_read_by_itself` in the simulator.
+
+**Since 0.5** no cluster has this shape, since [a cluster is on one machine or on at least three](../founding.md). Commit 3eb9b55d has the code and the tests that this page names.

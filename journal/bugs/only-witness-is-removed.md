@@ -20,3 +20,5 @@ power cut left the whole cluster down. Now the node's first start under 0.4 is r
 The refusal writes no mark. Until finalising it does not advise deleting one, since the founders would then count instead.
 
 **The test.** `a_first_machine_does_not_start_once_its_only_witness_is_off_the_list`.
+
+**Since 0.5** no cluster has this shape, since [a cluster is on one machine or on at least three](../founding.md). Commit 3eb9b55d has the code and the tests that this page names.

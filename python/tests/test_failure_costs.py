@@ -23,7 +23,7 @@ import tessel
 #: Twice the seconds that a hung disk may take to be noticed. Any other failure is noticed sooner.
 NOTICE = 30
 #: Each node's machine, and the replicas of each host.
-TWO, THREE, SPARE, FIVE = ("aab", 3), ("abc", 3), ("abcd", 3), ("abcde", 5)
+THREE, SPARE, FIVE = ("abc", 3), ("abcd", 3), ("abcde", 5)
 
 
 class Trial:
@@ -235,16 +235,6 @@ def away_after_a_power_cut(trial):
 
 
 @contextmanager
-def second_machine_dead(trial):
-    trial.out += trial.nodes[-1:]
-    trial.nodes[-1].stop()
-    trial.needs_a_person()
-    trial.until("given up", lambda: trial.order("remove", "3", "--gone").returncode == 0)
-    for node, peer in zip(trial.working, reversed(trial.cluster.addresses[:2]), strict=True):
-        node.command[node.command.index("--peers") + 1] = peer
-    yield
-
-
 # The failures that pass.
 
 
@@ -283,9 +273,6 @@ def lose_power_with_a_silent_peer(trial):
     lose_power(trial)
     for node in trial.working:
         del node.command[-2:]
-    if trial.shape == TWO:
-        trial.needs_a_person()
-        trial.override(["--gone", silent, "--accept-data-loss"])
 
 
 def nearly_fill(trial):
@@ -338,7 +325,6 @@ PASSING = [crash, lose_power, stop_for_a_while, freeze, nearly_fill, fill, hang]
 PASSING += [lose_power_with_a_silent_peer, lose_a_disk, lose_most_disks]
 ANYWHERE = [nothing, stopped, dead, frozen, crashing, nearly_full, full, hung]
 LASTING = {
-    TWO: [nothing, second_machine_dead],
     THREE: [
         *ANYWHERE,
         away_after_a_power_cut,
@@ -377,8 +363,7 @@ def run_trial(folder, shape, lasting, sequel):
         with lasting(trial):
             trial.serves()
             sequel(trial, lasting)
-        if lasting is not second_machine_dead:
-            trial.until("healthy", lambda: cluster.says("healthy"))
+        trial.until("healthy", lambda: cluster.says("healthy"))
 
 
 @needs_small_disks

@@ -226,7 +226,7 @@ def groups_of(docks, sizes):
 
 
 def restoring(folder, nodes):
-    place = ["--dir", folder / f"new{nodes}", "--restore", folder / "backup"]
+    place = ["--dir", folder / f"new{nodes}", "--restore", folder / "backup", "--hosts", str(nodes)]
     return [BUILD / "tessel", "up", "--nodes", str(nodes), "--json", *place]
 
 

@@ -189,7 +189,8 @@ impl Replace {
 
 fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     let stays = |other: NodeId| other != node && !map.is_leaving(other);
-    let permanent = map.members.iter().filter(|(other, it)| it.permanent && stays(**other)).count();
+    let permanent = map.places(|other| other != node);
+    let apart = if map.is_on_one_machine() { "" } else { " on different machines" };
     let needed = map.replicas_on(node).map(|host| {
         let is_guest = |&&replica: &&NodeId| stays(replica) && !map.members[&replica].permanent;
         // The directory goes back to three replicas by itself.
@@ -199,7 +200,7 @@ fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     match needed.max().filter(|&needed| needed > permanent) {
         None => Ok(()),
         Some(needed) => Err(format!(
-            "node {node}'s hosts need {needed} permanent nodes, and {permanent} would be left; \
+            "node {node}'s hosts need {needed} permanent nodes{apart}, and {permanent} would be left; \
              add one first, with `tessel node --join`"
         )),
     }

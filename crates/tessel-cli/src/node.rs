@@ -122,10 +122,9 @@ fn start(
     let serve = |http: String| Console::start(&http, insecure, address.clone(), dir);
     let console = settings.http.map(serve).transpose()?;
     folder.await_room()?;
-    let joining_in = settings.join.is_some().then(|| folder.path());
     let mut seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
     if let Some(sibling) = sibling {
-        listener = sibling.share_port(listener, &mut seeds, joining_in)?;
+        listener = sibling.share_port(listener, &mut seeds)?;
     }
     let zone = settings.zone.unwrap_or_default();
     let pace = settings

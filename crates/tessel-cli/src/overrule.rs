@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
-use tessel_wire::status::{Hindrance, ReplicaStatus, Role};
+use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId};
 
 use crate::client::Client;
@@ -27,10 +27,10 @@ const REPEAT_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Override {
-    /// The node that will not come back: its number or, if it is not a member, its address in
-    /// --peers. Leave it out if a node waits only for your word, and for no other node
+    /// The number of the node that will not come back. Leave it out if a node waits only for your
+    /// word, and for no other node
     #[arg(long, value_name = "NODE")]
-    gone: Option<String>,
+    gone: Option<u32>,
     /// Only this host's replicas [default: all that wait for the node]
     #[arg(long)]
     host: Option<u32>,
@@ -49,19 +49,16 @@ pub struct Override {
 impl Override {
     pub fn run(self) -> Result<()> {
         let survey = self.client.survey()?;
-        let Some(gone) = &self.gone else { return self.vouch(&survey) };
-        let member = gone.parse().ok().map(NodeId);
-        if let Some(node) = member {
-            ensure!(survey.map.members.contains_key(&node), "the cluster has no node {gone}");
-            ensure!(
-                survey.report(node).is_none(),
-                "node {gone} is running, so it is not gone; check that the other nodes can reach it"
-            );
-        }
-        let dismissed = member.filter(|&node| survey.map.has_dismissed(node));
+        let Some(gone) = self.gone.map(NodeId) else { return self.vouch(&survey) };
+        ensure!(survey.map.members.contains_key(&gone), "the cluster has no node {gone}");
+        ensure!(
+            survey.report(gone).is_none(),
+            "node {gone} is running, so it is not gone; check that the other nodes can reach it"
+        );
+        let dismissed = Some(gone).filter(|&node| survey.map.has_dismissed(node));
         let waiting = self.waiting_replicas(&survey, |_, replica| {
             let is_partner = |node| replica.voters.len() == 2 && replica.voters.contains(&node);
-            waits_for(replica, gone) || dismissed.is_some_and(is_partner)
+            waits_for_node(replica, gone) || dismissed.is_some_and(is_partner)
         });
         if waiting.is_empty() && !self.needing_operator(&survey).is_empty() {
             return self.vouch(&survey);
@@ -78,19 +75,13 @@ impl Override {
         // One host's refusal must not keep the others waiting.
         let mut outcome = Ok(());
         for (node, host) in waiting {
-            let probe = self.probe(&survey, node);
-            let order = match member {
-                Some(gone) => probe.stop_waiting(host, gone),
-                None => probe.stop_waiting_for_seed(gone),
-            };
-            if let Err(why) = order {
+            if let Err(why) = self.probe(&survey, node).stop_waiting(host, gone) {
                 outcome = Err(anyhow!(
                     "node {node} did not take the order for host {host} ({why}); try again"
                 ));
                 continue;
             }
             if self.client.json {
-                let gone = member.map_or(json!(gone), |node| json!(node));
                 say(json!({ "node": node, "host": host, "gone": gone }))?;
             } else {
                 say(format_args!(
@@ -99,15 +90,14 @@ impl Override {
             }
         }
         outcome?;
-        note(match member {
-            Some(_) if !predecessors.is_empty() => format!(
+        note(match predecessors.is_empty() {
+            false => format!(
                 "Now run `tessel remove {gone} --gone`, so that its disk never counts again."
             ),
-            Some(_) => format!(
+            true => format!(
                 "Node {gone} may come back if every waiting node had its own folder, just as it left \
                  it. Otherwise run `tessel remove {gone} --gone`, so that its disk never counts again."
             ),
-            None => format!("Now take {gone} out of --peers, or the next start will wait again."),
         });
         Ok(())
     }
@@ -219,7 +209,7 @@ impl Override {
     /// Fails unless the operator has accepted each risk, and says which are left.
     fn check_consent(
         &self,
-        gone: &str,
+        gone: NodeId,
         nodes: &BTreeSet<NodeId>,
         predecessors: &[(NodeId, Predecessor)],
     ) -> Result<()> {
@@ -251,19 +241,8 @@ impl Override {
     }
 }
 
-/// `gone` is a node's number, or else the address of a seed.
-fn waits_for(replica: &ReplicaStatus, gone: &String) -> bool {
-    match gone.parse() {
-        Ok(number) => waits_for_node(replica, NodeId(number)),
-        Err(_) => replica.unheard_seeds.contains(gone),
-    }
-}
-
 fn waits_for_node(replica: &ReplicaStatus, node: NodeId) -> bool {
-    match (&replica.role, &replica.hindrance) {
-        (Role::Waiting(on), _) | (_, Some(Hindrance::Witnesses(on))) => on.contains(&node),
-        _ => false,
-    }
+    matches!(&replica.role, Role::Waiting(on) if on.contains(&node))
 }
 
 /// All that is known of a process, for an operator who has to find it.

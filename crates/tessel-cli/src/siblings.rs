@@ -146,15 +146,7 @@ impl Sibling {
 
     /// Has its listener share the machine's port. With no `seeds` on other machines, it is given its
     /// siblings, from which it can learn who it is if its folder is lost.
-    ///
-    /// If the command has `--join`, `joining_in` is this node's folder, and the siblings that have yet
-    /// to join are left out. They wait for the directory, whose only replica waits for its seeds.
-    pub fn share_port(
-        self,
-        listener: Listener,
-        seeds: &mut Vec<String>,
-        joining_in: Option<&Path>,
-    ) -> Result<Listener> {
+    pub fn share_port(self, listener: Listener, seeds: &mut Vec<String>) -> Result<Listener> {
         let address_of = |number: u16| {
             shift_port(listener.address(), i32::from(number) - i32::from(self.number))
         };
@@ -162,12 +154,7 @@ impl Sibling {
         let machine = address_of(0)?;
         seeds.retain(|seed| *seed != machine);
         if seeds.is_empty() {
-            let has_joined = |&number: &u16| {
-                joining_in.is_none_or(|own| {
-                    Folder::is_member_at(&own.with_file_name(folder_name(number)))
-                })
-            };
-            *seeds = (1..=self.count).filter(has_joined).map(address_of).collect::<Result<_>>()?;
+            seeds.clone_from(&siblings);
         }
         Ok(listener.share_port(self.shared_port, siblings)?)
     }

@@ -32,6 +32,9 @@ pub struct Up {
     /// Start a new cluster with the data in this file, which `tessel backup` or `tessel dump` wrote
     #[arg(long, value_name = "FILE", value_parser = crate::typed::path_parser())]
     restore: Option<PathBuf>,
+    /// Merge the restored data into this many hosts [default: as many as it had]
+    #[arg(long, value_name = "N", requires = "restore")]
+    hosts: Option<usize>,
     /// Once ready, print one line of JSON
     #[arg(long)]
     json: bool,
@@ -53,7 +56,7 @@ impl Up {
         let mut cluster = plan.lay_out()?;
         if let Some(file) = &self.restore {
             (0..cluster.nodes().len()).try_for_each(|index| cluster.node_mut(index).restart())?;
-            backup::restore(file, &cluster.addresses(), patience)?;
+            backup::restore(file, &cluster.addresses(), self.hosts, patience)?;
         }
         cluster.start()?;
         let mut signals = Signals::new([SIGINT, SIGTERM, SIGCHLD])?;

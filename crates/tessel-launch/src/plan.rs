@@ -156,8 +156,7 @@ fn claim_all(ports: impl Iterator<Item = u16>) -> Result<Vec<Claim>, Error> {
     ports.map(Claim::exactly).collect()
 }
 
-/// Whether `node` has been removed from the cluster. It must then be left out of `--peers`, or a
-/// node that has the only replicas would wait for it.
+/// Whether `node` has been removed from the cluster. It is then left out of `--peers`.
 fn was_removed(folder: &Folder, node: NodeId) -> bool {
     let membership = open_data(folder, node).and_then(|data| data.membership());
     membership.is_some_and(|(me, map)| map.has_dismissed(me.node))

@@ -11,7 +11,7 @@ use std::time::{Instant, SystemTime};
 use tessel_base::{Time, WallClock};
 use tessel_io::disk::DiskJob;
 use tessel_io::{Effect, Input};
-use tessel_node::{Fence, Node as Core, Seeds};
+use tessel_node::{Fence, NewMachine, Node as Core, Outdated};
 use tessel_store::{Folder, Store};
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
@@ -49,7 +49,7 @@ impl Driver {
         folder: Folder,
         id: NodeId,
         map: Arc<ClusterMap>,
-        seeds: Seeds,
+        new_machine: Option<NewMachine>,
         (pace, retention, memory): (Pace, Retention, Memory),
         reactor: Reactor,
         acceptor: Acceptor,
@@ -69,7 +69,8 @@ impl Driver {
         })?;
         let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
         let fence = Fence::new(id, runs, began, system::random()).after(store.predecessors()?);
-        let core = Core::start(id, map.clone(), stored, fence, seeds, system::random(), Time(0));
+        let core =
+            Core::start(id, map.clone(), stored, fence, new_machine, system::random(), Time(0));
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),
             process_checker: ProcessChecker::new(machine, reactor.mailbox.clone()),
@@ -131,8 +132,10 @@ impl Driver {
     }
 
     fn check_ending(&self) -> Result<(), NodeError> {
-        if let Some(why) = self.core.outdated() {
-            return Err(NodeError::Outdated(why));
+        match self.core.outdated() {
+            Some(Outdated::Build(why)) => return Err(NodeError::Outdated(why)),
+            Some(Outdated::Folder) => return Err(NodeError::Outgrown(self.id)),
+            None => {}
         }
         match (self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
             (false, _) => Ok(()),

@@ -90,23 +90,33 @@ pub enum NodeError {
         /// The file that keeps the folder from starting.
         mark: PathBuf,
     },
-    /// The cluster has outgrown this machine, and nothing would tell an old copy of the folder so.
+    /// The folder is of a cluster of release 0.4 that is neither on one machine nor spread over three.
     #[error(
-        "node {node}'s cluster began on this machine, so an old copy of this folder would serve old \
-         data unless --peers names another machine; add `--peers {peers}` (a program gives them to \
-         `join`){}",
-        mark.as_ref().map_or_else(String::new, |it| {
-            format!(", or if no such copy or snapshot exists, delete {}", it.display())
-        })
+        "this folder's data is unchanged, but {0}. If the cluster has been spread since this folder \
+         was last used, start the node on an empty one"
     )]
-    NeedsPeers {
+    Crowded(String),
+    /// The cluster is on one machine, and the node was given an address on another.
+    #[error(
+        "node {node}'s cluster is on one machine and stays there, but {seed} is neither a member's \
+         address nor this machine's; take it out of --peers or --join. To move to three machines, \
+         take a `tessel backup` and restore it there. If the cluster has grown since this folder was \
+         last used, start the node on an empty one"
+    )]
+    PeerElsewhere {
         /// The folder's node.
         node: NodeId,
-        /// The addresses of some nodes on other machines.
-        peers: String,
-        /// The file that keeps the folder from starting. Until an upgrade is finalised, deleting it does not help.
-        mark: Option<PathBuf>,
+        /// The address.
+        seed: String,
     },
+    /// The cluster grew under release 0.4, and the folder is from before that.
+    #[error(
+        "node {0}'s folder is from before its cluster grew from one machine or one replica, so it \
+         holds another, older cluster; move it aside, and start the node on an empty folder with \
+         --peers. If a node of release 0.4 has only just joined from another machine, run that \
+         release on every node, and see `tessel upgrade status`"
+    )]
+    Outgrown(NodeId),
     /// The folder can serve a host with no other machine, and was copied or moved while it was in use.
     #[error(
         "node {node} may still be running at {address}, on the folder that this one came from, and \

@@ -35,6 +35,12 @@ pub enum FoundError {
     /// An address was given twice, or two nodes advertise the same one.
     #[error("two of the nodes have the address {0}; give each one that the others can reach")]
     SameAddress(String),
+    /// The nodes are on these two machines. Nothing was changed.
+    #[error(
+        "nothing was founded, since the nodes are on two machines, {0} and {1}; a cluster is on one \
+         machine or on at least three, so add a node on a third, or leave one machine's nodes out"
+    )]
+    TwoMachines(String, String),
     /// The nodes cannot give each host five replicas, for this reason. Nothing was changed.
     #[error("nothing was founded: {0}")]
     NoRoomForFive(String),
@@ -189,6 +195,11 @@ pub(crate) fn draw_up(
         return Err(FoundError::NoNodes);
     }
     check_distinct(members.iter().map(|member| &member.address))?;
+    if let [one, other] =
+        Vec::from_iter(BTreeSet::from_iter(members.iter().map(|it| &it.machine)))[..]
+    {
+        return Err(FoundError::TwoMachines(one.clone(), other.clone()));
+    }
     let cluster = ClusterId(system::random());
     let mut blank = ClusterMap { cluster, formats: format.into(), ..ClusterMap::default() };
     blank.set_replication(replication);

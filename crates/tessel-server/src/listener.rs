@@ -196,11 +196,18 @@ fn ip_of(host: &str) -> Option<IpAddr> {
     host.trim_matches(['[', ']']).parse().ok().map(|ip: IpAddr| ip.to_canonical())
 }
 
-/// Whether the host in `address` shares this process's loopback. Only then can a socket be bound to it.
-fn is_local(address: &str) -> bool {
-    system::resolve(address).into_iter().flatten().any(|mut place| {
-        place.set_port(0);
-        UdpSocket::bind(place).is_ok()
+/// Whether the host in `address` shares this process's loopback. The kernel then routes to it from that same
+/// address. Binding would prove nothing, since `ip_nonlocal_bind` lets a socket be bound to any address.
+pub(crate) fn is_local(address: &str) -> bool {
+    // Connecting a datagram socket only looks its route up, and sends nothing.
+    let source = |place: SocketAddr| {
+        let socket = UdpSocket::bind(if place.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+        socket.connect(place).and_then(|()| socket.local_addr())
+    };
+    system::resolve(address).into_iter().flatten().any(|place| {
+        place.ip().to_canonical().is_loopback()
+            || place.ip().is_unspecified()
+            || source(place).is_ok_and(|from| from.ip() == place.ip())
     })
 }
 

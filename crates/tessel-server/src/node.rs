@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
 use tessel_io::Input;
-use tessel_node::Seeds;
+use tessel_node::NewMachine;
 use tessel_store::Folder;
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
@@ -33,7 +33,7 @@ pub struct Config {
     /// A name shared by machines that may fail together. It is read when the node is founded.
     pub zone: String,
     /// The addresses of other nodes of the cluster. The node asks them who it is if its disk is
-    /// emptied, or dates from when it was alone.
+    /// emptied, and where the others are if they have moved.
     pub seeds: Vec<String>,
     /// How often to collect garbage. It should be the same on every node.
     pub pace: Pace,
@@ -158,13 +158,10 @@ fn run(
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
     let mailbox = reactor.mailbox.clone();
-    let mut witnesses = Seeds::unheard(seeds.clone());
-    let shared = listener.iter().flat_map(|listener| &listener.shared);
-    witnesses.siblings.extend(shared.flat_map(|port| port.siblings.clone()));
+    let has_siblings = listener.as_ref().is_some_and(|listener| listener.shared.is_some());
     let mut acceptor = Acceptor::new(listener, reactor.registry()?)?;
     let machine = machine.unwrap_or_else(crate::machine_identity);
-    let was_empty = folder.membership().is_none();
-    if was_empty {
+    if folder.membership().is_none() {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
         let candidate = Member {
             address: address.clone(),
@@ -175,18 +172,14 @@ fn run(
         };
         UnjoinedNode::new(&mut folder, &mut acceptor, candidate, memory).run(&mut reactor)?;
     }
-    Tenure::prepare(&mut folder, &address, &seeds, !witnesses.siblings.is_empty())?;
-    // A new member cannot be an old disk. One that is back with an empty folder may have its map from one.
-    if was_empty && !folder.predecessors()?.is_some_and(|it| it.is_rebuilding()) {
-        witnesses.unheard.clear();
-    }
+    Tenure::prepare(&mut folder, &address, &seeds, has_siblings)?;
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
-    witnesses.start_on(node, machine, &map);
+    let machine = NewMachine::of(machine, &map, node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
     let driver =
-        Driver::start(folder, node, map, witnesses, (pace, retention, memory), reactor, acceptor)?;
+        Driver::start(folder, node, map, machine, (pace, retention, memory), reactor, acceptor)?;
     // Pin the thread only now, so that the threads that it has started do not inherit the core.
     core.map(system::settle_on).transpose()?;
     tracing::info!(%node, %cluster, "serving");

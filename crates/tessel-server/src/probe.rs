@@ -62,11 +62,6 @@ impl Probe<'_> {
         self.ask(Request::Override { host, gone }).map(drop).map_err(in_plain_words)
     }
 
-    /// Orders the node to stop waiting for an address that it was started with.
-    pub fn stop_waiting_for_seed(self, address: &str) -> Result<(), String> {
-        self.ask(Request::OverrideSeed(address.into())).map(drop).map_err(in_plain_words)
-    }
-
     /// Tells the node that these of its predecessors, if any, have stopped. Returns those that still
     /// keep it from taking an override. The node must know format 0.3.
     pub fn predecessors(self, stopped: &[PredecessorId]) -> Result<Vec<Predecessor>, String> {

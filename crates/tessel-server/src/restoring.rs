@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tessel_placement::hosts::add_spares;
 use tessel_wire::handshake::{Charter, Founding};
 use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame};
@@ -53,6 +54,11 @@ impl Restoring {
     /// The map that the cluster will have.
     pub fn map(&self) -> &Arc<ClusterMap> {
         &self.map
+    }
+
+    /// Gives the cluster `count` hosts, in place of one for each node. Call it before any is stocked.
+    pub fn set_hosts(&mut self, count: usize) -> Result<(), FoundError> {
+        add_spares(Arc::make_mut(&mut self.map), count).map_err(FoundError::Hosts)
     }
 
     /// Applies mutations to every replica of `host`, which starts as a new host does.

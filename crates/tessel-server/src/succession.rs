@@ -26,7 +26,7 @@ use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId};
 
 use crate::process::{Machine, machine_of};
 use crate::provenance::{LastStart, Occupant, Site, presence};
-use crate::{NodeError, first_machine, relocation, system};
+use crate::{NodeError, machines, relocation, system};
 
 /// This process's use of a folder.
 pub struct Tenure {
@@ -53,7 +53,7 @@ impl Tenure {
         if Mark::Superseded.path(&path).exists() {
             return Err(replaced(&path, node, address, &rival));
         }
-        first_machine::check_seeds(&path, &map, node, seeds)?;
+        machines::check(&map, node, seeds)?;
         let (machine, last) = (machine_of(folder)?, LastStart::read(&path)?);
         if let Some(occupant) = last.as_ref().and_then(|last| last.occupant.as_ref()) {
             check_lone_replicas(folder, &machine, occupant, address, has_siblings)?;

@@ -32,8 +32,6 @@ pub enum Mark {
     Site,
     /// Holds a [`Replacing`].
     Replacing,
-    /// Says that the directory was once all on this machine, and lists the nodes that were there.
-    FirstMachine,
 }
 
 impl Mark {
@@ -43,7 +41,6 @@ impl Mark {
             Self::Superseded => "superseded",
             Self::Site => "site",
             Self::Replacing => "replacing",
-            Self::FirstMachine => "first-machine",
         }
     }
 

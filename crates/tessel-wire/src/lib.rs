@@ -45,6 +45,7 @@ pub mod inspect;
 pub mod jobs;
 pub mod limits;
 pub mod log;
+mod machines;
 mod map;
 mod map_change;
 #[cfg(next_format)]

@@ -29,7 +29,7 @@ pub struct KnownReplicas {
     pub has_five: bool,
     /// How far the log of the replica that knows this can be trusted. Since format 0.4.
     pub footing: Footing,
-    /// Whether the `--peers` of the node that knows this name no member on another machine. Since format 0.4.
+    /// Forbids a leader of release 0.4 to take a host off the machine that it shares with the node that knows this.
     pub lacks_seeds: bool,
 }
 

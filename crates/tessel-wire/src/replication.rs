@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use crate::log::Point;
-use crate::{ClusterMap, Format, HostId, Member, NodeId};
+use crate::{ClusterMap, HostId, Member, NodeId};
 
 /// The cluster's setting for the number of replicas of each host. Since format 0.3.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,34 +55,50 @@ impl ClusterMap {
 
     /// Says why the hosts of this cluster cannot have five replicas, if they cannot.
     pub fn check_room_for_five(&self) -> Result<(), String> {
-        if self.formats.in_use < Format::V0_3 {
-            return Err(
-                "five replicas need release 0.3 on every node, and in an upgraded cluster \
-                        `tessel upgrade finalise`"
-                    .into(),
-            );
-        }
-        match self.staying().count() {
-            nodes @ ..5 => Err(format!("five replicas need five permanent nodes, not {nodes}")),
-            _ => Ok(()),
+        let (nodes, machines) = (self.staying().count(), self.places(|_| true));
+        if self.keeps_one_replica(HostId::DIRECTORY) {
+            Err("five replicas need five permanent nodes from the start, and a cluster that was \
+                 founded with one replica keeps one; restore a backup into a larger cluster"
+                .into())
+        } else if nodes < 5 {
+            Err(format!("five replicas need five permanent nodes, not {nodes}"))
+        } else if machines < 5 {
+            Err(format!("five replicas need five machines, or else one, and not {machines}"))
+        } else {
+            Ok(())
         }
     }
 
-    /// How many replicas `host` should have, given enough nodes for three. The directory has five wherever
-    /// five machines are in service, since every repair needs it. An absent member counts for the hosts that
-    /// it has, so that an outage shrinks none.
+    /// How many replicas `host` should have. The directory has five wherever five machines are in service,
+    /// since every repair needs it. An absent member counts for the hosts that it has, so that an outage
+    /// shrinks none.
     pub fn wanted_count(&self, host: HostId) -> usize {
         let five = Replication::Five.count();
         let counts = |node| !self.absent.contains(&node) || self.holders(host).any(|it| it == node);
-        let keepers = || self.staying().filter(|(node, _)| counts(**node));
-        let is_set = self.replication() == Replication::Five && keepers().nth(five - 1).is_some();
-        let has_five_machines = || {
-            let mut machines = BTreeSet::new();
-            let mut in_service = keepers().filter(|(node, _)| !self.standings.contains_key(node));
-            in_service.any(|(_, member)| machines.insert(&member.machine) && machines.len() == five)
+        let is_set = || self.replication() == Replication::Five && self.places(counts) == five;
+        let is_vital = || {
+            (host == HostId::DIRECTORY && !self.is_on_one_machine())
+                && self.places(|node| counts(node) && !self.standings.contains_key(&node)) == five
         };
-        let is_vital = host == HostId::DIRECTORY && self.formats.in_use >= Format::V0_3;
-        if is_set || (is_vital && has_five_machines()) { five } else { Replication::Three.count() }
+        match self.keeps_one_replica(host) {
+            true => 1,
+            false if is_set() || is_vital() => five,
+            false => Replication::Three.count(),
+        }
+    }
+
+    /// Whether `host` has only one replica, and so never gets another. A new host is like the directory.
+    fn keeps_one_replica(&self, host: HostId) -> bool {
+        let replicas = self.settled(host).or_else(|| self.settled(HostId::DIRECTORY));
+        replicas.is_some_and(|it| it.len() == 1) && self.is_on_one_machine()
+    }
+
+    /// How many replicas of one host, up to five, the staying members that pass `test` could keep.
+    pub fn places(&self, test: impl Fn(NodeId) -> bool) -> usize {
+        let (may_share, mut machines) = (self.is_on_one_machine(), BTreeSet::new());
+        let members = self.staying().filter(|(node, _)| test(**node));
+        let apart = members.filter(|(_, member)| may_share || machines.insert(&member.machine));
+        apart.take(Replication::Five.count()).count()
     }
 
     /// The permanent members that are not leaving.
@@ -101,7 +117,8 @@ mod tests {
     fn cluster(letters: &str) -> ClusterMap {
         let member = |it: char| Member { machine: it.into(), permanent: true, ..Member::default() };
         let members = (1..).map(NodeId).zip(letters.chars().map(member)).collect();
-        let hosts = [HostId::DIRECTORY, HostId(1)].map(|host| (host, vec![NodeId(2)])).into();
+        let hosts =
+            [HostId::DIRECTORY, HostId(1)].map(|host| (host, [2, 3, 4].map(NodeId).into())).into();
         ClusterMap { members, hosts, absent: [NodeId(2)].into(), ..ClusterMap::default() }
     }
 
@@ -120,12 +137,13 @@ mod tests {
     }
 
     #[test]
-    fn the_directory_has_five_replicas_on_five_machines_once_the_upgrade_is_finalised() {
+    fn the_directory_has_five_replicas_on_five_machines_and_no_host_has_on_fewer() {
         assert_eq!(cluster("aabbccdd").wanted_count(HostId::DIRECTORY), 3);
         let mut map = cluster("abcde");
         assert_eq!([HostId::DIRECTORY, HostId(1)].map(|host| map.wanted_count(host)), [5, 3]);
-        map.formats.in_use = Format::V0_2;
-        assert_eq!(map.wanted_count(HostId::DIRECTORY), 3);
-        assert!(map.check_room_for_five().is_err_and(|why| why.contains("finalise")));
+        map.members.get_mut(&NodeId(5)).unwrap().machine = "a".into();
+        map.set_replication(Replication::Five);
+        assert_eq!([HostId::DIRECTORY, HostId(1)].map(|host| map.wanted_count(host)), [3, 3]);
+        assert!(map.check_room_for_five().is_err_and(|why| why.contains("five machines")));
     }
 }

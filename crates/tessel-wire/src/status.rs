@@ -91,7 +91,7 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// By the last configuration in its log.
     pub voters: Vec<NodeId>,
-    /// The seed addresses that it is also [waiting](Role::Waiting) for, which belong to no member.
+    /// Only release 0.4 fills in this and the next.
     pub unheard_seeds: Vec<String>,
     pub hindrance: Option<Hindrance>,
     /// The host's replicas, perhaps this one too, whose states a consistency check found to differ.
@@ -104,7 +104,7 @@ pub struct ReplicaStatus {
     pub lagging: bool,
 }
 
-/// Why a host's only replica has not started on an order to move.
+/// Why a host that release 0.4 has on one machine has not started on an order to move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hindrance {
     /// Its node was not started with the address of any other member.

@@ -287,6 +287,13 @@ pub struct Welcome {
     pub sponsors: Sponsors,
 }
 
+impl Welcome {
+    /// The ids under which a welcome is sent by a node of a cluster on one machine, and of one on several. No
+    /// request has either. A node of release 0.4 gives neither, and its workers ignore them.
+    pub const ON_ONE_MACHINE: RequestId = RequestId(u64::MAX);
+    pub const ON_SEVERAL_MACHINES: RequestId = RequestId(u64::MAX - 1);
+}
+
 /// Why an attempt runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {

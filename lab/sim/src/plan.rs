@@ -173,13 +173,13 @@ impl Plan {
     /// Puts several nodes on one machine, and makes half of the faults hit whole machines.
     pub fn with_shared_machines(mut self, dice: &mut Dice) -> Self {
         let (nodes, layout) = dice.pick(&[
-            (3, "aabc"),
-            (3, "abbab"),
-            (3, "aaab"),
-            (4, "aaabb"),
-            (4, "ababc"),
-            (5, "aaabbc"),
+            (3, "abcabcab"),
+            (3, "aaaaaaaa"),
+            (4, "aabcbc"),
+            (4, "abcaad"),
+            (5, "aaabcbb"),
             (6, "aabbcc"),
+            (7, "aabbcde"),
         ]);
         (self.hardware.nodes, self.hardware.layout) = (nodes, layout);
         self.hazards = (0..dice.below(4)).map(|_| dice.pick(Hazard::ALL)).collect();

@@ -61,9 +61,6 @@ fn a_lost_machine_is_done_without_within_ten_seconds() {
 #[test]
 fn undraining_calls_off_the_move_of_the_directory() {
     tell(2, |world| {
-        // A host's only replica moves only if its node was started with `--peers`.
-        world.restart_with_seeds(ONE);
-        world.run_for(ms(5000));
         world.complete(0, [Append(A)])?;
         world.inflict(Fault::Kill(NodeId(2)));
         order(world, Order::Stand(ONE, Standing::Drained))?;
@@ -98,127 +95,6 @@ fn a_gateway_that_slept_finds_a_host_whose_replicas_all_moved() {
         Ok(())
     })
     .unwrap();
-}
-
-#[test]
-fn a_disk_from_when_it_was_the_only_replica_is_discarded() {
-    story_needs(rules::LoneReplicaGivesWay, 1, |world| {
-        world.complete(0, [Append(A)])?;
-        world.inflict(Fault::BackUp(ONE));
-        for _ in 0..2 {
-            order(world, Order::Join)?;
-            world.settle()?;
-        }
-        world.inflict(Fault::Kill(ONE));
-        world.complete(0, [Append(A)])?;
-        world.run_for(ms(500));
-        world.inflict(Fault::Isolate(ONE));
-        world.inflict(Fault::Restart(ONE, Comeback::Ancient));
-        world.run_for(ms(500));
-        world.settle()?;
-        let beside_it = world.start_worker(ONE);
-        world.complete(beside_it, [Append(A)])?;
-        world.complete(0, [Append(A)]).map(drop)
-    });
-}
-
-/// Gives `node` its old disk back where only `reachable` can be heard, and reads `key` there.
-fn read_from_old_disk(world: &mut World, node: NodeId, key: Key, reachable: &[NodeId]) {
-    let is_far = |other: &NodeId| *other != node && !reachable.contains(other);
-    let (far, near): (Vec<_>, Vec<_>) = world.nodes().into_iter().partition(is_far);
-    world.inflict(Fault::Kill(node));
-    world.inflict(Fault::Cut(far.clone(), near.clone()));
-    world.inflict(Fault::Cut(near, far));
-    world.inflict(Fault::Restart(node, Comeback::Old));
-    let reader = world.start_worker(node);
-    world.call(reader, [Read(key)]);
-    world.run_for(ms(2000));
-}
-
-/// Backs `node` up, grows the cluster to three, writes `key`, and reads it from the backup.
-fn outgrow(world: &mut World, node: NodeId, key: Key) -> Verdict {
-    world.complete(0, [Append(key)])?;
-    world.inflict(Fault::BackUp(node));
-    while world.nodes().len() < 3 {
-        order(world, Order::Join)?;
-        world.settle()?;
-    }
-    world.complete(0, [Append(key)])?;
-    world.run_for(ms(2000));
-    read_from_old_disk(world, node, key, &[]);
-    Ok(())
-}
-
-#[test]
-fn a_disk_from_when_it_was_the_only_replica_serves_nothing_while_cut_off() {
-    // Node 1 had the directory too, and node 2 did not.
-    for (nodes, node, key) in [(1, ONE, A), (2, ONE, A), (2, NodeId(2), B)] {
-        story_needs(rules::LoneReplicaAsksWitnesses, nodes, |world| outgrow(world, node, key));
-    }
-}
-
-/// Node 4 reaches that disk only through node 3, and no map reaches it at all. A relay decides nothing, so
-/// it is the witnesses that keep the read from being stale, whatever the relay knows.
-#[test]
-fn nor_does_such_a_disk_serve_anything_through_a_relay() {
-    story_needs(rules::LoneReplicaAsksWitnesses, 2, |world| {
-        let [two, three, four] = [2, 3, 4].map(NodeId);
-        world.complete(0, [Append(B)])?;
-        world.inflict(Fault::BackUp(two));
-        while world.nodes().len() < 4 {
-            order(world, Order::Join)?;
-            world.settle()?;
-        }
-        world.complete(0, [Append(B)])?;
-        world.run_for(ms(2000));
-        world.inflict(Fault::Kill(two));
-        for (node, others) in [(ONE, vec![two, three, four]), (four, vec![two])] {
-            world.inflict(Fault::Cut(vec![node], others.clone()));
-            world.inflict(Fault::Cut(others, vec![node]));
-        }
-        world.hold(move |packet| {
-            packet.to == two
-                && matches!(packet.message, PeerMessage::Map(_) | PeerMessage::Replica(..))
-        });
-        world.inflict(Fault::Restart(two, Comeback::Old));
-        let reader = world.start_worker(four);
-        world.call(reader, [Read(B)]);
-        world.run_for(ms(3000));
-        world.held().clear();
-        world.release();
-        Ok(())
-    });
-}
-
-#[test]
-fn a_lone_node_grows_only_once_it_has_seeds() {
-    story_needs(rules::GrowthNeedsSeeds, 1, |world| outgrow(world, ONE, A));
-}
-
-#[test]
-fn a_lone_replica_grows_only_once_its_witnesses_know() {
-    story_needs(rules::GrowthIsWitnessed, 2, |world| {
-        let asleep = NodeId(2);
-        world.restart_with_seeds(ONE);
-        world.run_for(ms(500));
-        world.complete(0, [Append(A)])?;
-        world.inflict(Fault::BackUp(ONE));
-        world.hold(move |packet| packet.to == asleep);
-        for step in [Order::Miss(asleep), Order::Join, Order::Join] {
-            order(world, step)?;
-            world.run_for(ms(500));
-        }
-        world.run_for(ms(3000));
-        let writer = world.start_worker(ONE);
-        world.complete(writer, [Append(A)])?;
-        world.run_for(ms(100));
-        if world.map().hosts[&HostId(1)] != [ONE] {
-            world.held().clear();
-            world.release();
-            read_from_old_disk(world, ONE, A, &[asleep]);
-        }
-        Ok(())
-    });
 }
 
 #[test]

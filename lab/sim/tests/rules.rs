@@ -717,12 +717,6 @@ fn trees_need_their_rules() {
 }
 
 #[test]
-fn commits_wait_for_second_machine() {
-    let options = Options { machines: true, ..Options::default() };
-    seeds_with_options_need(rules::CommitsWaitForSecondMachine, options);
-}
-
-#[test]
 fn deferred_operations_need_their_rules() {
     use rules::*;
     for rule in

@@ -25,8 +25,6 @@ rules! {
     PrepareOnce,
     /// While most round trips are long, even on new links, timeouts and the pauses between repeats are longer.
     RepeatsFollowRoundTrips,
-    /// A node whose folder is being rebuilt does not vouch for the machine from which it may have its map.
-    BorrowedMapsProveNothing,
     /// An armed timer is a root, since it will fire even if nothing refers to it.
     ArmedTimersAreRoots,
     /// Each connection is enrolled in a host's log before it gets or stores a reference there.

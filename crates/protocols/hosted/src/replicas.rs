@@ -174,14 +174,14 @@ impl Deref for Replicas {
 
 #[test]
 fn a_poll_visits_only_the_replicas_that_were_changed_or_whose_timers_are_due() {
-    use tessel_replica::{Assignment, Replica, Seeds};
+    use tessel_replica::{Assignment, Replica};
     use tessel_wire::{ClusterMap, NodeId};
     let (me, hosts) = (NodeId(1), [1, 2, 3].map(HostId));
     let placed = hosts.map(|host| (host, vec![me, NodeId(2), NodeId(3)]));
     let map = ClusterMap { hosts: placed.into(), ..ClusterMap::default() };
     let mut replicas = Replicas::default();
     for host in hosts {
-        let assignment = Assignment::of(&map, host, me, &Seeds::default());
+        let assignment = Assignment::of(&map, host, me);
         let replica = Replica::start(host, me, assignment, Default::default(), 1, Time(0));
         replicas.insert(host, HostedReplica::new(host, me, replica));
     }

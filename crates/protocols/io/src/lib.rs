@@ -40,7 +40,7 @@ pub enum Input {
     Map(Arc<ClusterMap>),
     /// A peer has called from an address that is later than the one in the map.
     Relocated(NodeId, AddressClaim),
-    /// The map that one of the `Seeds` had. The driver asked for it after
+    /// The map that one of the node's `--peers` had. The driver asked for it after
     /// this node started.
     Seeded(String, Arc<ClusterMap>),
     /// The process of an [`Effect::Suspect`] is certain not to exist any more.

@@ -390,9 +390,9 @@ fn an_original_that_is_still_waiting_gives_way_to_its_replacement() {
     let map = std::sync::Arc::new(tessel_placement::found(ClusterId(1), vec![member; 3]));
     let start = |node, wall_seconds| {
         let began = WallClock { reading: WallTime(wall_seconds * SECOND), at: Time(0) };
-        let (stored, seeds) = Default::default();
+        let (stored, machine) = Default::default();
         let fence = Fence::new(node, Runs::new(), began, 0);
-        Node::start(node, map.clone(), stored, fence, seeds, 0, Time(0))
+        Node::start(node, map.clone(), stored, fence, machine, 0, Time(0))
     };
     for (own_clock, peers_clock) in [(100, 0), (100, 100), (100, 3600), (0, 100)] {
         let (mut original, mut peer) = (start(one, own_clock), start(two, peers_clock));
@@ -414,9 +414,9 @@ fn a_run_that_has_given_way_outbids_no_rival() {
     let map = std::sync::Arc::new(tessel_placement::found(ClusterId(1), vec![member; 3]));
     let (me, began) = (NodeId(1), WallClock { reading: WallTime(100), at: Time(0) });
     for has_given_way in [false, true] {
-        let (stored, seeds) = Default::default();
+        let (stored, machine) = Default::default();
         let fence = Fence::new(me, Runs::new(), began, 0);
-        let mut node = Node::start(me, map.clone(), stored, fence, seeds, 0, Time(0));
+        let mut node = Node::start(me, map.clone(), stored, fence, machine, 0, Time(0));
         let rival = Runs::from([(me, Run { generation: 105, ..node.run() })]);
         if has_given_way {
             node.learn_runs(NodeId(2), &rival, Some(4), Time(9));

@@ -80,9 +80,9 @@ fn a_flood_of_inquiries_gets_one_answer_a_turn_and_others_get_theirs_in_between(
 
     let (me, now, [flood, light]) = (NodeId(1), Time(1), [ConnId(1), ConnId(2)]);
     let map = ClusterMap { members: [(me, Member::default())].into(), ..ClusterMap::default() };
-    let (stored, seeds, runs, began) = Default::default();
+    let (stored, machine, runs, began) = Default::default();
     let mut node =
-        Node::start(me, map.into(), stored, Fence::new(me, runs, began, 0), seeds, 0, now);
+        Node::start(me, map.into(), stored, Fence::new(me, runs, began, 0), machine, 0, now);
     let why = Request::Why(VarId::root(HostId(1)));
     for (conn, request, count) in [(flood, why, 100), (light, Request::Status, 1)] {
         node.handle(Input::WorkerJoined(conn, Role::Worker), now);

@@ -15,6 +15,7 @@ mod inquiries;
 mod intake;
 mod lineage;
 mod load;
+mod machines;
 mod membership;
 mod new_hosts;
 mod outbox;
@@ -44,9 +45,7 @@ use tessel_io::disk::{DiskEvent, Stored, StoredReplica};
 use tessel_io::{Effect, Input};
 use tessel_reclaim::{Reclaimer, Retention, Site};
 use tessel_replica::Replica;
-pub use tessel_replica::Seeds;
 use tessel_state::SpeculativeState;
-use tessel_wire::format::Unsupported;
 use tessel_wire::host::{self, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
@@ -61,6 +60,7 @@ use self::inquiries::Inquiries;
 use self::intake::Intake;
 pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
+pub use self::machines::{NewMachine, Outdated};
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
 use self::repeats::Repeats;
@@ -83,9 +83,9 @@ const MAX_WAITING_REQUESTS: usize = 1 << 16;
 pub struct Node {
     id: NodeId,
     seed: u64,
-    seeds: Seeds,
-    /// The hosts of which the folder had a replica at the start, or should have had by its map.
-    first_hosts: BTreeSet<HostId>,
+    new_machine: Option<NewMachine>,
+    /// See [`Node::awaits_map`].
+    held_for_map: Vec<(NodeId, PeerMessage)>,
     fence: Fence,
     repeats: Repeats,
     detector: Detector,
@@ -112,7 +112,7 @@ pub struct Node {
     load_meter: LoadMeter,
     retirement: Retirement,
     /// See [`Node::outdated`].
-    outdated: Option<Unsupported>,
+    outdated: Option<Outdated>,
     /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     /// When a leaving node that holds no replica next asks whether it has been dropped.
@@ -143,13 +143,12 @@ impl Node {
         map: Arc<ClusterMap>,
         stored: Stored,
         mut fence: Fence,
-        seeds: Seeds,
+        new_machine: Option<NewMachine>,
         seed: u64,
         now: Time,
     ) -> Self {
         let saved_epoch = map.epoch;
         fence.place(id, &map);
-        let first_hosts = map.replicas_on(id).chain(stored.keys().copied()).collect();
         let mut gateway = Gateway::new(id, map, seed);
         if stored.is_empty() || !stored.values().all(StoredReplica::is_newly_founded) {
             gateway.expect_movers(now);
@@ -159,8 +158,8 @@ impl Node {
         let mut node = Self {
             id,
             seed,
-            seeds,
-            first_hosts,
+            new_machine,
+            held_for_map: Vec::new(),
             fence,
             repeats: Repeats::default(),
             detector: Detector::new(id),
@@ -223,6 +222,7 @@ impl Node {
     pub fn handle(&mut self, input: Input, now: Time) {
         self.load_meter.inputs += 1;
         match input {
+            _ if self.outdated.is_some() => {}
             Input::WorkerJoined(conn, role) => self.gateway.handle_joined(conn, role, now),
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => {
@@ -241,6 +241,9 @@ impl Node {
                 if self.map().has_dismissed(from) && rules::DismissedAreIgnored.kept() =>
             {
                 self.turn_away(from, &message)
+            }
+            Input::Peer(from, message) if self.awaits_map(from, &message) => {
+                self.hold_for_map(from, message)
             }
             Input::Peer(from, message) if self.detours.is_astray(from, &message) => {}
             Input::Peer(from, message) => self.handle_peer(from, message, now),
@@ -317,7 +320,7 @@ impl Node {
         self.follow_directory(now);
         // Too few replicas are unaware of a run that has joined for an earlier one to count with them.
         self.fence_hosts(Replica::has_joined);
-        self.note_if_rebuilt(now);
+        self.note_if_rebuilt();
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
         let pause = repeats::pause(self.fence.run_count(), self.detector.congestion(now));

@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use tessel_base::Time;
 use tessel_io::disk::{Stored, StoredReplica};
-use tessel_replica::{Assignment, Lead, Replica};
-use tessel_wire::format::Unsupported;
+use tessel_replica::{Lead, Replica};
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Configuration, Point};
 use tessel_wire::peer::PeerMessage;
@@ -19,15 +18,15 @@ use tessel_wire::{
     frame, placement,
 };
 
-use super::{HostedReplica, Node, Retirement, controller};
+use super::{HostedReplica, Node, Outdated, Retirement, controller};
 use crate::gossip::FAN_OUT;
 use crate::rules;
 use crate::timing;
 
 impl Node {
-    /// Why the node must stop at once, if it has heard of a map that requires a later build. It
-    /// never saves such a map, so the upgrade cannot be completed while it is a member.
-    pub fn outdated(&self) -> Option<Unsupported> {
+    /// Why the node must stop at once, if it has heard of a map that requires a later build, or that has
+    /// outgrown its folder. It never saves the first kind, so the upgrade cannot be completed while it is a member.
+    pub fn outdated(&self) -> Option<Outdated> {
         self.outdated
     }
 
@@ -56,7 +55,7 @@ impl Node {
         if map.absent.contains(&self.id) {
             controller.note_return(self.id, now);
         }
-        // The directory's commits wait for no second machine, so it may have lost maps that nodes have.
+        // The directory may have lost maps that nodes have, with a majority of its disks.
         let is_lost = self.directory_epoch < map.epoch;
         let next = controller
             .review(map, &self.reports, &away, now)
@@ -182,13 +181,11 @@ impl Node {
     /// be stored in the very host that is waiting, so silence could deadlock.
     pub(super) fn answer_for_no_replica(&mut self, from: NodeId, host: HostId, message: &Message) {
         self.redirect(from);
-        let directory = self.replicas.get(&HostId::DIRECTORY);
         if let Message::Ask { question, .. } = *message
-            && !directory.is_some_and(|hosted| hosted.replica.holds_back(from))
             && self.map().settled(host).is_some()
         {
-            let known_replicas = Assignment::of(self.map(), host, self.id, &self.seeds)
-                .known_replicas(self.fence.predecessors.is_rebuilding());
+            let known_replicas =
+                self.assignment(host).known_replicas(self.fence.predecessors.is_rebuilding());
             let (incarnation, term, end) = (Incarnation(0), Term(0), Point::default());
             let (saved_epoch, runs) = (self.saved_epoch, Runs::new());
             let answer = Message::Answer {
@@ -223,7 +220,7 @@ impl Node {
 
     pub(super) fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
         let before = self.map().clone();
-        let is_placed = map.cluster == before.cluster && self.seeds.note_machine(&map);
+        let is_placed = map.cluster == before.cluster && self.note_machine(&map);
         let Some(map) = merge(&before, map) else {
             if is_placed {
                 self.renew_assignments(now);
@@ -231,7 +228,10 @@ impl Node {
             return;
         };
         if let Err(why) = map.formats.check() {
-            return self.outdated = Some(why);
+            return self.outdated = Some(Outdated::Build(why));
+        }
+        if before.is_outgrown_by(&map) && rules::OutgrownFoldersStop.kept() {
+            return self.outdated = Some(Outdated::Folder);
         }
         // A folder that saved its replacement's claim would take the node back at its next start.
         if let Some(rival) = map.claim(self.id).filter(|claim| before.is_news(self.id, claim)) {
@@ -242,7 +242,7 @@ impl Node {
 
     pub(super) fn use_map(&mut self, map: Arc<ClusterMap>, now: Time) {
         let before = self.map().clone();
-        self.seeds.follow(&before, &map);
+        self.note_machine(&map);
         self.outbox.save(map.clone());
         // Serve the waiting requests first, since they were admitted under the old map.
         self.serve_first(self.requests.len(), now);
@@ -262,12 +262,12 @@ impl Node {
         }
         let unmapped = std::mem::take(&mut self.unmapped);
         self.start_stored(unmapped, now);
+        self.release_held(now);
     }
 
     pub(super) fn hear_seed(&mut self, address: &str, map: Arc<ClusterMap>, now: Time) {
         if map.cluster == self.map().cluster {
             self.adopt(map.clone(), now);
-            self.stop_waiting_for_seed(address, now);
             // If every node has moved, the seed and those that it has heard from are all that can
             // be reached.
             let reachable =
@@ -276,17 +276,10 @@ impl Node {
         }
     }
 
-    pub(super) fn stop_waiting_for_seed(&mut self, address: &str, now: Time) {
-        self.seeds.unheard.remove(address);
-        self.renew_assignments(now);
-    }
-
     pub(super) fn renew_assignments(&mut self, now: Time) {
-        let map = self.gateway.map();
-        for (&host, hosted) in
-            self.replicas.iter_mut().filter(|(it, _)| map.settled(**it).is_some())
-        {
-            hosted.replica.set_assignment(Assignment::of(map, host, self.id, &self.seeds), now);
+        let hosts = self.replicas.keys().copied().filter(|&it| self.map().settled(it).is_some());
+        for (host, assignment) in Vec::from_iter(hosts.map(|it| (it, self.assignment(it)))) {
+            self.replicas.entry(host).and_modify(|it| it.replica.set_assignment(assignment, now));
         }
     }
 
@@ -312,6 +305,14 @@ impl Node {
     pub(super) fn match_replicas(&mut self, now: Time) {
         self.note_taking_part();
         let map = self.map().clone();
+        let has_grown = |host| map.settled(host).is_some_and(|replicas| replicas.len() > 1);
+        if self
+            .replicas
+            .iter()
+            .any(|(&host, it)| it.replica.is_stale_lone_replica() && has_grown(host))
+        {
+            return self.outdated = Some(Outdated::Folder);
+        }
         let is_surplus = |&host: &HostId, hosted: &mut HostedReplica| {
             let is_held = map.holders(host).any(|node| node == self.id);
             !(is_held || hosted.replica.is_ahead_of_map())
@@ -336,7 +337,7 @@ impl Node {
     fn start_replica(&mut self, host: HostId, stored: StoredReplica, now: Time) {
         // A replica that is discarded and started again has a new incarnation.
         self.seed = self.seed.wrapping_add(1);
-        let assignment = Assignment::of(self.map(), host, self.id, &self.seeds);
+        let assignment = self.assignment(host);
         let mut replica = Replica::start(host, self.id, assignment, stored, self.seed, now);
         replica.set_saved_epoch(self.saved_epoch);
         if self.map().hosting.unborn.contains_key(&host) {

@@ -75,28 +75,17 @@ impl Node {
         }
     }
 
-    /// Once every replica here has caught up, the folder is known not to be old, and its logs count. The
-    /// seeds matter only until those that it started with have, since a later one cannot be from an old disk.
-    pub(crate) fn note_if_rebuilt(&mut self, now: Time) {
-        if !self.seeds.unheard.is_empty()
-            && self.has_rebuilt(|host| self.first_hosts.contains(&host))
+    /// Once every replica here has caught up, the folder is known not to be old, and its logs count.
+    pub(crate) fn note_if_rebuilt(&mut self) {
+        if self.fence.predecessors.is_rebuilding()
+            && (self.unmapped.is_empty() && self.discarding.is_empty())
+            && self.replicas.values().next().is_some()
+            && self.replicas.values().all(|hosted| hosted.replica.is_rebuilt())
         {
-            self.seeds.unheard.clear();
-            self.renew_assignments(now);
-        }
-        if self.fence.predecessors.is_rebuilding() && self.has_rebuilt(|_| true) {
             self.fence.predecessors.set_rebuilding(false);
             self.outbox.save_predecessors(self.fence.predecessors.clone());
             self.renew_credentials();
         }
-    }
-
-    /// Whether some replica here has caught up, and so has that of each host that `counts`.
-    fn has_rebuilt(&self, counts: impl Fn(HostId) -> bool) -> bool {
-        self.unmapped.is_empty()
-            && self.discarding.is_empty()
-            && self.replicas.values().any(|hosted| hosted.replica.is_rebuilt())
-            && self.replicas.iter().all(|(&host, it)| it.replica.is_rebuilt() || !counts(host))
     }
 
     /// Call this whenever the credentials may have changed.
@@ -111,15 +100,6 @@ impl Node {
         }
         self.reclaimer.note_override(host, &self.gateway);
         self.replicas.entry(host).and_modify(|hosted| hosted.replica.override_wait(gone, now));
-        self.status_response(now)
-    }
-
-    pub(crate) fn override_seed(&mut self, address: &str, now: Time) -> Response {
-        if !self.predecessors().is_empty() {
-            return self.refuse_override();
-        }
-        self.replicas.keys().for_each(|&host| self.reclaimer.note_override(host, &self.gateway));
-        self.stop_waiting_for_seed(address, now);
         self.status_response(now)
     }
 

@@ -1,6 +1,8 @@
 //! This crate's safety rules, each of which a test can switch off.
 
 tessel_base::rules! {
+    /// A folder from before its cluster left one machine answers no node of the grown cluster, and stops.
+    OutgrownFoldersStop,
     /// A node that suspects a peer looks for a relay to it.
     BrokenLinksAreGoneRound,
     /// A change of the path between two nodes counts as a broken link, at both ends.

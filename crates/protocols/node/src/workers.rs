@@ -42,7 +42,7 @@ impl Node {
                 self.status_response(now)
             }
             Request::Override { host, gone } => self.override_wait(host, gone, now),
-            Request::OverrideSeed(address) => self.override_seed(&address, now),
+            Request::OverrideSeed(_) => Response::Invalid("this node waits for no address".into()),
             Request::Stopped(processes) => self.note_stopped(&processes),
             Request::Found(host) => {
                 self.replicas.entry(host).and_modify(|hosted| hosted.replica.found());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessel_base::{ConnId, Time, WallClock};
 use tessel_io::disk::{DiskEvent, DiskJob, Snapshot, StoredReplica};
 use tessel_io::{Effect, Input};
-use tessel_node::{Fence, Node, Seeds};
+use tessel_node::{Fence, Node};
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker};
 use tessel_wire::*;
 
@@ -35,7 +35,7 @@ impl Cluster {
             let stored = map.replicas_on(id).map(|host| (host, founded(host))).collect();
             let began = WallClock { reading: WallTime(1), at: Time(0) };
             let fence = Fence::new(id, Runs::new(), began, id.0.into());
-            Node::start(id, map.clone(), stored, fence, Seeds::default(), id.0.into(), Time(0))
+            Node::start(id, map.clone(), stored, fence, None, id.0.into(), Time(0))
         };
         let nodes = map.members.keys().map(start).collect();
         let (now, effects, responses, bytes, clock, allocations) = Default::default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessel_base::{Time, WallClock};
 use tessel_io::disk::{DiskEvent, DiskJob, Snapshot, StoredReplica};
 use tessel_io::{Effect, Input};
-use tessel_node::{Fence, Node, Seeds};
+use tessel_node::{Fence, NewMachine, Node};
 use tessel_wire::status::Role;
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId, Runs, WallTime};
 
@@ -36,13 +36,11 @@ fn run(nodes: &mut [Node], now: &mut Time) {
 fn start(id: NodeId, map: &Arc<ClusterMap>) -> Node {
     let snapshot = |host| Some(Snapshot::founding(host));
     let stored = |host| (host, StoredReplica { snapshot: snapshot(host), ..Default::default() });
-    let (stored, mut seeds) = (map.replicas_on(id).map(stored).collect(), Seeds::default());
-    if id == RENAMED {
-        seeds.start_on(id, "its own name".into(), map);
-    }
+    let stored = map.replicas_on(id).map(stored).collect();
+    let machine = NewMachine::of("its own name".into(), map, id).filter(|_| id == RENAMED);
     let began = WallClock { reading: WallTime(1), at: Time(0) };
     let fence = Fence::new(id, Runs::new(), began, id.0.into());
-    Node::start(id, map.clone(), stored, fence, seeds, id.0.into(), Time(0))
+    Node::start(id, map.clone(), stored, fence, machine, id.0.into(), Time(0))
 }
 
 #[test]

@@ -13,8 +13,6 @@
 //! A restore lists its members under tokens that no folder has drawn, so only the restore itself
 //! can found their replicas.
 
-use std::collections::BTreeSet;
-
 use tessel_wire::{ClusterMap, HostId, Member, NodeId};
 
 use super::{REPLICAS, join_avoiding};
@@ -44,13 +42,23 @@ pub enum Refusal {
         /// A host that has its only replica on that member.
         host: HostId,
     },
-    /// A commit to the joiner's host could be on one machine's disks alone.
+    /// The joiner's host would have only one replica, in a cluster whose hosts have more.
     #[error(
-        "fewer than three of the cluster's machines are running, so a new host could not have its \
-         replicas on three; bring a machine back, join from another machine, or first give up the \
-         lost nodes with `tessel remove --gone`"
+        "fewer than three of the cluster's machines are running, or of its nodes if it is on one \
+         machine, so a new host could not have three replicas; bring one back, or in a cluster of \
+         several machines join from a further one"
     )]
     TooFewMachines,
+    /// The cluster is on one machine, and the joiner is not.
+    #[error(
+        "the cluster is on one machine, and takes no node from another; programs there can \
+         `connect`. To move to three machines, take a `tessel backup` and restore it there. If this \
+         is the same machine, give it the name that `tessel status` shows, with --machine"
+    )]
+    OtherMachine,
+    /// The cluster is of release 0.4, and of neither kind.
+    #[error("this release cannot run in the cluster yet; see `tessel upgrade status`")]
+    Crowded,
 }
 
 /// Enrols a folder that has `token` as the existing member `node`, without changing the map.
@@ -78,27 +86,26 @@ pub fn apply(
     let node = match (applicant, returning) {
         (Some(node), _) => node,
         (None, Some(node)) => return return_blank(map, node),
-        (None, None) if lacks_a_machine(map, me, silent) => return Err(Refusal::TooFewMachines),
-        (None, None) => join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent),
+        (None, None) => admit(map, Member { token: !me.token, ..me.clone() }, silent)?,
     };
     let new_host = Some(map.own_host(node)).filter(|_| !map.hosting.adopters.contains(&node));
     Ok(Enrolment { node, token: me.token, founded: Vec::from_iter(new_host) })
 }
 
-/// Whether the cluster keeps its replicas on three machines, and an outage would leave fewer for a host
-/// of `joiner`. A node's own host does not count, because its node may still be joining.
-fn lacks_a_machine(map: &ClusterMap, joiner: &Member, silent: &[NodeId]) -> bool {
-    let is_permanent = |node: &NodeId| map.members.get(node).is_some_and(|it| it.permanent);
-    let stays = |node: &NodeId| is_permanent(node) && !map.is_leaving(*node);
-    let machine = |node: NodeId| &map.members[&node].machine;
-    let holders = map.hosts.iter().flat_map(|(&host, replicas)| {
-        replicas.iter().copied().filter(move |&node| map.owner(host) != Some(node))
-    });
-    let used = BTreeSet::from_iter(holders.filter(stays).map(machine));
-    let is_running = |node: &NodeId| !map.absent.contains(node) && !silent.contains(node);
-    let running = map.members.keys().copied().filter(stays).filter(is_running).map(machine);
-    let running = BTreeSet::from_iter(running.chain([&joiner.machine]));
-    used.len() >= REPLICAS && running.len() < REPLICAS
+/// Adds a new member, unless that would change the cluster's kind, or give its host too few replicas.
+pub fn admit(map: &mut ClusterMap, joiner: Member, silent: &[NodeId]) -> Result<NodeId, Refusal> {
+    map.check_kind().or(Err(Refusal::Crowded))?;
+    let is_beside = map.machines(map.members.keys().copied()).contains(&*joiner.machine);
+    if map.is_on_one_machine() && !is_beside {
+        return Err(Refusal::OtherMachine);
+    }
+    let mut next = map.clone();
+    let node = join_avoiding(&mut next, joiner, silent);
+    if next.hosts[&next.own_host(node)].len() < map.wanted_count(HostId::DIRECTORY).min(REPLICAS) {
+        return Err(Refusal::TooFewMachines);
+    }
+    *map = next;
+    Ok(node)
 }
 
 /// Whether the folder that has `token` has applied to join as `node`, and has not finished.

@@ -26,11 +26,15 @@ const SPREAD_HOSTS_PER_NODE: usize = 3;
 /// The most spare hosts that one change of the map adds, since each takes a search of all the nodes.
 const SPARES_AT_ONCE: usize = 64;
 
+/// How many hosts the cluster may have, besides the directory.
+pub fn most_hosts(map: &ClusterMap) -> usize {
+    limits::HOSTS.min(HOSTS_PER_NODE * map.members.values().filter(|it| it.permanent).count())
+}
+
 /// Says why the cluster cannot have `more` hosts than it has, if it cannot.
 pub fn check_room(map: &ClusterMap, more: usize) -> Result<(), String> {
     check_format(map, "more hosts than nodes")?;
-    let nodes = map.members.values().filter(|member| member.permanent).count();
-    let limit = limits::HOSTS.min(HOSTS_PER_NODE * nodes);
+    let limit = most_hosts(map);
     if (map.hosts.len() + map.hosting.unborn.len()).saturating_add(more) > limit + 1 {
         return Err(format!(
             "this cluster may have at most {limit} hosts: {HOSTS_PER_NODE} for each permanent \
@@ -92,7 +96,7 @@ fn can_found(map: &ClusterMap, away: &BTreeSet<NodeId>) -> bool {
 }
 
 /// A drained node that is running can, as it keeps any replica that has no other machine to go to.
-fn can_follow(map: &ClusterMap, node: NodeId, away: &BTreeSet<NodeId>) -> bool {
+pub(crate) fn can_follow(map: &ClusterMap, node: NodeId, away: &BTreeSet<NodeId>) -> bool {
     (map.members.contains_key(&node) && map.standings.get(&node) <= Some(&Standing::Drained))
         && !(map.absent.contains(&node) || away.contains(&node))
 }

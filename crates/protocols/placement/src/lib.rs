@@ -33,6 +33,7 @@ pub fn found_as(blank: ClusterMap, members: Vec<Member>) -> ClusterMap {
     let members: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
     let name_hosts: Vec<_> = members.keys().map(|node| HostId(node.0)).collect();
     let mut map = ClusterMap { epoch: 1, members, name_hosts, ..blank };
+    map.record_kind();
     for host in map.name_hosts.clone() {
         place(&mut map, host, NodeId(host.0), ClusterMap::is_active);
     }
@@ -50,7 +51,8 @@ pub fn join_avoiding(map: &mut ClusterMap, member: Member, silent: &[NodeId]) ->
     let (node, new_host) = hosts::admit(map, member.permanent, silent);
     map.members.insert(node, member);
     if let Some(host) = new_host {
-        place(map, host, node, |map, it| map.is_active(it) && !silent.contains(&it));
+        let away = silent.iter().copied().collect();
+        place(map, host, node, |map, it| hosts::can_follow(map, it, &away));
     }
     map.epoch += 1;
     node
@@ -98,13 +100,14 @@ fn place(
     for _ in 0..followers {
         let best = (map.members.iter())
             .filter(|(node, member)| {
-                member.permanent && can_follow(map, **node) && !replicas.contains(node)
+                (member.permanent && can_follow(map, **node) && !replicas.contains(node))
+                    && fits(map, **node, &replicas)
             })
             .min_by_key(|(node, _)| {
-                let (on_machine, in_zone) = crowding(map, **node, &replicas);
+                let (_, in_zone) = crowding(map, **node, &replicas);
                 // Break ties in favour of the next nodes in order, wrapping around.
                 (
-                    (on_machine, !map.is_active(**node), in_zone, map.hosting.full.contains(node)),
+                    (!map.is_active(**node), in_zone, map.hosting.full.contains(node)),
                     load.get(node).map_or(0, |n| n / followers),
                     node.0.wrapping_sub(home.0),
                 )
@@ -115,6 +118,11 @@ fn place(
         replicas.pop();
     }
     map.hosts.insert(host, replicas);
+}
+
+/// Whether `node` may have a replica beside the other `replicas`.
+fn fits(map: &ClusterMap, node: NodeId, replicas: &[NodeId]) -> bool {
+    map.is_on_one_machine() || crowding(map, node, replicas).0 == 0
 }
 
 /// How many of the other `replicas` share a machine with `node`, and how many share a zone.

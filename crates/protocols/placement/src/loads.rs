@@ -54,11 +54,6 @@ impl<'a> Loads<'a> {
         loads
     }
 
-    /// How many nodes may be given replicas.
-    pub fn len(&self) -> usize {
-        self.nodes.len()
-    }
-
     pub fn replicas(&self, node: NodeId) -> Option<usize> {
         self.nodes.get(&node).map(|load| load.replicas)
     }

@@ -2,8 +2,7 @@
 //!
 //! - A host loses a replica only if it has more than the map wants. A replica stays on an unwanted
 //!   node until there is a better place for it.
-//! - A host that is on two machines goes onto one only by an operator's order, and never because the
-//!   other is silent.
+//! - No order puts two replicas of a host on one machine, unless the cluster is on one machine.
 //! - No node is given a replica that it has no [room](super::room) for.
 //! - Only repairs are urgent. Any other move that copies data waits until its source and its
 //!   destination have no copy under way. Followers are evened out only when nothing else is moving.
@@ -13,10 +12,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tessel_wire::log::Configuration;
-use tessel_wire::{ClusterMap, HostId, Member, Move, NodeId, Standing};
+use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
 
 use super::loads::Loads;
-use super::{REPLICAS, crowding};
+use super::{REPLICAS, crowding, fits};
 
 /// The most orders in one plan. The next plan gives the rest.
 const MAX_ORDERS: usize = 1024;
@@ -65,11 +64,10 @@ pub fn recall(map: &mut ClusterMap, node: NodeId) {
 pub fn can_replace(map: &ClusterMap, host: HostId, node: NodeId) -> bool {
     let holders = Vec::from_iter(map.holders(host));
     let others = Vec::from_iter(map.holders(host).filter(|&it| it != node));
-    let is_crowded = holders.iter().any(|&it| crowding(map, it, &holders).0 > 0);
     map.members.iter().any(|(&spare, member)| {
         (member.permanent && map.is_active(spare) && !holders.contains(&spare))
             && map.has_room(host, spare)
-            && (is_crowded || crowding(map, spare, &others).0 == 0)
+            && fits(map, spare, &others)
     })
 }
 
@@ -105,20 +103,14 @@ struct Planner<'a> {
     /// The nodes that are being sent a copy of some host, and those that are sending one.
     receivers: BTreeSet<NodeId>,
     senders: BTreeSet<NodeId>,
-    /// How many machines there are. Absent ones count, so that an outage does not pile replicas
-    /// onto the rest.
-    machines: usize,
 }
 
 impl<'a> Planner<'a> {
     fn new(map: &'a ClusterMap) -> Self {
-        let permanent = || map.members.iter().filter(|(_, member)| member.permanent);
-        let staying = permanent().filter(|(node, _)| !map.is_leaving(**node));
-        let machines = staying.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len();
         let (loads, receivers, senders) = (Loads::of(map), BTreeSet::new(), BTreeSet::new());
-        let mut planner = Self { map, loads, receivers, senders, machines };
+        let mut planner = Self { map, loads, receivers, senders };
         for (&host, Move { to, .. }) in &map.moves {
-            // A move that waits for a lost node, or for an operator, copies nothing meanwhile.
+            // A move that waits for a lost node copies nothing meanwhile.
             if map.hosts[&host].len() > 1 && to.iter().all(|&node| is_there(map, node)) {
                 planner.note_copies(host, to);
             }
@@ -141,13 +133,10 @@ impl<'a> Planner<'a> {
     /// Takes the move of `host` to `replicas` into the plan, unless it can wait and should.
     fn admit(&mut self, host: HostId, replicas: Vec<NodeId>) -> Option<(HostId, Vec<NodeId>)> {
         let (map, before) = (self.map, self.map.wanted(host));
-        let machines = |nodes: &[NodeId]| {
-            BTreeSet::from_iter(nodes.iter().map(|node| &map.members[node].machine)).len()
-        };
         let is_urgent = map.moves.contains_key(&host)
             || before.iter().any(|&node| !map.is_active(node))
             || before.len() < REPLICAS
-            || (before.len() == replicas.len() && machines(before) < machines(&replicas));
+            || before.iter().any(|&node| !fits(map, node, before));
         let is_busy =
             |it: &NodeId| self.receivers.contains(it) || self.senders.contains(&before[0]);
         if !is_urgent && self.newcomers(host, &replicas).iter().any(is_busy) {
@@ -167,18 +156,13 @@ impl<'a> Planner<'a> {
         let mut firsts = home.into_iter().chain([map.hosts[&host][0]]);
         let mut replicas = Vec::from_iter(firsts.find(|&node| map.is_active(node)));
         let needs_leader = replicas.is_empty() && !map.is_active(before[0]);
-        let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
-        // A node that returns does not join its stand-in on one machine. Two nodes that have settled
-        // on one machine already may both stay, and so may any two if the host has only one replica.
-        let settled = &map.hosts[&host];
-        let may_share = |node: &NodeId| settled.contains(node) || settled.len() < REPLICAS;
-        let is_sound = |node: NodeId| {
-            let is_apart = crowding(map, node, &replicas).0 == 0 || self.must_share(host);
-            map.is_active(node) && (is_apart || replicas.iter().chain([&node]).all(may_share))
-        };
-        others.sort_by_key(|it| (!is_sound(**it), map.absent.contains(it), map.standings.get(it)));
-        let (sound, unwanted) = others.split_at(others.partition_point(|it| is_sound(**it)));
-        replicas.extend(sound.iter().copied());
+        let mut others = Vec::from_iter(before.iter().copied().filter(|it| !replicas.contains(it)));
+        others.sort_by_key(|it| (map.absent.contains(it), map.standings.get(it)));
+        let mut unwanted = Vec::new();
+        for node in others {
+            let is_sound = map.is_active(node) && fits(map, node, &replicas);
+            if is_sound { &mut replicas } else { &mut unwanted }.push(node);
+        }
         while replicas.len() > count {
             let surplus = (1..replicas.len()).max_by_key(|&at| {
                 (crowding(map, replicas[at], &replicas), self.loads.replicas(replicas[at]))
@@ -196,13 +180,15 @@ impl<'a> Planner<'a> {
         if replicas.len() < count {
             self.make_do(host, &mut replicas, unwanted);
             replicas.truncate(before.len().min(count));
-            self.grow_anyway(host, &mut replicas);
+            if replicas.len() < before.len().min(count) {
+                // A node has moved beside another, and there is no machine to part them.
+                return None;
+            }
         }
         self.spread(host, &mut replicas);
-        self.keep_second_machine(host, &mut replicas);
         if self.had_better_stay(host, &replicas) {
             let first = replicas[0];
-            replicas.clone_from(settled);
+            replicas.clone_from(&map.hosts[&host]);
             replicas.sort_by_key(|&it| (it != first, !map.is_active(it)));
         }
         // A follower becomes the interim leader for an absent home without any order.
@@ -227,26 +213,6 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// If `replicas` are all on one machine, keeps the host's replica on another, unless every node
-    /// on the other machines is drained or leaving. Commits wait for that replica meanwhile.
-    fn keep_second_machine(&self, host: HostId, replicas: &mut [NodeId]) {
-        let (map, settled) = (self.map, &self.map.hosts[&host]);
-        let is_elsewhere = |node: &NodeId| {
-            map.members[node].machine != map.members[&replicas[0]].machine
-                && !map.has_dismissed(*node)
-        };
-        let may_return = |(node, member): (&NodeId, &Member)| {
-            member.permanent && !map.standings.contains_key(node) && is_elsewhere(node)
-        };
-        if !replicas.iter().any(is_elsewhere)
-            && let Some(kept) = settled.iter().copied().find(is_elsewhere)
-            && map.members.iter().any(may_return)
-            && let Some(at) = (1..replicas.len()).max_by_key(|&at| !settled.contains(&replicas[at]))
-        {
-            replicas[at] = kept;
-        }
-    }
-
     /// Whether a move to `replicas` would only relieve active nodes, and could not end. A newcomer
     /// must hear from every replica that stays, so it would wait for a lost one.
     fn had_better_stay(&self, host: HostId, replicas: &[NodeId]) -> bool {
@@ -260,44 +226,16 @@ impl<'a> Planner<'a> {
 
     /// Fills up `replicas` when no good node is left. An unwanted node that is running is better
     /// than one that is not, even if an unfinished order was to take its replica away.
-    fn make_do(&self, host: HostId, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
+    fn make_do(&self, host: HostId, replicas: &mut Vec<NodeId>, unwanted: Vec<NodeId>) {
         let map = self.map;
-        let (running, mut lost): (Vec<NodeId>, Vec<_>) =
-            unwanted.iter().copied().partition(|&&node| is_there(map, node));
+        let (running, lost): (Vec<_>, Vec<_>) =
+            unwanted.into_iter().partition(|&node| is_there(map, node));
         let left_out = map.hosts[&host].iter().filter(|it| !map.wanted(host).contains(it));
         let left_out = left_out.copied().filter(|&node| is_there(map, node));
-        let is_new = |node: &NodeId| !map.hosts[&host].contains(node);
-        for node in running.iter().copied().chain(left_out) {
-            // No machine gets a second replica. Two that share one already may both stay.
-            let others = replicas.iter().copied().filter(|it| is_new(it) || is_new(&node));
-            let is_apart = crowding(map, node, &Vec::from_iter(others)).0 == 0;
-            if (is_apart || self.must_share(host)) && !replicas.contains(&node) {
+        for node in running.into_iter().chain(left_out).chain(self.spares(host)).chain(lost) {
+            if fits(map, node, replicas) && !replicas.contains(&node) {
                 replicas.push(node);
             }
-        }
-        for node in self.spares(host) {
-            let is_apart = crowding(map, node, replicas).0 == 0 || self.must_share(host);
-            if is_apart && !replicas.contains(&node) {
-                replicas.push(node);
-            }
-        }
-        // A lost node may return while the order stands, so it too should have a machine to itself.
-        lost.sort_by_key(|&node| crowding(map, node, replicas).0);
-        let crowded = Vec::from_iter(running.into_iter().filter(|it| !replicas.contains(it)));
-        replicas.extend(lost.into_iter().chain(crowded));
-    }
-
-    /// Gives a host that has only one replica three running ones, if there are three active nodes.
-    /// A shared machine is better than waiting for another machine to come back into service.
-    fn grow_anyway(&self, host: HostId, replicas: &mut Vec<NodeId>) {
-        if self.map.hosts[&host].len() < REPLICAS && self.loads.len() >= REPLICAS {
-            let mut grown = replicas.clone();
-            grown.retain(|&node| is_there(self.map, node));
-            while grown.len() < REPLICAS {
-                let Some(node) = self.loads.least_crowded(host, &grown) else { return };
-                grown.push(node);
-            }
-            *replicas = grown;
         }
     }
 
@@ -315,26 +253,25 @@ impl<'a> Planner<'a> {
         is_only_absent || !self.map.is_active(other)
     }
 
-    /// Takes each follower off a machine or zone that it shares, if there is room elsewhere. A
-    /// drained node is better than a shared machine. But it may have been switched off, so a host
-    /// that has only one replica grows first.
+    /// Takes each follower out of a zone that it shares, if there is room elsewhere.
     fn spread(&self, host: HostId, replicas: &mut [NodeId]) {
-        let has_grown = self.map.hosts[&host].len() >= REPLICAS;
-        for at in (1..replicas.len()).filter(|_| self.machines > 1) {
-            // Of five, several may go on sharing a machine. The last one chosen gives way, or they would take turns.
+        for at in (1..replicas.len()).filter(|_| !self.map.is_on_one_machine()) {
+            // Of five, several may go on sharing a zone. The last one chosen gives way, or they would take turns.
             let at = if replicas.len() > REPLICAS { replicas.len() - at } else { at };
             let here = crowding(self.map, replicas[at], replicas);
             let others = [&replicas[..at], &replicas[at + 1..]].concat();
-            let is_apart =
-                |it: &NodeId| !others.contains(it) && crowding(self.map, *it, &others).0 == 0;
-            let spare = || self.spares(host).find(is_apart).filter(|_| here.0 > 0 && has_grown);
             if here != (0, 0)
-                && let Some(best) = self.best_beside(host, &others).or_else(spare)
+                && let Some(best) = self.best_beside(host, &others)
                 && crowding(self.map, best, &others) < here
             {
                 replicas[at] = best;
             }
         }
+    }
+
+    /// The best node on which to add a replica to `replicas`.
+    fn best_beside(&self, host: HostId, replicas: &[NodeId]) -> Option<NodeId> {
+        self.loads.least_crowded(host, replicas).filter(|&node| fits(self.map, node, replicas))
     }
 
     /// Moves followers off the nodes that have the most replicas.
@@ -372,18 +309,5 @@ impl<'a> Planner<'a> {
             && crowding(self.map, to, &replicas) <= crowding(self.map, from, &replicas);
         replicas.insert(at, to);
         is_better.then_some(replicas)
-    }
-
-    /// Whether there are too few machines for each replica of `host` to have its own.
-    fn must_share(&self, host: HostId) -> bool {
-        self.machines < self.map.wanted_count(host)
-    }
-
-    /// The best node on which to add a replica to `replicas`.
-    fn best_beside(&self, host: HostId, replicas: &[NodeId]) -> Option<NodeId> {
-        let is_apart = |node: &NodeId| crowding(self.map, *node, replicas).0 == 0;
-        self.loads
-            .least_crowded(host, replicas)
-            .filter(|node| is_apart(node) || self.must_share(host))
     }
 }

@@ -50,14 +50,14 @@ fn is_spread(map: &ClusterMap, over: fn(&Member) -> &String) -> bool {
 
 #[test]
 fn a_new_cluster_needs_no_move() {
-    for words in ["a", "a b", "a a a", "a b c d", "a a a a a a a a", "a1 b2 c3 d1 e2 f3"] {
+    for words in ["a", "a a", "a a a", "a b c d", "a a a a a a a a", "a1 b2 c3 d1 e2 f3"] {
         assert_eq!(settle(&mut cluster(words)), 0, "{words}");
     }
 }
 
 #[test]
-fn five_replicas_come_to_rest_on_a_drained_node_and_a_shared_machine() {
-    let mut map = cluster("a a a b c d");
+fn five_replicas_come_to_rest_beside_a_drained_node() {
+    let mut map = cluster("a a b c d e f");
     map.set_replication(tessel_wire::Replication::Five);
     map.standings.insert(NodeId(5), Standing::Drained);
     let mut replan = || {
@@ -69,17 +69,6 @@ fn five_replicas_come_to_rest_on_a_drained_node_and_a_shared_machine() {
     assert!(!orders.is_empty());
     assert_eq!(replan(), orders, "an unfinished order was replaced");
     settle(&mut map);
-}
-
-#[test]
-fn the_third_permanent_node_brings_three_replicas() {
-    let mut map = cluster("a b");
-    join(&mut map, Member { permanent: false, ..members("c").remove(0) });
-    assert_eq!(settle(&mut map), 0);
-    join(&mut map, members("d").remove(0));
-    settle(&mut map);
-    assert!(is_spread(&map, |member| &member.machine));
-    assert_eq!(map.replicas_on(NodeId(3)).collect::<Vec<_>>(), [HostId(3)]);
 }
 
 #[test]
@@ -124,34 +113,12 @@ fn a_drained_node_with_nowhere_to_send_its_replicas_only_stops_leading() {
 }
 
 #[test]
-fn a_silent_machine_keeps_its_replicas_if_they_would_all_be_on_the_other() {
-    let mut map = cluster("a a a b");
-    map.absent.insert(NodeId(4));
-    assert_eq!(settle(&mut map), 0);
-    map.standings.insert(NodeId(4), Standing::Drained);
-    settle(&mut map);
-    assert_eq!(map.replicas_on(NodeId(4)).count(), 0);
-}
-
-#[test]
 fn a_drained_node_keeps_its_replicas_while_the_rest_of_its_machine_is_only_silent() {
-    let mut map = cluster("a a a a b b");
+    let mut map = cluster("a a c c b b");
     map.absent.insert(NodeId(6));
     map.standings.insert(NodeId(5), Standing::Drained);
     settle(&mut map);
     assert!(map.hosts.values().all(|replicas| replicas.iter().any(|node| node.0 > 4)));
-}
-
-/// Node 4 is the only node of its machine. `docs/operating.md` warns of this.
-#[test]
-fn one_of_two_machines_has_every_replica_while_the_other_is_drained() {
-    let (mut map, node) = (cluster("a a a b"), NodeId(4));
-    map.standings.insert(node, Standing::Drained);
-    settle(&mut map);
-    assert_eq!(map.replicas_on(node).count(), 0);
-    map.standings.clear();
-    settle(&mut map);
-    assert_eq!(map.replicas_on(node).count(), map.hosts.len());
 }
 
 #[test]
@@ -278,70 +245,10 @@ fn a_host_does_not_set_out_for_home_while_it_would_wait_for_a_lost_replica() {
     }
 }
 
-/// Host 1 is growing from one replica, on two machines, when node 2 is lost and a third machine joins.
-#[test]
-fn three_replicas_on_two_machines_are_better_than_one_replica() {
-    let mut map = cluster("a b");
-    join(&mut map, members("a").remove(0));
-    map.epoch += 1;
-    plan(&mut map);
-    map.absent.insert(NodeId(2));
-    join(&mut map, members("c").remove(0));
-    settle(&mut map);
-    assert_eq!(map.hosts[&HostId(1)], [1, 3, 4].map(NodeId));
-}
-
-/// Host 1 is growing from one replica when node 2 is drained and switched off. A third machine joins
-/// before node 2 is found absent.
-#[test]
-fn a_host_with_one_replica_does_not_wait_for_a_drained_node() {
-    let mut map = cluster("a b");
-    join(&mut map, members("a").remove(0));
-    map.epoch += 1;
-    plan(&mut map);
-    map.standings.insert(NodeId(2), Standing::Drained);
-    join(&mut map, members("c").remove(0));
-    plan(&mut map);
-    map.absent.insert(NodeId(2));
-    settle(&mut map);
-    assert_eq!(map.hosts[&HostId(1)], [1, 3, 4].map(NodeId));
-    map.absent.clear();
-    settle(&mut map);
-    assert_eq!(map.hosts[&HostId(1)], [1, 2, 4].map(NodeId));
-}
-
-/// Node 2 is the only node of its machine, and is drained before the third and fourth nodes join.
-#[test]
-fn hosts_grow_on_two_machines_while_the_third_is_drained() {
-    let mut map = cluster("a b");
-    map.standings.insert(NodeId(2), Standing::Drained);
-    for member in members("c c") {
-        settle(&mut map);
-        join(&mut map, member);
-    }
-    settle(&mut map);
-    assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
-}
-
-/// Host 1 is growing from one replica when node 2 is lost. A third machine joins before node 2 is
-/// found absent.
-#[test]
-fn a_host_with_one_replica_does_not_wait_for_a_lost_machine() {
-    let mut map = cluster("a b");
-    for member in members("a c") {
-        join(&mut map, member);
-        plan(&mut map);
-    }
-    map.absent.insert(NodeId(2));
-    map.epoch += 1;
-    plan(&mut map);
-    assert_eq!(map.wanted(HostId(1)), [1, 4, 3].map(NodeId));
-}
-
-/// A node joins while the only node of one machine is drained. The cluster had two machines, or three.
+/// A node joins while the only node of one machine is drained.
 #[test]
 fn a_drained_node_is_better_than_a_shared_machine() {
-    for (words, joiner) in [("a a b", "c"), ("a c b", "a")] {
+    for (words, joiner) in [("a c b", "c"), ("a c b", "a")] {
         let mut map = cluster(words);
         map.standings.insert(NodeId(3), Standing::Drained);
         settle(&mut map);
@@ -350,16 +257,6 @@ fn a_drained_node_is_better_than_a_shared_machine() {
         assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
         assert!(map.hosts.values().all(|replicas| replicas[0] != NodeId(3)));
     }
-}
-
-/// A cluster of three machines, one of which was absent when the last node joined.
-fn joined_during_an_outage(words: &str, joiner: &str) -> ClusterMap {
-    let mut map = cluster(words);
-    map.absent.insert(NodeId(3));
-    settle(&mut map);
-    join(&mut map, members(joiner).remove(0));
-    settle(&mut map);
-    map
 }
 
 /// Asks to join from `machine`, as a real node does. Returns whether that was refused.
@@ -383,35 +280,47 @@ fn a_join_is_refused_if_an_outage_would_put_two_replicas_on_one_machine() {
         assert!(is_spread(&map, |member| &member.machine));
     }
     map.standings.insert(NodeId(3), Standing::Gone);
-    assert!(!is_refused(&mut map, "a", &[]));
+    assert!(is_refused(&mut map, "a", &[]));
 }
 
 #[test]
-fn a_join_is_not_refused_for_a_machine_that_is_drained_or_still_joining() {
+fn a_join_is_not_refused_for_a_machine_that_is_drained() {
     let mut map = cluster("a c b");
     map.standings.insert(NodeId(3), Standing::Drained);
     assert!(!is_refused(&mut map, "a", &[]));
-
-    let mut map = cluster("a a b");
-    assert!(!is_refused(&mut map, "c", &[]));
-    assert!(!is_refused(&mut map, "a", &[NodeId(4)]));
-}
-
-/// This is an open bug: `journal/bugs/host-on-two-of-three-machines.md`.
-#[test]
-#[should_panic(expected = "a machine has two replicas of a host")]
-fn known_issue_hosts_spread_to_a_third_machine_that_joins_during_an_outage() {
-    let map = joined_during_an_outage("a a b", "c");
-    assert!(is_spread(&map, |member| &member.machine), "a machine has two replicas of a host");
+    assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
 }
 
 #[test]
-fn hosts_spread_to_three_machines_once_the_outage_ends() {
-    for (words, joiner) in [("a a b", "c"), ("a c b", "a")] {
-        let mut map = joined_during_an_outage(words, joiner);
-        map.absent.clear();
+fn a_cluster_on_one_machine_takes_no_node_from_another_and_keeps_its_number_of_replicas() {
+    for (words, count) in [("a", 1), ("a a", 1), ("a a a", 3)] {
+        let mut map = cluster(words);
+        let refusal = enrolment::admit(&mut map, members("b").remove(0), &[]);
+        assert_eq!(refusal, Err(enrolment::Refusal::OtherMachine));
+        (0..3).for_each(|_| assert!(!is_refused(&mut map, "a", &[])));
+        map.standings.insert(NodeId(1), Standing::Leaving);
         settle(&mut map);
-        assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
+        assert!(map.has_dismissed(NodeId(1)) && map.hosts.values().all(|it| it.len() == count));
+    }
+    assert!(is_refused(&mut cluster("a a a"), "a", &[NodeId(1), NodeId(2)]));
+}
+
+#[test]
+fn an_order_of_release_0_4_to_grow_from_one_replica_is_called_off() {
+    let mut map = cluster("a");
+    members("a a").into_iter().for_each(|member| _ = join(&mut map, member));
+    plan::order(&mut map, HostId(1), [1, 2, 3].map(NodeId).into());
+    settle(&mut map);
+    assert_eq!(map.hosts[&HostId(1)], [NodeId(1)]);
+}
+
+#[test]
+fn a_node_that_has_moved_beside_another_gives_its_replicas_up_if_a_machine_is_free() {
+    for (words, is_parted) in [("a b c", false), ("a b c d", true)] {
+        let mut map = cluster(words);
+        map.members.get_mut(&NodeId(1)).unwrap().machine = "b".into();
+        settle(&mut map);
+        assert_eq!(map.misplaced_beside(HostId(1), NodeId(1)).is_none(), is_parted);
     }
 }
 
@@ -563,24 +472,35 @@ fn a_joiner_takes_over_a_departed_nodes_host_and_does_not_found_it() {
 }
 
 #[test]
-fn the_planner_comes_to_rest_whatever_happens() {
+fn the_planner_keeps_replicas_apart_and_comes_to_rest_whatever_happens() {
     for seed in 0..500 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let word = |rng: &mut fastrand::Rng| {
             let machine = rng.u8(..6);
             format!("{}{}", char::from(b'a' + machine), machine % 3)
         };
-        let mut map = cluster(&word(&mut rng));
+        let mut map = cluster(rng.choice(["a0", "a0 a0 a0", "a0 b1 c2", "a0 a0 b1 c2"]).unwrap());
+        if rng.bool() {
+            map.set_replication(tessel_wire::Replication::Five);
+        }
         for _ in 0..20 {
             let node = *rng.choice(map.members.keys()).unwrap();
             match rng.u8(..6) {
-                0 | 1 => _ = join(&mut map, members(&word(&mut rng)).remove(0)),
+                0 | 1 => _ = enrolment::admit(&mut map, members(&word(&mut rng)).remove(0), &[]),
                 2 => _ = map.absent.insert(node) || map.absent.remove(&node),
                 3 => _ = map.standings.insert(node, Standing::Drained),
                 4 => _ = map.standings.insert(node, Standing::Leaving),
                 _ => _ = map.standings.remove(&node),
             }
-            settle(&mut map);
+            map.epoch += 1;
+            plan(&mut map);
+            let is_placed =
+                |&host| map.holders(host).all(|it| map.misplaced_beside(host, it).is_none());
+            assert!(map.hosts.keys().all(is_placed), "seed {seed}: {map:?}");
+            // Most faults strike before the last moves have ended, unless those may change a host's size.
+            if rng.u8(..3) == 0 || map.hosts.keys().any(|&it| map.holders(it).count() >= 5) {
+                settle(&mut map);
+            }
             assert!(map.hosts.values().flatten().all(|replica| map.members.contains_key(replica)));
         }
     }

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! A B C  ──►  A B C (D)  ──►  A B C D  ──►  A B D       C is well
-//! A B C  ──►  A B C (D)  ──►  A B (D)  ──►  A B D       C cannot keep up
+//! A B C  ──►  A B C (D)  ──►  A B (D)  ──►  A B D       C cannot keep up, or is on the machine of D
 //! ```
 //!
 //! A new replica is first a learner, shown in brackets. It must hear from every replica before it
@@ -15,8 +15,12 @@
 //! - Each configuration differs from the last by at most one voter, and is proposed only once the
 //!   last is applied.
 //! - Every voter of a configuration is named in the one before, which `rejoin` relies on.
+//! - If the cluster has several machines, no learner gets a vote while a voter is on its machine.
+//! - A host with one replica may move, but never grows.
 //! - Hosts grow to five and shrink to three by the same steps. `logging_out` has the steps that need no order.
 //! - A leader never removes itself. It transfers the leadership, and the next leader removes it.
+
+use std::collections::BTreeSet;
 
 use tessel_base::Time;
 use tessel_wire::log::{Configuration, Mutation, Point};
@@ -26,8 +30,6 @@ use tessel_wire::{ClusterMap, Format, HostId, NodeId, Replication, Standing};
 use super::Replica;
 use super::leader_state::LeaderState;
 use super::log::Log;
-use super::second_machine::Machines;
-use super::witness::{Seeds, Witnesses};
 use crate::rules;
 use crate::timing;
 
@@ -55,18 +57,23 @@ pub struct Assignment {
     pub may_have_five: bool,
     /// The number of the order to move them there, if a move has been ordered.
     pub order: Option<u64>,
-    /// The nodes that would know if a replica on this node were no longer its host's only one.
-    pub witnesses: Witnesses,
-    /// Which nodes fail together.
-    pub machines: Machines,
-    /// Whether those still have this node on its old machine, and this host's commits depend on that.
+    /// Whether the cluster was founded on one machine.
+    pub is_on_one_machine: bool,
+    /// If it was not, each two of the host's nodes that share a machine.
+    pub neighbours: BTreeSet<(NodeId, NodeId)>,
+    /// Whether this node has moved to a machine on which it may not have this replica, or the map has yet to show
+    /// where it is.
     pub is_misplaced: bool,
 }
 
 impl Assignment {
     /// Reads the assignment of `host` from the map, for the node `me`. `host` must be in the map.
-    pub fn of(map: &ClusterMap, host: HostId, me: NodeId, seeds: &Seeds) -> Self {
+    pub fn of(map: &ClusterMap, host: HostId, me: NodeId) -> Self {
         let at = map.arrivals.get(&host).copied().unwrap_or_default();
+        let is_on_one_machine = map.is_on_one_machine();
+        let pairs = map.holders(host).flat_map(|one| map.holders(host).map(move |it| (one, it)));
+        let neighbours =
+            pairs.filter(|&(one, other)| !is_on_one_machine && map.clash(one, &[other]).is_some());
         Self {
             epoch: map.epoch,
             format: map.formats.in_use,
@@ -80,29 +87,27 @@ impl Assignment {
                 && Some(&host) > map.name_hosts.last(),
             is_unborn: map.hosting.unborn.contains_key(&host),
             replicas: map.wanted(host).to_vec(),
-            visited: match rules::LoneReplicaAsksAllVisited.kept() {
-                true => map.holders(host).filter(|&node| !map.has_dismissed(node)).collect(),
-                false => map.wanted(host).to_vec(),
-            },
+            visited: map.holders(host).filter(|&node| !map.has_dismissed(node)).collect(),
             gone: (map.holders(host))
                 .filter(|node| map.standings.get(node) == Some(&Standing::Gone))
                 .collect(),
             may_have_five: map.holders(host).count() >= Replication::Five.count(),
             order: map.moves.get(&host).map(|under_way| under_way.order),
-            witnesses: Witnesses::of(map, me, seeds),
-            machines: Machines::of(map),
-            is_misplaced: seeds.new_machine.is_some() && host != HostId::DIRECTORY,
+            is_on_one_machine,
+            neighbours: neighbours.collect(),
+            // The directory must go on, since it records each machine's next change.
+            is_misplaced: host != HostId::DIRECTORY && map.misplaced_beside(host, me).is_some(),
         }
     }
 
     /// Where the replicas may be, according to the map alone. This is for a node that has no
-    /// replica to ask. A host with one replica gains others before the map records them.
+    /// replica to ask. A host with one replica moves before the map records that.
     pub fn known_replicas(&self, is_rebuilding: bool) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
         if is_rebuilding && self.tells_footing() {
             known_replicas.footing = Footing::Rebuilding;
         }
-        known_replicas.lacks_seeds = self.tells_of_no_seeds();
+        known_replicas.lacks_seeds = self.forbids_growth();
         if self.settled.voters.len() == 1 {
             known_replicas.nodes.extend(&self.visited);
         }
@@ -114,9 +119,14 @@ impl Assignment {
         self.format >= Format::V0_4
     }
 
-    /// Whether this node's answers are to say that it has no seed on another machine (`witness`).
-    pub(super) fn tells_of_no_seeds(&self) -> bool {
-        self.format >= Format::V0_4 && !self.witnesses.has_seed_elsewhere()
+    /// Whether this node's answers are to keep a leader of release 0.4 from taking the host to a second machine.
+    pub(super) fn forbids_growth(&self) -> bool {
+        self.is_on_one_machine && self.format < Format::V0_5
+    }
+
+    /// Whether the two nodes may not both have a vote, since they share one of several machines.
+    pub(super) fn must_part(&self, one: NodeId, other: NodeId) -> bool {
+        self.neighbours.contains(&(one, other))
     }
 
     /// Where the replicas may be, according to the map and to a replica's `log`.
@@ -136,24 +146,16 @@ impl Replica {
     pub fn set_assignment(&mut self, assignment: Assignment, now: Time) {
         self.assignment = assignment;
         self.review_spread();
-        if self.has_one_disk() {
-            let visited = self.assignment.visited.iter().copied();
-            self.rejoin.suspect(&Vec::from_iter(visited.filter(|&node| self.is_outsider(node))));
-        } else if self.assignment.settled.voters.len() > 1 {
-            self.rejoin.suspect(&[]);
-        }
         self.rejoin.hear_of(self.me, (&self.assignment.settled).into());
         self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
         self.try_to_join();
     }
 
-    /// The configuration that carried out the map's order, once it is committed and saved.
+    /// The configuration that carried out the map's order, once it is committed.
     pub fn arrival(&self) -> Option<Configuration> {
         let (configuration, assignment) =
             (self.consensus.log().settled_configuration(), &self.assignment);
-        if Some(configuration.order) != assignment.order
-            || !self.knows_saved(configuration.at.index)
-        {
+        if Some(configuration.order) != assignment.order {
             return None;
         }
         if self.is_only_reordered(configuration) {
@@ -174,7 +176,7 @@ impl Replica {
     /// gained others. The replica would have logged that change itself, so its disk must be old. It
     /// had no other replica to ask, so it may have logged entries that the others never saw.
     pub fn is_stale_lone_replica(&self) -> bool {
-        self.is_alone()
+        self.configuration().voters == [self.me]
             && self.assignment.settled.voters != [self.me]
             && self.configuration().at < self.assignment.settled.at
             && rules::LoneReplicaGivesWay.kept()
@@ -199,7 +201,7 @@ impl Replica {
             return;
         }
         let is_free = self.configuration().at.index <= self.consensus.applied();
-        // A leader that waits for a second machine serves no one, but it may bring one in.
+        // A leader that can save nothing serves no one, but it may bring a voter in.
         let is_in_charge = |it: &LeaderState| it.is_open && !it.leader_transfer.is_draining();
         let may_move = self.leader_state.as_ref().is_some_and(is_in_charge)
             && !self.is_divergent()
@@ -249,7 +251,9 @@ impl Replica {
             // never does.
             next.learners.retain(|&it| self.can_take_part(it) || !self.may_stay_out(it));
             let are_there = next.learners.iter().all(|&it| self.can_take_part(it));
-            return (are_there && self.hindrance().is_none()).then_some(next);
+            // Release 0.4 may have left such an order. The planner calls it off.
+            let would_grow = self.assignment.settled.voters.len() == 1 && wanted.len() > 1;
+            return (are_there && !would_grow).then_some(next);
         }
         if let Some(next) = self.next_log_in() {
             return Some(next);
@@ -258,11 +262,19 @@ impl Replica {
         let is_caught_up =
             |node: &NodeId| followers.get(node).is_none_or(|follower| follower.is_caught_up());
         let is_leaver = |node: &NodeId| *node != self.me && !wanted.contains(node);
-        let leaver = next.voters.iter().copied().filter(is_leaver).min_by_key(is_caught_up);
+        let must_part =
+            |one, other| self.assignment.must_part(one, other) && rules::VotersKeepApart.kept();
+        let is_free = |&learner: &NodeId| !next.voters.iter().any(|&it| must_part(it, learner));
+        let free = next.learners.iter().rposition(is_free);
+        let is_in_the_way =
+            |voter| free.is_none() && next.learners.iter().any(|&it| must_part(voter, it));
+        let leavers = next.voters.iter().copied().filter(is_leaver);
+        let leaver = leavers.min_by_key(|it| (is_caught_up(it), !is_in_the_way(*it)));
         let is_relieved = !next.learners.is_empty() && next.learners.iter().all(is_caught_up);
         let is_spare = |leaver: &NodeId| {
             let it = &followers[leaver];
-            let goes_first = it.is_lost() || (it.trails() && is_relieved);
+            let goes_first =
+                it.is_lost() || (is_relieved && (it.trails() || is_in_the_way(*leaver)));
             next.voters.len() > wanted.len() || (next.voters.len() > 2 && goes_first)
         };
         let are_briefed = followers.keys().all(|&node| self.peers.is_briefed(node))
@@ -279,7 +291,7 @@ impl Replica {
                 others.all(|&it| self.is_ready_to_shrink(it, self.is_in_step(it, &next)));
             (are_well || !rules::OneStepAtATime.kept()).then_some(next)
         } else if next.voters.len() <= wanted.len() && are_ready {
-            next.voters.push(next.learners.pop()?);
+            next.voters.push(next.learners.remove(free?));
             let are_in_step = next.voters.iter().all(|&it| self.is_in_step(it, &next));
             (are_in_step || !rules::OneStepAtATime.kept()).then_some(next)
         } else {

@@ -109,9 +109,6 @@ impl Replica {
             && term > self.term()
             && self.leader().is_some()
             && !self.is_unattached();
-        if is_loyal {
-            self.note_stray_poll(from);
-        }
         if cannot_vote || is_loyal || !self.rejoin.may_back(end) {
             return;
         }

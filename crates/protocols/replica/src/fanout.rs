@@ -4,8 +4,7 @@
 //! only to its quickest followers. The other voters are **spares**. A spare gets its entries in
 //! batches, in place of heartbeats. When an entry or a check takes longer than nine in ten round
 //! trips do, the leader sends it to the spares too. That is a hedged request, as in Dean and
-//! Barroso's "The Tail at Scale". If a commit needs a `second_machine`, the followers on the leader's own
-//! machine are the first to be spares, however quick they are.
+//! Barroso's "The Tail at Scale".
 //!
 //! A follower gets a heartbeat only if it has been sent no entry for [`IDLE_HEARTBEAT_TICKS`], or
 //! has answered nothing for longer. Followers learn what is committed from the next append or
@@ -114,12 +113,11 @@ impl LeaderState {
         self.waiting_since().map_or(Time::NEVER, |since| since + self.hedge_delay.get())
     }
 
-    /// Whether enough other followers rank before `node` to make a majority without it. They rank by
-    /// speed, except that the `neighbours` come after those on other machines.
-    fn can_spare(&self, node: NodeId, neighbours: &[NodeId], now: Time) -> bool {
+    /// Whether enough other followers rank before `node` to make a majority without it. They rank by speed.
+    fn can_spare(&self, node: NodeId, now: Time) -> bool {
         let rank = |(node, follower): (&NodeId, &Follower)| {
             let delay = follower.expected_delay(self.hedge_delay.get(), now);
-            (delay < Duration::MAX).then(|| (neighbours.contains(node), delay, *node))
+            (delay < Duration::MAX).then_some((delay, *node))
         };
         rank((&node, &self.followers[&node])).is_some_and(|own| {
             self.followers.iter().filter_map(rank).filter(|&other| other < own).count()
@@ -135,14 +133,14 @@ impl Replica {
         let Some(leader_state) = &self.leader_state else { return };
         // While its own disk trails, a leader needs one more follower for a majority.
         let is_steady = self.consensus.committed() <= self.consensus.flushed()
-            && self.spread.disks.is_none()
+            && self.spread.is_any_majority_enough()
             && matches!(self.lead(), Lead::Serving(_))
             && self.configuration().at.index <= self.consensus.applied();
         let is_late = leader_state.late_at() <= now;
         let mut next = leader_state.follower_after(NodeId(0));
         while let (Some(node), Some(leader_state)) = (next, &self.leader_state) {
             next = leader_state.follower_after(node);
-            let is_spare = is_steady && leader_state.can_spare(node, &self.spread.neighbours, now);
+            let is_spare = is_steady && leader_state.can_spare(node, now);
             self.follower(node).into_iter().for_each(|it| it.flow.is_spare = is_spare);
             self.send_entries(node, is_spare && !is_late, ticks, now);
             if !is_spare || is_late {

@@ -6,8 +6,8 @@
 //! entry is such a proof too, so a round uses the next entry if one is about to be sent.
 //!
 //! An entry is committed once any majority of the voters has flushed it, with or without the
-//! leader. Whatever waited for its mutations to be durable is released then, or once a `second_machine`
-//! has it. The entry is applied only once it is flushed here too, so snapshots, digests, trimming and
+//! leader. Whatever waited for its mutations to be durable is released then, or once it is saved
+//! (`saving`). The entry is applied only once it is flushed here too, so snapshots, digests, trimming and
 //! changes of configuration never pass this replica's own disk. A leader that loses its unflushed
 //! entries has restarted, and `rejoin` stops it from voting for any candidate that lacks them.
 
@@ -51,7 +51,7 @@ pub struct LeaderState {
     pub is_open: bool,
     /// The index of that entry.
     pub first_index: u64,
-    /// The last entry that is known to be saved (see `second_machine`).
+    /// The last entry that is known to be saved (see `saving`).
     pub saved: u64,
     /// Whether everything committed has been saved, at some moment since the first entry was.
     pub was_all_saved: bool,
@@ -127,7 +127,7 @@ impl LeaderState {
             term,
             is_open: false,
             first_index,
-            saved: if rules::NewLeaderWaitsForSecondMachine.kept() { 0 } else { first_index },
+            saved: 0,
             was_all_saved: false,
             checked_round: 0,
             sent_round: 0,
@@ -287,7 +287,7 @@ impl Replica {
         let backers =
             leader_state.voters().filter(|follower| follower.checked_round >= round).count();
         if (backers >= leader_state.needed || !rules::CheckNeedsMajority.kept())
-            && self.is_checked_on_two_machines(round)
+            && self.is_checked_widely(round)
             && let Some(leader_state) = &mut self.leader_state
         {
             leader_state.checked_round = leader_state.checked_round.max(round);
@@ -299,7 +299,7 @@ impl Replica {
         leader_state.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
         let outrun = self.consensus.committed() > self.consensus.flushed();
         if leader_state.is_cut_off(self.timeout_ticks)
-            || self.has_lost_second_machine()
+            || self.cannot_save()
             || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
         {
             let (log, committed) = (self.consensus.log(), self.consensus.committed());

@@ -6,7 +6,6 @@
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm, and `admission` is the
 //!   rule for when it may take part;
 //! - `logging_out` and `pairing` let it do that beside dead nodes, and `skipping` beside one of five that has just died;
-//! - `witness` does what `rejoin` does for a replica that was its host's only replica;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
 //! - `patience` waits longer for a leader while elections keep throwing large entries away;
@@ -14,7 +13,7 @@
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
 //! - `keeping_up` judges which followers are slow or lost;
-//! - `second_machine` has a commit wait for two machines, if one holds a majority of the replicas;
+//! - `saving` has a commit wait for more than a majority, where that would be too few disks;
 //! - `lost_terms` keeps what only a lost machine had from counting, if a copy of its folder returns;
 //! - `fanout` decides which follower is sent what, and when;
 //! - `preload` sends a large commit's values ahead, so that its entries hold up no others;
@@ -52,7 +51,7 @@ mod preload;
 mod rejoin;
 mod room;
 pub mod rules;
-mod second_machine;
+mod saving;
 mod shelving;
 mod skipping;
 mod slowness;
@@ -63,10 +62,9 @@ mod tests;
 mod timekeeping;
 mod timing;
 mod unpack;
-mod witness;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tessel_base::Time;
 use tessel_io::Effect;
@@ -91,14 +89,13 @@ use self::peers::Peers;
 use self::preload::Slices;
 use self::rejoin::Rejoin;
 use self::room::Memory;
-use self::second_machine::{Rescue, Spread};
+use self::saving::Spread;
 use self::shelving::Shelf;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
 use self::timekeeping::Timekeeper;
 use self::unpack::Unpacker;
-pub use self::witness::Seeds;
 use self::writer::Writer;
 
 /// Who leads, as far as this replica knows.
@@ -137,7 +134,6 @@ pub struct Replica {
     /// The configuration that Raft was last told of.
     applied_configuration: Option<Point>,
     spread: Spread,
-    rescue: Rescue,
     /// See `lost_terms`.
     has_lost_commits: bool,
     retiring: bool,
@@ -153,10 +149,6 @@ pub struct Replica {
     /// The node that the host was made for, while no run of it is known.
     unstarted: Option<NodeId>,
     stops: Stops,
-    /// The epoch of the newest map that each node has said is on its disk.
-    witness_epochs: BTreeMap<NodeId, u64>,
-    /// The nodes whose last answers said that they have no seed on another machine.
-    unseeded: BTreeSet<NodeId>,
     /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     writer: Writer,
@@ -223,8 +215,6 @@ impl Replica {
             stuck_disks: BTreeSet::new(),
             unstarted: None,
             stops: Stops::default(),
-            witness_epochs: BTreeMap::new(),
-            unseeded: BTreeSet::new(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
             consensus: Consensus::new(me, stored.ballot, log, sizes.message_bytes),
@@ -250,7 +240,6 @@ impl Replica {
             assignment: assignment.clone(),
             applied_configuration: None,
             spread: Spread::default(),
-            rescue: Rescue::default(),
             has_lost_commits: false,
             retiring: false,
         };
@@ -269,21 +258,12 @@ impl Replica {
             Message::Ask { incarnation, question, .. } => {
                 self.handle_ask(from, incarnation, question)
             }
-            Message::Answer {
-                incarnation,
-                question,
-                term,
-                end,
-                known_replicas,
-                saved_epoch,
-                ..
-            } => {
+            Message::Answer { incarnation, question, term, end, known_replicas, .. } => {
                 self.meet(from, incarnation);
                 if codec::is_sane(term.max(known_replicas.since.term).0)
                     && self.peers.confirm(from, question)
                 {
                     self.peers.release(from).into_iter().for_each(|it| self.send(from, it));
-                    self.note_witness(from, saved_epoch, known_replicas.lacks_seeds);
                     self.handle_answer(from, term, end, known_replicas);
                 }
             }
@@ -453,8 +433,8 @@ impl Replica {
             last_index: self.end().index,
             applied_index: self.consensus.applied(),
             voters: self.configuration().voters.clone(),
-            unheard_seeds: self.unheard_seeds().to_vec(),
-            hindrance: self.hindrance(),
+            unheard_seeds: Vec::new(),
+            hindrance: None,
             divergent: self.divergent_replicas(),
             checks_passed: self.checker.passed(),
             stalled: self.stall.is_stalled() || self.stuck_disks.contains(&self.me),
@@ -477,7 +457,6 @@ impl Replica {
         let has_heard = self.consensus.silent_ticks() < election::ELECTION_TIMEOUT_TICKS;
         self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.lag.tick();
-        self.rescue.tick();
         self.tick_stops();
         self.rejoin.tick();
         self.skip_if_due();
@@ -494,14 +473,11 @@ impl Replica {
     }
 
     fn handle_ask(&mut self, from: NodeId, incarnation: Incarnation, question: u64) {
-        if self.holds_back(from) {
-            return;
-        }
         self.meet(from, incarnation);
         self.announce_runs();
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (mut known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
-        known_replicas.lacks_seeds = self.assignment.tells_of_no_seeds();
+        known_replicas.lacks_seeds = self.assignment.forbids_growth();
         if self.assignment.tells_footing() {
             known_replicas.footing = self.rejoin.footing();
         }

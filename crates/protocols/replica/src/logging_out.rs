@@ -16,7 +16,7 @@
 //!   for a further failure.
 //!
 //! The invariant is that **logging out leaves a commit on as many disks as before**. Any quorum of a pair is two, and
-//! any of four voters is three. If only three of five are left, a commit waits for all of them (`second_machine`).
+//! any of four voters is three. If only three of five are left, a commit waits for all of them (`saving`).
 //!
 //! Each step is one that an ordered move may take too, under the same conditions, so `rejoin` and `skipping` hold
 //! as they are. But a bare majority has too few disks to fence an earlier run, and `pairing` has the rule for that.
@@ -165,12 +165,9 @@ impl Replica {
             Some(node) == second
                 || followers.get(node).is_none_or(|it| self.is_ready_to_shrink(*node, it.is_well()))
         };
-        // The due member may be all that a second machine has of the host (`second_machine`).
-        let Assignment { machines, visited, .. } = &self.assignment;
         let may_go = self.assignment.can_spare(1, now.nodes().count())
             && next.voters.len() > 1
-            && next.voters.iter().all(is_ready)
-            && (machines.are_apart(&next.voters) || !machines.are_apart(visited));
+            && next.voters.iter().all(is_ready);
         may_go.then_some(next)
     }
 

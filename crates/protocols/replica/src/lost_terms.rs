@@ -1,10 +1,9 @@
-//! Keeps a lost machine's history apart from the history that follows its loss.
+//! Keeps a lost majority's history apart from the history that follows its loss.
 //!
-//! A machine with a majority of a host's replicas can elect leaders and commit entries by itself. No
-//! caller hears of those entries (`second_machine`), so the host may go on without them if the machine is
-//! lost. But they survive in copies of its folders, which may come back as old disks. Raft assumes that no
-//! term has two leaders, and that no committed entry is lost. The invariant is that **nothing which only
-//! a lost machine had counts after its loss**. Three rules keep it:
+//! A majority of a host's replicas can elect leaders and commit entries that the others never hear of. If an operator
+//! accepts their loss, the host goes on without those entries. But they survive in copies of the lost folders, which may
+//! come back as old disks. Raft assumes that no term has two leaders, and that no committed entry is lost. The
+//! invariant is that **nothing which only a lost majority had counts after its loss**. Three rules keep it:
 //!
 //! 1. A replica that has lost its log, and finds that another has too, **leaps** over the terms which they may have used. Any
 //!    entry of the new history then differs from each lost one, and outranks it. The map does not say where
@@ -72,7 +71,7 @@ impl Replica {
         let is_new = |(node, shown)| shown == Shown::Blank && !knowledge.is_lost(node, shown);
         let may_be_old = |(node, shown)| shown == Shown::Blank && self.must_have_had_log(node);
         self.assignment.tells_footing()
-            && !self.assignment.machines.are_together(self.me, other)
+            && !self.assignment.is_on_one_machine
             && both.into_iter().any(is_new)
             && !both.into_iter().all(may_be_old)
     }

@@ -26,10 +26,6 @@
 //! is the true one: if a newer configuration had been committed, some replica in the set would have
 //! it in its log, and would have reported it.
 //!
-//! That argument fails for a replica that remembers being its host's only one, since it may have
-//! committed newer configurations by itself. Such a replica gets the newest map from its witnesses
-//! (`witness`), and also asks every node to which that map has ordered its host's replicas.
-//!
 //! All of this assumes that the replica's earlier incarnations have stopped, and that each answer is
 //! from its node's latest. `node/fencing.rs` makes that so. With a node dead, `skipping` makes
 //! do with one answer less among five replicas, and `logging_out` takes that node out of its host.
@@ -39,7 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_base::Time;
 use tessel_wire::log::Point;
 use tessel_wire::replica::{Footing, Incarnation, KnownReplicas};
-use tessel_wire::status::{Hindrance, Role};
+use tessel_wire::status::Role;
 use tessel_wire::{NodeId, Term};
 
 use super::Replica;
@@ -61,8 +57,6 @@ pub struct Rejoin {
     /// The answer of each known replica except this one.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
-    /// Nodes that may have replicas, even if no known configuration names them.
-    suspects: BTreeSet<NodeId>,
     term: Term,
     /// Nodes that have written to this replica without a link.
     callers: BTreeSet<NodeId>,
@@ -114,7 +108,6 @@ impl Rejoin {
             vouched: BTreeMap::new(),
             answers,
             waived: BTreeSet::new(),
-            suspects: BTreeSet::new(),
             term: Term(1),
             callers: BTreeSet::new(),
             credentials: Credentials::IN_PLACE,
@@ -139,7 +132,7 @@ impl Rejoin {
         // A node that was skipped is awaited again below, since this news may forbid skipping it.
         self.has_skipped = false;
         self.known_replicas.merge(known_replicas);
-        let nodes = &self.known_replicas.nodes | &self.suspects;
+        let nodes = self.known_replicas.nodes.clone();
         self.answers.retain(|node, _| nodes.contains(node));
         for node in nodes.into_iter().filter(|&node| node != self.me) {
             let answer = if self.waived.contains(&node) { Answer::Waived } else { Answer::Awaited };
@@ -147,12 +140,7 @@ impl Rejoin {
         }
     }
 
-    /// Takes effect with the next set of known replicas that this replica hears of.
-    pub fn suspect(&mut self, nodes: &[NodeId]) {
-        self.suspects = nodes.iter().copied().collect();
-    }
-
-    /// Whether some replica or witness has yet to answer, and this replica still wants it to.
+    /// Whether some replica has yet to answer, and this replica still wants it to.
     pub fn is_asking(&self) -> bool {
         self.phase == Phase::Asking
     }
@@ -174,11 +162,6 @@ impl Rejoin {
     pub fn waive(&mut self, gone: NodeId) {
         self.waived.insert(gone);
         self.answers.entry(gone).and_modify(|answer| *answer = Answer::Waived);
-    }
-
-    /// Whether `node` has no log to show, because it has answered so or is not waited for.
-    pub fn shows_no_log(&self, node: NodeId) -> bool {
-        self.answers.get(&node).is_some_and(|it| *it != Answer::Awaited && it.end().index == 0)
     }
 
     /// What `node` has shown, in the answer that counts now.
@@ -292,12 +275,10 @@ impl Replica {
             && self.consensus.flushed() >= self.rejoin.floor().index.min(self.end().index)
     }
 
-    /// Whether some other replica has answered this one, or none could before a witness has.
+    /// Whether some other replica has answered this one, or it has no other.
     pub fn has_an_answer(&self) -> bool {
         let has_answered = |answer| matches!(answer, Answer::First(_) | Answer::End(_));
-        self.rejoin.answers.is_empty()
-            || !self.rejoin.those(has_answered).is_empty()
-            || (!self.is_alone() && self.knowledge().holds_neighbours_back())
+        self.rejoin.answers.is_empty() || !self.rejoin.those(has_answered).is_empty()
     }
 
     /// Whether this replica's configuration names any other.
@@ -312,7 +293,6 @@ impl Replica {
             let is_waived = self.rejoin.is_waived(node);
             let answer = if is_waived { Answer::Waived } else { Answer::Awaited };
             self.rejoin.answers.entry(node).and_modify(|it| *it = answer);
-            self.witness_epochs.remove(&node);
         }
     }
 
@@ -362,15 +342,6 @@ impl Replica {
         nodes.extend(acquainted.filter(|&node| node != self.me && self.peers.owes_answer(node)));
         if self.rejoin.phase != Phase::CaughtUp {
             nodes.extend(self.rejoin.answers.keys());
-        }
-        if self.rejoin.is_asking() {
-            let knowledge = self.knowledge();
-            nodes.extend(&knowledge.unheard_witnesses() | &knowledge.worthless_witnesses());
-        }
-        if let Some(Hindrance::Witnesses(behind) | Hindrance::NeighboursLackSeeds(behind)) =
-            self.hindrance()
-        {
-            nodes.extend(behind);
         }
         for node in nodes {
             self.send(node, self.peers.question(node));
@@ -459,19 +430,15 @@ impl Replica {
             me: self.me,
             own: Shown::of(rejoin.footing(), self.end().index),
             credentials: rejoin.credentials,
-            voters: &self.configuration().voters,
             known: &rejoin.known_replicas,
             assignment: &self.assignment,
             others: rejoin.answers.keys().map(|&node| (node, rejoin.shown(node))).collect(),
-            epochs: &self.witness_epochs,
-            shown: &rejoin.shown,
             waived: &rejoin.waived,
             has_steady_leader,
             is_done_without: has_steady_leader
                 && rejoin.is_asking()
                 && rejoin.shown(leader) == Shown::Current
                 && rules::SteadyLeaderAdmitsLostLogs.kept(),
-            has_been_led: rejoin.furthest_end().max(self.end()).term > FIRST.term,
         }
     }
 
@@ -480,7 +447,6 @@ impl Replica {
     }
 
     pub(super) fn try_to_join(&mut self) {
-        self.widen_search_if_majority_is_lost();
         self.join_if_able();
         self.watch_for_loss();
     }

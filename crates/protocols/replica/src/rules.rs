@@ -13,30 +13,18 @@ tessel_base::rules! {
     SnapshotsWaitForOwnDisk,
     /// A leader stops proposing when its own disk is far behind what is committed.
     LeaderStaysNearOwnDisk,
-    /// If a host's replicas are on several machines, an entry is durable only once two have it.
-    CommitsWaitForSecondMachine,
     /// An entry of a host of five is durable only once three disks have it, however few voters are left.
     FiveReplicasKeepThreeDisks,
-    /// A read index is confirmed by two machines, wherever a write would be.
-    ReadsWaitForSecondMachine,
-    /// A new leader serves only once two machines have the entries that it inherited.
-    NewLeaderWaitsForSecondMachine,
-    /// A move ends, and frees the replica that leaves, only once two machines have its last entry.
-    MovesEndOnTwoMachines,
-    /// A restarted replica that finds a majority's disks gone also asks the nodes of unfinished moves.
-    LostMajorityAsksAllVisited,
-    /// After a machine with a majority is lost, the host uses no term that the machine may have used.
+    /// After a majority is lost, the host uses no term that it may have used.
     LostTermsAreLeapt,
-    /// A configuration that may have been lost with that machine shortens no restarted replica's wait.
+    /// A configuration that may have been lost with that majority shortens no restarted replica's wait.
     LostConfigurationsAreDoubted,
-    /// A replica is discarded if it took entries for committed that were lost with that machine.
+    /// A replica is discarded if it took entries for committed that were lost with that majority.
     LostCommitsAreDiscarded,
     /// A host that has lost the folders of most of its replicas serves again only on an operator's word.
     LostMajorityAwaitsOperator,
     /// A voter whose log has gone waits for that word too, even if it takes its folder for the latest.
     BlankVotersAwaitOperator,
-    /// So does a host whose logs that count are all on one restarted machine, if it has lost those elsewhere.
-    OneDiskRebuildsNoOne,
     /// A replica that already follows a leader catches up, however many other logs are lost meanwhile.
     LeaderMakesUpForLostLogs,
     /// A lost log is not counted against its own replica once a leader has kept a quorum without it.
@@ -111,6 +99,8 @@ tessel_base::rules! {
     AskCurrentReplicas,
     /// A leader changes the configuration only once its last change is applied, and on every voter.
     OneStepAtATime,
+    /// A replica that leaves loses its vote before another on its machine gets one.
+    VotersKeepApart,
     /// A read index needs a majority of the voters. A learner does not count, and four voters need
     /// three.
     CheckNeedsMajority,
@@ -119,20 +109,4 @@ tessel_base::rules! {
     /// A replica whose disk dates from when it was its host's only replica is discarded, once it
     /// learns that the host has moved on.
     LoneReplicaGivesWay,
-    /// A replica that remembers being the only one first asks its witnesses, which its map and its
-    /// node's seeds name.
-    LoneReplicaAsksWitnesses,
-    /// The nodes of one machine count as one disk, however they were started.
-    MachineIsOneDisk,
-    /// A node that was declared gone neither keeps the directory, nor stands for its address in `--peers`.
-    DismissedAreNoWitnesses,
-    /// A node that waits for a witness does not answer the other nodes of its machine.
-    NeighboursAwaitWitnesses,
-    /// A lone replica also asks the nodes of an order that a later one has replaced.
-    LoneReplicaAsksAllVisited,
-    /// A host's only replica gains others only once its witnesses have saved the order.
-    GrowthIsWitnessed,
-    /// If a node has the directory's only replica, that host grows only once one of the node's
-    /// seeds is a member.
-    GrowthNeedsSeeds,
 }

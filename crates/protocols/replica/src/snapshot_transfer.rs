@@ -130,10 +130,7 @@ impl Replica {
         }
         let log = self.consensus.log();
         let out_of_reach = progress.next <= log.base().index;
-        // A receiver that its snapshot does not name cannot stand. That matters if one machine has a
-        // majority, since the receiver may have the longest log that survives that machine's loss.
-        let is_early = self.spread.is_lopsided && !log.settled_configuration().names(node);
-        let snapshot = (out_of_reach && !is_early).then(|| self.applied_snapshot());
+        let snapshot = out_of_reach.then(|| self.applied_snapshot());
         if let Some(Snapshot { point, .. }) = &snapshot {
             tracing::info!(host = %self.host, %node, index = point.index, "sending a snapshot");
             self.consensus.begin_snapshot(node, point.index);

@@ -59,8 +59,6 @@ pub const SHUTDOWN_TICKS: usize = 100;
 pub const LOG_OUT_TICKS: usize = 800;
 /// The longest that a stopping node waits for a silent member to be logged out.
 pub const RETIRING_TICKS: usize = 80;
-/// A replica that took over from a neighbour with a broken link lets that try again after 20 seconds.
-pub const RESCUE_TICKS: usize = 400;
 /// A leader stops keeping entries for a follower that has been silent for this long.
 pub const ABSENCE_TICKS: usize = 60;
 /// A replica loads its shelved state once it has had no leader for 5 seconds, in case it must lead.

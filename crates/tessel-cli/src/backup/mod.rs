@@ -19,6 +19,7 @@ use std::{io, iter, thread};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
+use tessel_placement::hosts::most_hosts;
 use tessel_server::Restoring;
 use tessel_store::StoreError;
 use tessel_store::archive::{self, Archive, Contents, Part};
@@ -151,6 +152,10 @@ pub struct Restore {
     /// From such a folder, restore the state at this time, such as 2031-02-03T11:04:05Z [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = moment::parse)]
     at: Option<WallTime>,
+    /// How many hosts the new cluster has. With fewer than the old one, the rest are merged into them
+    /// [default: as many as the old one]
+    #[arg(long, value_name = "N", conflicts_with = "check")]
+    hosts: Option<usize>,
     /// Only check that the file is complete and undamaged
     #[arg(long, conflicts_with = "nodes")]
     check: bool,
@@ -186,7 +191,7 @@ impl Restore {
                 say(format_args!("{file} is a whole backup of cluster {cluster}{as_of}."))
             }?);
         }
-        let map = found(source, &self.file, &self.nodes, self.timeout)?;
+        let map = found(source, &self.file, &self.nodes, self.hosts, self.timeout)?;
         wait_until_whole(&map, &self.nodes, self.timeout);
         let (cluster, nodes) = (map.cluster.to_string(), map.members.len() as u64);
         Ok(if self.json {
@@ -201,17 +206,31 @@ impl Restore {
 }
 
 /// Founds a cluster of the nodes at `addresses`, with the backup's variables and names.
-pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<Arc<ClusterMap>> {
-    found(Source::open(file, None).context(UNCHANGED)?, file, addresses, patience)
+pub fn restore(
+    file: &Path,
+    addresses: &[String],
+    hosts: Option<usize>,
+    patience: Duration,
+) -> Result<Arc<ClusterMap>> {
+    found(Source::open(file, None).context(UNCHANGED)?, file, addresses, hosts, patience)
 }
 
 fn found(
     mut source: Source,
     file: &Path,
     addresses: &[String],
+    hosts: Option<usize>,
     patience: Duration,
 ) -> Result<Arc<ClusterMap>> {
     let mut restoring = Restoring::begin(addresses, patience).context(UNCHANGED)?;
+    let (nodes, most) = (restoring.map().members.len(), most_hosts(restoring.map()));
+    if hosts.is_none() && source.hosts() > most {
+        note(format_args!(
+            "The nodes can have only {most} hosts, so the rest are merged into those."
+        ));
+    }
+    let hosts = hosts.unwrap_or(source.hosts().min(most).max(nodes));
+    restoring.set_hosts(hosts).context(UNCHANGED)?;
     let (needed, known) = (source.format(), restoring.map().formats.in_use);
     ensure!(
         needed <= known,

@@ -11,7 +11,7 @@ use tessel_store::archive::Archive;
 use tessel_store::changes::ChangeFolder;
 use tessel_wire::feed::Transaction;
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterId, Format, WallTime, frame};
+use tessel_wire::{ClusterId, Format, HostId, WallTime, frame};
 
 use super::chain::{Chain, Event};
 use super::time_left::{HostClocks, reschedule};
@@ -29,6 +29,7 @@ pub struct Replayed {
     pub began: WallTime,
     /// The state has every commit from before this time. None is known of a base that no checkpoint follows.
     pub time: Option<WallTime>,
+    pub last_host: Option<HostId>,
     mutations: Box<dyn Iterator<Item = Mutation>>,
 }
 
@@ -152,6 +153,7 @@ impl<'a> Replay<'a> {
         self.apply(at.map_or_else(|| Ok(timeline.all()), choose)?)?;
 
         let Self { format, state, clocks, began, .. } = self;
+        let last_host = clocks.last_host();
         let least = timeline.least_clock(reached.max(began).max(last_commit)).max(reached);
         let rest_of = move |schedule, cell @ (host, _)| {
             clocks.rest_of(schedule, cell, at.unwrap_or_else(|| least.max(clocks.last_shown(host))))
@@ -159,7 +161,7 @@ impl<'a> Replay<'a> {
         let mutations = state.into_mutations().filter(Mutation::is_backed_up);
         let time = at.or(Some(reached).filter(|&it| it > WallTime(0)));
         let mutations = Box::new(reschedule(mutations, rest_of).fuse());
-        Ok(Replayed { cluster: chain.cluster, format, began, time, mutations })
+        Ok(Replayed { cluster: chain.cluster, format, began, time, last_host, mutations })
     }
 
     /// Reads the times in a chain, as far as they bear on the moment. Also returns that of any transaction

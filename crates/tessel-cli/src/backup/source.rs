@@ -57,6 +57,16 @@ impl Source {
         }
     }
 
+    /// How many hosts a cluster needs for every variable to keep its own.
+    pub fn hosts(&self) -> usize {
+        let last = match self {
+            Self::Backup(archive) => archive.contents.hosts.iter().max().copied(),
+            Self::Replayed(it) => it.last_host,
+            Self::Dump(reader) => reader.last_host(),
+        };
+        last.map_or(0, |host| host.0 as usize)
+    }
+
     /// The moment that was chosen from a continuous backup.
     pub fn moment(&self) -> Option<WallTime> {
         if let Self::Replayed(it) = self { it.time } else { None }

@@ -56,6 +56,11 @@ impl HostClocks {
         self.checkpoint = time;
     }
 
+    /// The highest host that the base has, or that a transaction has changed.
+    pub fn last_host(&self) -> Option<HostId> {
+        self.hosts.keys().next_back().copied()
+    }
+
     /// What the host's own wall clock showed at its last reading.
     pub fn last_shown(&self, host: HostId) -> WallTime {
         self.hosts.get(&host).and_then(|it| it.readings.last()).map_or(WallTime(0), |it| it.0)

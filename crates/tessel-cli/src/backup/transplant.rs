@@ -79,8 +79,8 @@ impl Transplant {
             ensure!(
                 !(first.index..=u64::MAX).zip(cells).any(is_lost),
                 "a key of the map {} may be a set of handles that an earlier version sorted by \
-                 their hosts, and merging those hosts would hide its entry; restore into a node \
-                 for each host of the old cluster, and then remove the nodes that you do not need",
+                 their hosts, and merging those hosts would hide its entry; leave out \
+                 --hosts, and restore into a node for every 64 hosts of the old cluster",
                 first.var
             );
         }
@@ -144,9 +144,7 @@ impl Transplant {
 
     /// Starts each host's clock above every version that it was given.
     pub fn timestamp_bounds(&self) -> impl Iterator<Item = (HostId, Mutation)> {
-        self.map
-            .name_hosts
-            .iter()
+        (self.map.hosts.keys().filter(|&&host| host != HostId::DIRECTORY))
             .map(|&host| (host, Mutation::TimestampBound(self.timestamp_bound)))
     }
 
@@ -159,9 +157,9 @@ impl Transplant {
         }
     }
 
-    /// A new cluster's hosts all hold names, and are numbered from 1.
+    /// A new cluster's hosts are numbered from 1, after the directory.
     pub fn host(&self, old: HostId) -> HostId {
-        self.map.name_hosts[old.0.saturating_sub(1) as usize % self.map.name_hosts.len()]
+        HostId(old.0.saturating_sub(1) % (self.map.hosts.len() as u32 - 1) + 1)
     }
 
     fn var(&self, old: VarId) -> VarId {

@@ -52,7 +52,7 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
     let (under_way, risks) = (under_way::find(survey), machines::risks(survey));
     let verdict = match (survey.is_served(), problems.is_empty()) {
         (true, true) if !survey.map.moves.is_empty() => "serves every host, and is moving replicas",
-        (true, true) if risks.is_empty() || machines::is_one_machine(&survey.map) => "is healthy",
+        (true, true) if risks.is_empty() || survey.map.is_on_one_machine() => "is healthy",
         (true, true) => "is healthy, but would not survive the loss of one machine",
         (true, false) => "serves every host, but needs attention",
         (false, _) => "is not serving every host",
@@ -190,7 +190,6 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
         "leader": survey.leader(host),
         "voters": survey.elected(host).map(|(_, hosted)| &hosted.replica.voters),
         "stopped_by_loss_of": machines::vital(survey, host),
-        "awaits_second_machine": machines::awaits_second_machine(survey, host),
         "variables": survey.variables(host),
         "dormant": survey.dormant(host),
         "undecided": undecided(survey, host),

@@ -1,12 +1,12 @@
 //! What is wrong with a cluster and what to do about it, causes before their effects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tessel_launch::Survey;
-use tessel_wire::status::{Hindrance, Role};
+use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId};
 
-use super::{headroom, machines, under_way};
+use super::{headroom, machines};
 use crate::output::listed;
 use crate::refound;
 
@@ -17,7 +17,6 @@ pub fn find(survey: &Survey) -> Vec<String> {
         report.as_ref().err().map(|why| silent_node(survey, node, why))
     });
     let returning = survey.nodes.keys().flat_map(|&node| returning_replicas(survey, node));
-    let lone = survey.nodes.keys().flat_map(|&node| lone_replicas(survey, node));
     let hosts = survey.map.hosts.keys().filter_map(|&host| {
         let trouble = host_trouble(survey, host)?;
         Some([trouble].into_iter().chain(unborn_host(survey, host)).collect::<Vec<_>>().join(" "))
@@ -25,8 +24,13 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
     let unfit = survey.map.absent.iter().filter_map(|&node| unfit_node(survey, node));
-    let nodes = silent.chain(unfit).chain(headroom::shortages(survey)).chain(returning).chain(lone);
-    divergent.chain(nodes).chain(machines::waits(survey)).chain(hosts).chain(stalled).collect()
+    let nodes = silent.chain(unfit).chain(headroom::shortages(survey)).chain(returning);
+    divergent
+        .chain(nodes)
+        .chain(machines::misplaced(&survey.map))
+        .chain(hosts)
+        .chain(stalled)
+        .collect()
 }
 
 /// A host that has a leader, and whose log has stopped there or on a follower.
@@ -136,15 +140,10 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
                 listed("host", hosts)
             );
         }
-        let machine = |node| survey.map.members.get(&node).map(|member| &member.machine);
         let advice = match survey.report(other) {
             Some(_) if has_stopped_writing(survey, other) => {
                 format!("Node {other} can answer only once its disk takes writes again.")
             }
-            Some(_) if machine(node) == machine(other) => format!(
-                "They share a machine, whose disk may be old, so node {other} may first need an \
-                 answer from each of its --peers."
-            ),
             Some(_) => format!("Both are running: if this lasts, check the network between them, and the disk \
                  of node {other}."),
             None => format!(
@@ -163,27 +162,6 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
         format!("Node {node} is catching up on {}{need}.", listed("host", &behind))
     });
     waiting.chain(behind).collect()
-}
-
-/// What a node that has hosts' only replicas needs of its --peers.
-fn lone_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
-    let replicas = || survey.report(node).into_iter().flat_map(|report| &report.copies);
-    let unheard: BTreeSet<_> =
-        replicas().flat_map(|hosted| &hosted.replica.unheard_seeds).collect();
-    let unheard = unheard.into_iter().map(|address| {
-        format!(
-            "Node {node} has restarted, and waits for {address}, which is among its --peers and \
-             would know if its folder were old. Start that node. If it has never joined or is gone \
-             for good, see `tessel override --gone {address}`."
-        )
-    });
-    let mut all = survey.nodes.values().flatten().flat_map(|report| &report.copies);
-    let is_adrift = replicas().any(|hosted| hosted.replica.hindrance == Some(Hindrance::NoSeeds))
-        || all.any(|hosted| match &hosted.replica.hindrance {
-            Some(Hindrance::NeighboursLackSeeds(nodes)) => nodes.contains(&node),
-            _ => false,
-        });
-    unheard.chain(is_adrift.then(|| under_way::ask_for_peers(&survey.map, node))).collect()
 }
 
 fn divergence(survey: &Survey, host: HostId) -> Option<String> {
@@ -210,7 +188,6 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
     match survey.leader(host) {
         Some(leader) if leader == home || survey.map.moves.contains_key(&host) => None,
         _ if survey.divergent(host).contains(&home) => None,
-        None if machines::awaits_second_machine(survey, host) => None,
         Some(leader) => Some(format!(
             "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
              back by itself."

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use tessel_launch::Survey;
-use tessel_wire::status::Hindrance;
 use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
 
 use crate::output::listed;
@@ -57,33 +56,12 @@ pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> Stri
     [opening].into_iter().chain(moving).chain(staying).collect()
 }
 
-/// What to do about [`Hindrance::NoSeeds`].
-pub fn ask_for_peers(map: &ClusterMap, node: NodeId) -> String {
-    let others = map.members.iter().filter(|(other, it)| **other != node && it.permanent);
-    let addresses: Vec<_> = others.map(|(_, it)| it.address.as_str()).collect();
-    format!(
-        "Node {node}'s hosts stay on one disk until it is restarted with `--peers {}` (a program gives \
-         them to `join`). Keep that setting: without it, an old copy of its folder would serve old data.",
-        addresses.join(",")
-    )
-}
-
 /// How many of its leader's entries the replica of `host` on `node` lacks, if its log has stopped or is
 /// seconds behind. A replica that is receiving its first snapshot is neither.
 pub fn backlog(survey: &Survey, host: HostId, node: NodeId) -> Option<u64> {
     let (replica, (_, leader)) = (&survey.replica(host, node)?.replica, survey.elected(host)?);
     let is_behind = replica.stalled || (replica.lagging && replica.last_index > 0);
     is_behind.then(|| leader.replica.last_index.saturating_sub(replica.applied_index))
-}
-
-/// Adds the other nodes of their machine that say they lack `--peers`, since a leader may not have asked those yet.
-fn with_unseeded_neighbours(survey: &Survey, nodes: &[NodeId]) -> BTreeSet<NodeId> {
-    let machine = |node: &NodeId| survey.map.members.get(node).map(|it| &it.machine);
-    let leaders = survey.map.hosts.keys().filter_map(|&host| survey.elected(host));
-    let unseeded =
-        leaders.filter(|(_, it)| matches!(it.replica.hindrance, Some(Hindrance::NoSeeds)));
-    let is_beside = |node: &NodeId| nodes.iter().any(|it| machine(it) == machine(node));
-    unseeded.map(|(node, _)| node).filter(is_beside).chain(nodes.iter().copied()).collect()
 }
 
 fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> String {
@@ -96,17 +74,7 @@ fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> Strin
     let behind = Vec::from_iter(to.iter().filter(|&&node| backlog(survey, host, node).is_some()));
     let step = match (hindrance, &silent[..], &filling[..]) {
         (None, ..) => "it waits for a leader".to_owned(),
-        (Some(Some(Hindrance::NoSeeds)), ..) => {
-            "it waits for its node to be restarted with --peers".to_owned()
-        }
-        (Some(Some(Hindrance::NeighboursLackSeeds(nodes))), ..) => {
-            let nodes = with_unseeded_neighbours(survey, nodes);
-            format!("it waits for {} to be restarted with --peers", listed("node", nodes))
-        }
-        (Some(Some(Hindrance::Witnesses(behind))), ..) => format!(
-            "it is on one disk, so it waits for {} to hear of this, or else for `tessel override`",
-            listed("node", behind)
-        ),
+        (Some(Some(_)), ..) => "the `tessel status` of release 0.4 says what it waits for".into(),
         (_, [_, ..], _) => format!("it waits for {} to answer", listed("node", silent)),
         _ if !behind.is_empty() => {
             format!("it waits for the disk or the link of {}", listed("node", behind))

@@ -66,7 +66,8 @@ fn a_restore_never_merges_two_variables() {
         tessel(&["restore", text(&file), "--check"]).fails_with("1.a.1 and 2.a.1 differ only");
         let folder = tempfile::tempdir().unwrap();
         let cluster = candidates(folder.path(), 1);
-        let restore = ["restore", text(&file), cluster.node(0).address(), "--timeout", "90"];
+        let restore =
+            ["restore", text(&file), cluster.node(0).address(), "--hosts=1", "--timeout=90"];
         tessel(&restore).fails_with("1.a.1 and 2.a.1 differ only");
     }
 }

@@ -141,7 +141,7 @@ fn a_host_that_has_had_data_is_not_refounded() {
 }
 
 #[test]
-fn a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_up() {
+fn a_join_that_would_share_a_machine_is_refused_though_the_lost_machine_is_given_up() {
     let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(4).unwrap());
     let addresses = Vec::from_iter(ports.iter().map(Claim::address));
     let start = |index: usize, machine: &str, more: &[&str]| {
@@ -153,13 +153,13 @@ fn a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_
     tessel(&["init", "--timeout", "60", &addresses[0], &addresses[1], &addresses[2]]).ok();
     drop(c);
 
-    let join = || start(3, "a", &["--join", &addresses[0]]);
-    join().fails_with("fewer than three of the cluster's machines are running");
+    let join = |machine| start(3, machine, &["--join", &addresses[0]]);
     eventually("node 3 is given up", || {
         let remove = tessel(&["remove", "3", "--gone", "--address", &addresses[0]]);
         remove.output().status.success().then_some(())
     });
-    let _joiner = join();
+    join("a").fails_with("fewer than three of the cluster's machines are running");
+    let _joiner = join("d");
     eventually("node 4 has joined", || {
         let map = tessel_server::fetch_map(&addresses[3], Duration::from_secs(1)).ok()?;
         map.members.contains_key(&NodeId(4)).then_some(())

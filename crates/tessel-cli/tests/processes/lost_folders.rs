@@ -3,10 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tessel::{HostId, NodeId, NodeOptions};
+use tessel::{NodeId, NodeOptions};
 use tessel_launch::Claim;
 use tessel_wire::Member;
-use tessel_wire::status::Role;
 
 use crate::machines::expect_refusal;
 use crate::replacements::{override_until_served, start_on};
@@ -76,109 +75,6 @@ fn so_do_two_folders_whose_logs_are_damaged() {
                 fs::remove_file(file.path()).unwrap();
             }
         }
-    });
-}
-
-#[test]
-fn one_restarted_machine_rebuilds_the_other_only_once_an_operator_accepts_the_risk() {
-    let mut rig = Rig::on_machines(&["a", "a", "b"]);
-    rig.tessel(&["set", "stock", "7"]).ok();
-    rig.kill_all();
-    fs::remove_dir_all(rig.node(2).dir()).unwrap();
-    (0..3).for_each(|index| rig.node_mut(index).restart().unwrap());
-    expect_refusal(&rig);
-    override_until_served(&rig, &[]);
-    assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");
-}
-
-/// Spreads every host from the first `count` nodes to three machines. Those nodes then come back on
-/// their old folders, while the other machines are down.
-fn grow_and_go_back(mut rig: Rig, count: usize) {
-    keep_copies(&mut rig, count);
-    let joiners = ["x", "y"].map(|machine| rig.add_node(&["--machine", machine]).unwrap());
-    let peers = joiners.map(|index| rig.node(index).address()).join(",");
-    (0..count).for_each(|index| rig.node_mut(index).set_flag("--peers", &peers));
-    restart_after(&mut rig, count, |_| {});
-    eventually("every host is on three machines", || {
-        let map = rig.survey().ok()?.map;
-        let has_both =
-            |nodes: &Vec<_>| joiners.iter().all(|&it| nodes.contains(&rig.node(it).id()));
-        (map.moves.is_empty() && map.hosts.values().all(has_both)).then_some(())
-    });
-    rig.tessel(&["set", "stock", "8"]).ok();
-
-    rig.kill_all();
-    restart_after(&mut rig, count, put_back);
-    eventually("every replica waits for the other machines", || {
-        let survey = rig.survey().ok()?;
-        assert!(!survey.is_served(), "the old folders served");
-        let reports = Vec::from_iter(survey.nodes.values().flatten());
-        let mut replicas = reports.iter().flat_map(|report| &report.copies).map(|it| &it.replica);
-        let all_wait =
-            replicas.all(|it| matches!(it.role, Role::Waiting(_)) && it.unheard_seeds.len() == 2);
-        (reports.len() == count && all_wait).then_some(())
-    });
-    let said = rig.tessel(&["status"]).ok();
-    assert!(!said.contains("check the network between them"), "{said}");
-    joiners.into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
-    eventually("it serves", || rig.survey().ok().filter(|survey| survey.is_served()));
-    assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8");
-}
-
-#[test]
-fn separate_nodes_of_a_first_machine_serve_nothing_from_before_the_cluster_grew() {
-    grow_and_go_back(Rig::on_machines(&["a", "a", "a"]), 3);
-}
-
-#[test]
-fn nor_from_after_the_second_machine_was_declared_gone() {
-    let mut rig = Rig::on_machines(&["a", "a", "b"]);
-    rig.node_mut(2).kill();
-    eventually("node 3 is declared gone", || {
-        rig.tessel(&["remove", "3", "--gone"]).output().status.success().then_some(())
-    });
-    eventually("every host is a pair", || {
-        let survey = rig.survey().ok()?;
-        survey.map.hosts.keys().all(|&host| survey.pair(host).is_some()).then_some(())
-    });
-    let peers = rig.addresses()[..2].join(",");
-    for index in [0, 1] {
-        rig.node_mut(index).stop();
-        rig.node_mut(index).set_flag("--peers", &peers);
-    }
-    grow_and_go_back(rig, 2);
-}
-
-#[test]
-fn nor_if_the_first_node_to_get_the_new_peers_had_no_replica_then() {
-    let (mut rig, host) = (Rig::on_machines(&["a"; 4]), HostId(2));
-    keep_copies(&mut rig, 4);
-    rig.settle();
-    rig.tessel(&["move", "2", "--to", "1"]).ok();
-    let joiners = ["x", "y"].map(|machine| rig.add_node(&["--machine", machine]).unwrap());
-    let peers = joiners.map(|index| rig.node(index).address()).join(",");
-    rig.node_mut(0).set_flag("--peers", &peers);
-    restart_after(&mut rig, 1, |_| {});
-    eventually("the other nodes are asked for peers too", || {
-        let said = rig.tessel(&["status"]).output().stdout;
-        let nodes = rig.survey().ok()?.map.hosts[&host].clone();
-        assert!(nodes.iter().all(|node| node.0 <= 4), "host 2 has left its machine");
-        String::from_utf8_lossy(&said).contains("4 to be restarted with --peers").then_some(())
-    });
-    (1..4).for_each(|index| rig.node_mut(index).set_flag("--peers", &peers));
-    restart_after(&mut rig, 4, |_| {});
-    eventually("host 2 is on three machines", || {
-        let nodes = rig.survey().ok()?.map.hosts[&host].clone();
-        joiners.iter().all(|&index| nodes.contains(&rig.node(index).id())).then_some(())
-    });
-
-    rig.kill_all();
-    restart_after(&mut rig, 4, put_back);
-    eventually("host 2 waits for the other machines", || {
-        let survey = rig.survey().ok()?;
-        assert!(survey.leader(host).is_none(), "host 2 was served from the old disk");
-        let waiting = survey.replicas(host).filter(|it| it.1.replica.unheard_seeds.len() == 2);
-        (waiting.count() == 3).then_some(())
     });
 }
 

@@ -1,18 +1,16 @@
-//! A cluster in which machine `a` has nodes 1 and 2, and so a majority of every host, and machine `b`
-//! has node 3.
+//! A cluster is founded on one machine or on at least three, and stays so.
 
 use std::fs;
 use std::time::Duration;
 
-use serde_json::{Value, json};
-use tessel::{HostId, TVar, Tessel};
+use serde_json::Value;
+use tessel_launch::Plan;
 
-use crate::ledger::Ledger;
 use crate::replacements::{override_until_served, replace};
-use crate::rig::{Rig, eventually, in_time, read};
+use crate::rig::{BINARY, Rig, eventually, tessel, text};
 
-fn two_machines() -> Rig {
-    Rig::on_machines(&["a", "a", "b"])
+fn three_machines() -> Rig {
+    Rig::on_machines(&["a", "b", "c"])
 }
 
 fn status_once(rig: &Rig, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
@@ -32,20 +30,6 @@ fn await_full_list(rig: &Rig, index: usize) {
     });
 }
 
-/// Destroys machine `a`, and follows "Recover from a lost majority" in `docs/recovery.md`.
-fn lose_machine_a(rig: &mut Rig) {
-    for index in [0, 1] {
-        rig.node_mut(index).kill();
-        fs::remove_dir_all(rig.node(index).dir()).unwrap();
-    }
-    for index in (2..rig.nodes().len()).chain([1]) {
-        rig.node_mut(index).restart().unwrap();
-    }
-    await_full_list(rig, 2);
-    override_until_served(rig, &["--gone", "1"]);
-    succeed(rig, &["remove", "1", "--gone", "--no-wait"]);
-}
-
 /// Waits until the nodes on empty folders have asked for an operator, who must be told of the risk.
 pub fn expect_refusal(rig: &Rig) {
     status_once(rig, "an operator is asked for", |now| {
@@ -56,85 +40,10 @@ pub fn expect_refusal(rig: &Rig) {
     assert!(refusal.contains("one that `tessel status` does not list"), "{refusal}");
 }
 
-async fn write(worker: &Tessel, var: &TVar<i64>, value: i64) {
-    in_time(async {
-        while worker.atomically(async |tx| var.write(tx, value)).await.is_err() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    })
-    .await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_acknowledged_commit_is_lost_with_the_machine_that_has_two_replicas() {
-    let mut rig = two_machines();
-    let ledger = Ledger::start(&rig.addresses()).await;
-    ledger.expect_progress();
-    rig.node_mut(2).kill();
-    // Time for machine `a` to elect leaders of its own, and to acknowledge whatever it is going to.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    lose_machine_a(&mut rig);
-    ledger.expect_progress();
-    ledger.audit(&rig.worker(2).await).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn commits_wait_for_the_second_machine_until_an_operator_gives_it_up() {
-    let mut rig = two_machines();
-    let status = status_once(&rig, "it is healthy", |now| now["healthy"] == true);
-    assert_eq!(status["hosts"][1]["stopped_by_loss_of"], json!(["a", "b"]));
-    let words = rig.tessel(&["status"]).ok();
-    assert!(words.contains("is healthy, but would not survive the loss of one machine"), "{words}");
-    assert!(
-        words.contains("One machine's loss (a or b) would stop hosts 0, 1, 2 and 3"),
-        "{words}"
-    );
-
-    let worker = rig.worker(0).await;
-    let var = worker.on(HostId(1)).var(0).await.unwrap();
-    for (value, gives_up) in [(1, false), (2, true)] {
-        rig.node_mut(2).kill();
-        let advice = "Commits to hosts 1, 2 and 3 wait for a second machine";
-        status_once(&rig, "commits wait", |now| now["problems"].to_string().contains(advice));
-        let early = tokio::time::timeout(Duration::from_secs(1), write(&worker, &var, -1)).await;
-        assert!(early.is_err(), "one machine acknowledged a commit");
-        match gives_up {
-            true => succeed(&rig, &["remove", "3", "--gone", "--no-wait"]),
-            false => rig.node_mut(2).restart().unwrap(),
-        }
-        write(&worker, &var, value).await;
-        assert_eq!(read(&worker, &var).await, value);
-    }
-}
-
-/// The directory records the join on machine `a` alone, so only the joiner's own map remembers it.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_machine_that_joined_during_an_outage_is_still_a_member_after_the_recovery() {
-    let mut rig = two_machines();
-    // The directory stores no map until the first change.
-    succeed(&rig, &["drain", "2"]);
-    succeed(&rig, &["undrain", "2"]);
-    rig.node_mut(2).kill();
-    let joiner = rig.add_node(&["--machine", "c"]).unwrap();
-    let worker = rig.worker(joiner).await;
-    let var = in_time(worker.on(HostId(4)).var(0)).await.unwrap();
-    write(&worker, &var, 7).await;
-
-    lose_machine_a(&mut rig);
-    let is_removed =
-        |now: &Value| now["nodes"][0]["standing"] == "gone" || now["nodes"][0]["node"] == 2;
-    let status = status_once(&rig, "node 1 is removed", is_removed);
-    assert!(
-        status["nodes"].as_array().unwrap().iter().any(|node| node["machine"] == "c"),
-        "{status}"
-    );
-    assert_eq!(read(&worker, &var).await, 7);
-}
-
 /// Node 3 is down while the node at index `heir` takes over its replicas and acknowledges a write, so
-/// node 3 has neither the write nor the map. Then machine `a` loses its disks, and the heir is the last
+/// node 3 has neither the write nor the map. Then nodes 1 and 2 lose their disks, and the heir is the last
 /// to start again.
-async fn lose_machine_a_after_a_repair(mut rig: Rig, heir: impl FnOnce(&mut Rig) -> usize) {
+async fn lose_two_after_a_repair(mut rig: Rig, heir: impl FnOnce(&mut Rig) -> usize) {
     rig.tessel(&["set", "stock", "7"]).ok();
     rig.node_mut(2).kill();
     let heir = heir(&mut rig);
@@ -163,11 +72,11 @@ async fn lose_machine_a_after_a_repair(mut rig: Rig, heir: impl FnOnce(&mut Rig)
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recovery_waits_for_the_node_that_has_the_only_map_of_a_repair() {
-    let mut rig = two_machines();
-    let heir = rig.add_node(&["--machine", "b"]).unwrap();
-    // So that every host has its replica of machine `b` on node 3.
+    let mut rig = three_machines();
+    let heir = rig.add_node(&["--machine", "c"]).unwrap();
+    // So that every host has its replica of machine `c` on node 3.
     succeed(&rig, &["drain", "4"]);
-    lose_machine_a_after_a_repair(rig, |rig| {
+    lose_two_after_a_repair(rig, |rig| {
         succeed(rig, &["undrain", "4", "--no-wait"]);
         heir
     })
@@ -176,14 +85,14 @@ async fn a_recovery_waits_for_the_node_that_has_the_only_map_of_a_repair() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recovery_waits_for_a_node_that_joined_during_the_outage() {
-    let join = |rig: &mut Rig| rig.add_node(&["--machine", "c"]).unwrap();
-    lose_machine_a_after_a_repair(two_machines(), join).await;
+    let join = |rig: &mut Rig| rig.add_node(&["--machine", "d"]).unwrap();
+    lose_two_after_a_repair(three_machines(), join).await;
 }
 
 /// Only the lost disks, and the replacement that is down, know that node 3's first folder is retired.
 #[test]
 fn a_recovery_does_not_begin_from_a_retired_folder() {
-    let mut rig = two_machines();
+    let mut rig = three_machines();
     rig.tessel(&["set", "stock", "7"]).ok();
     let retired = replace(&mut rig, 2);
     succeed(&rig, &["set", "stock", "8"]);
@@ -204,20 +113,125 @@ fn a_recovery_does_not_begin_from_a_retired_folder() {
     assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_is_replaced_beside_another_no_longer_counts_as_a_second_machine() {
-    let mut rig = Rig::on_machines(&["a", "b", "c"]);
-    rig.node_mut(1).kill();
-    fs::remove_dir_all(rig.node(1).dir()).unwrap();
-    rig.node_mut(1).set_flag("--machine", "a");
-    rig.start().unwrap();
-    status_once(&rig, "node 2 is on machine a", |now| now["nodes"][1]["machine"] == "a");
+#[test]
+fn no_cluster_is_founded_or_restored_on_two_machines() {
+    let (old, dir) = (Rig::new(1), tempfile::tempdir().unwrap());
+    let file = old.dir.path().join("backup");
+    old.tessel(&["backup", text(&file)]).ok();
+    let mut nodes = Plan::new(BINARY, dir.path(), 3).lay_out().unwrap();
+    for (index, machine) in ["a", "a", "b"].into_iter().enumerate() {
+        nodes.node_mut(index).add_flags(&["--machine", machine]);
+        nodes.node_mut(index).restart().unwrap();
+    }
+    let addresses = nodes.addresses().join(",");
+    for words in [&["init"][..], &["restore", text(&file)]] {
+        tessel(&[words, &[&addresses, "--timeout", "60"]].concat())
+            .fails_with("the nodes are on two machines, a and b");
+    }
+}
 
-    let ledger = Ledger::start(&rig.addresses()).await;
-    ledger.expect_progress();
+#[test]
+fn a_cluster_on_one_machine_takes_no_node_from_another_and_keeps_its_one_replica() {
+    let mut rig = Rig::on_machines(&["a"]);
+    let (dir, seed) = (rig.dir.path().join("elsewhere"), rig.addresses().remove(0));
+    let flags = ["--dir", text(&dir), "--listen", "127.0.0.1:0", "--join", &seed];
+    tessel(&[&["node", "--machine", "b"], &flags[..]].concat())
+        .fails_with("takes no node from another");
+    (0..4).for_each(|_| _ = rig.add_node(&["--machine", "a"]).unwrap());
+    rig.tessel(&["replicas", "5"]).fails_with("founded with one replica keeps one");
+    rig.tessel(&["drain", "1"]).ok();
+    assert!(rig.settle().map.hosts.values().all(|replicas| replicas.len() == 1));
+}
+
+#[test]
+fn a_node_that_moves_beside_another_takes_no_part_until_it_moves_away() {
+    let mut rig = three_machines();
+    rig.node_mut(1).kill();
+    rig.node_mut(1).set_flag("--machine", "a");
+    rig.node_mut(1).restart().unwrap();
+    let words = "Nodes 1 and 2 are now on one machine";
+    status_once(&rig, "they are named", |now| now["problems"].to_string().contains(words));
+    succeed(&rig, &["set", "stock", "7"]);
     rig.node_mut(2).kill();
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    lose_machine_a(&mut rig);
-    ledger.expect_progress();
-    ledger.audit(&rig.worker(2).await).await;
+    let set = rig.tessel(&["set", "stock", "8", "--timeout", "2"]).output();
+    assert!(!set.status.success(), "one machine acknowledged a commit");
+
+    rig.node_mut(1).kill();
+    rig.node_mut(1).set_flag("--machine", "d");
+    rig.start().unwrap();
+    succeed(&rig, &["set", "stock", "9"]);
+}
+
+/// Follows "Move from one machine to three" in `docs/operating.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_moves_a_cluster_to_three_machines_with_all_its_hosts() {
+    let old = Rig::new(3);
+    let worker = old.worker(0).await;
+    let map = worker.spread_map::<u32, u32>().await.unwrap();
+    let fill = worker.atomically(async |tx| {
+        for key in 0..100 {
+            map.insert(tx, &key, &key).await?;
+        }
+        Ok(())
+    });
+    fill.await.unwrap();
+    worker.register("numbers", &map).await.unwrap();
+    let hosts = Vec::from_iter(old.survey().unwrap().map.hosts.keys().copied());
+    assert_eq!(hosts.len(), 1 + 9);
+    let (backup, dump) = (old.dir.path().join("backup"), old.dir.path().join("dump"));
+    old.tessel(&["backup", text(&backup)]).ok();
+    fs::write(&dump, old.tessel(&["dump"]).ok()).unwrap();
+
+    for file in [backup, dump] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut nodes = Plan::new(BINARY, dir.path(), 3).lay_out().unwrap();
+        for (index, machine) in ["a", "b", "c"].into_iter().enumerate() {
+            nodes.node_mut(index).add_flags(&["--machine", machine]);
+            nodes.node_mut(index).restart().unwrap();
+        }
+        tessel(&["restore", text(&file), &nodes.addresses().join(","), "--timeout", "60"]).ok();
+        let new = nodes.survey().unwrap().map;
+        assert!(new.hosts.keys().eq(&hosts));
+        assert!(new.hosts.values().all(|it| new.machines(it.iter().copied()).len() == 3));
+
+        nodes.node_mut(0).kill();
+        let worker = tessel::Tessel::connect(nodes.node(1).address()).await.unwrap();
+        let map: tessel::TSpreadMap<u32, u32> = worker.lookup("numbers").await.unwrap();
+        for key in 0..100 {
+            let taken = worker.atomically(async |tx| map.remove(tx, &key).await).await;
+            assert_eq!(taken.unwrap(), Some(key));
+        }
+    }
+}
+
+/// Follows "Go on with one machine" in `docs/recovery.md`.
+#[test]
+fn the_last_of_three_machines_goes_on_as_a_cluster_of_one() {
+    let mut rig = three_machines();
+    rig.tessel(&["set", "stock", "7"]).ok();
+    // Time for the spare replica to be sent it too.
+    std::thread::sleep(Duration::from_secs(1));
+    (1..3).for_each(|index| rig.node_mut(index).kill());
+    let (first, dir) = (rig.addresses().remove(0), rig.dir.path().join("stand-in"));
+    let port = tessel_launch::Claim::any(1).unwrap().remove(0);
+    let flags = ["node", "--dir", text(&dir), "--listen", &port.address(), "--peers", &first];
+    let stand_in = |more: &[&str]| tessel(&[&flags[..], &["--machine", "b"], more].concat());
+    let enrolling = stand_in(&["--advertise", rig.node(1).address()]);
+    eventually("it is node 2", || {
+        tessel_server::fetch_map(&port.address(), Duration::from_secs(1)).ok()
+    });
+    drop(enrolling);
+    let _stand_in = stand_in(&[]);
+    eventually("node 2 answers", || rig.survey().ok()?.report(tessel::NodeId(2)).map(drop));
+    override_until_served(&rig, &["--gone", "3"]);
+
+    let file = rig.dir.path().join("backup");
+    rig.tessel(&["backup", text(&file)]).ok();
+    let dir = tempfile::tempdir().unwrap();
+    let mut alone = Plan::new(BINARY, dir.path(), 1).lay_out().unwrap();
+    alone.node_mut(0).restart().unwrap();
+    let address = alone.node(0).address();
+    tessel(&["restore", text(&file), address, "--timeout", "60"]).ok();
+    assert!(alone.survey().unwrap().map.is_on_one_machine());
+    assert_eq!(tessel(&["get", "stock", "--address", address]).ok(), "7");
 }

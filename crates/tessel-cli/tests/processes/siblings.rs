@@ -7,9 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use tessel::{HostId, TVar, Tessel};
+use tessel::{TVar, Tessel};
 use tessel_launch::{Claim, Survey};
-use tessel_wire::status::Hindrance;
 
 use crate::rig::{PATIENCE, Process, Rig, eventually, freeze, in_time, read, signal, tessel, text};
 use crate::twins::copy;
@@ -191,63 +190,6 @@ fn auto_starts_a_last_node_whose_folder_is_lost() {
     let ports = Machine::found(NODES, dir.path()).stop();
     fs::remove_dir_all(dir.path().join("a/node-3")).unwrap();
     Machine::start_with("auto", ports, dir.path(), "a", &[]).settle(NODES);
-}
-
-/// The siblings' folders are all old at once, so they cannot vouch for each other.
-#[test]
-fn an_old_folder_of_a_whole_machine_serves_nothing_once_the_cluster_has_grown() {
-    for nodes in [2, NODES] {
-        let dir = tempfile::tempdir().unwrap();
-        let (folder, old, count) =
-            (dir.path().join("a"), dir.path().join("old"), nodes.to_string());
-        let ports = Machine::found(nodes, dir.path()).stop();
-        copy(&folder, &old);
-        let first = Machine::start_with(&count, ports, dir.path(), "a", &[]);
-        first.settle(nodes);
-        let join = ["--join", &first.address()];
-        let others = [("b", 1), ("c", 2)].map(|(name, joined)| {
-            let machine = Machine::start_with("1", ports_in_a_row(), dir.path(), name, &join);
-            eventually("it has joined", || {
-                let survey = Survey::take(&[machine.address()], PATIENCE).ok()?;
-                (survey.map.members.len() == nodes + joined).then_some(())
-            });
-            machine
-        });
-        eventually("the directory asks for --peers", || {
-            let survey = Survey::take(&[first.address()], PATIENCE).ok()?;
-            let mut hindrances = survey.replicas(HostId::DIRECTORY);
-            hindrances.any(|(_, it)| it.replica.hindrance == Some(Hindrance::NoSeeds)).then_some(())
-        });
-
-        let peer = others[0].ports[1].address();
-        let start =
-            |ports| Machine::start_with(&count, ports, dir.path(), "a", &["--peers", &peer]);
-        let first = start(first.stop());
-        eventually("every host is on three machines", || {
-            let map = first.settle(nodes + 2).map;
-            let machines = |replicas: &Vec<_>| {
-                BTreeSet::from_iter(replicas.iter().map(|it| &map.members[it].machine)).len()
-            };
-            (map.moves.is_empty() && map.hosts.values().all(|it| machines(it) == 3)).then_some(())
-        });
-        tessel(&["set", "stock", "7", "--address", &first.address()]).ok();
-
-        let ([b, c], ports) = (others.map(Machine::stop), first.stop());
-        fs::remove_dir_all(&folder).unwrap();
-        fs::rename(&old, &folder).unwrap();
-        let first = start(ports);
-        eventually("every replica waits for the other machine", || {
-            let survey = Survey::take(&[first.address()], PATIENCE).ok()?;
-            let reports: Vec<_> = survey.nodes.values().flatten().collect();
-            let mut replicas = reports.iter().flat_map(|report| &report.copies);
-            (reports.len() == nodes && replicas.all(|it| it.replica.unheard_seeds == [&*peer]))
-                .then_some(())
-        });
-        let _others = [("b", b), ("c", c)]
-            .map(|(name, ports)| Machine::start_with("1", ports, dir.path(), name, &join));
-        first.settle(nodes + 2);
-        assert_eq!(tessel(&["get", "stock", "--address", &first.address()]).ok(), "7");
-    }
 }
 
 /// The copies would be a majority of every host, so no peer could shut the originals out.

@@ -115,15 +115,14 @@ impl NodeOptions {
         Self { advertise: Some(address.into()), ..self }
     }
 
-    /// Joins the cluster of these nodes instead of founding one. The new host gets two followers if
-    /// the cluster has two permanent nodes. A folder that has joined no longer needs its seeds.
+    /// Joins the cluster of these nodes instead of founding one. The new host gets as many
+    /// replicas as the others. A folder that has joined no longer needs its seeds.
     ///
     /// If the cluster keeps its replicas on three machines and fewer are running, counting this
     /// one, the join waits 20 seconds for a third and then fails. The folder can be used again.
     ///
-    /// A founder's hosts get more replicas only once it is opened with other members listed here,
-    /// and it must list some from then on. Those members would tell it if its folder dated from
-    /// when it was alone.
+    /// A cluster that a program has founded is on one machine, with one replica of each host. It
+    /// stays so, and refuses a node from another machine.
     pub fn join(self, seeds: impl Addresses) -> Self {
         Self { seeds: seeds.to_list(), ..self }
     }
@@ -360,6 +359,7 @@ async fn finalise_if_alone(tessel: &Tessel, node: &Node) -> Step<()> {
         for in_use in [map.formats.in_use, Format::NEWEST] {
             let raise = |map: &mut ClusterMap| {
                 (map.formats.required, map.formats.in_use) = (Format::NEWEST, in_use);
+                map.record_kind();
                 Ok(())
             };
             node.offer_map(tessel.amend_map(raise).await?.into());

@@ -17,8 +17,8 @@ use tessel_wire::log::Mutation;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
 
+use super::World;
 use super::hardware::Hardware;
-use super::{World, membership};
 use crate::history::{Attempt, Call, Commit, End};
 use crate::model::{Act, Op, Thing};
 
@@ -219,12 +219,12 @@ impl World {
     /// Founds a cluster with a backup's data, and a node for each of its hosts. For odd seeds the
     /// map lists the members as earlier versions did, under the complements of their tokens.
     pub fn restored(hardware: Hardware, seed: u64, backup: &Backup) -> Self {
-        let hardware = Hardware { nodes: backup.hosts.len(), ..hardware };
+        let hardware = Hardware { nodes: backup.hosts.len(), layout: "", ..hardware };
         let listed = |member: Member| match seed % 2 {
             1 => Member { token: !member.token, ..member },
             _ => Member { token: member.token ^ 1 << 40, ..member },
         };
-        let members = (1..=hardware.nodes).map(membership::member).map(listed).collect();
+        let members = (1..=hardware.nodes).map(|n| hardware.member(n)).map(listed).collect();
         let timestamp_bound =
             backup.hosts.values().map(State::timestamp_bound).max().unwrap_or_default();
         let first = |host| {
@@ -240,7 +240,7 @@ impl World {
     /// The hosts that `node` founds, if it starts on a folder from before it was a member.
     pub(super) fn enrol_old_folder(&mut self, node: NodeId) -> Vec<HostId> {
         self.probes.hit("restore: an old folder came back");
-        let (mut map, me) = (ClusterMap::clone(&self.map), membership::member(node.0 as usize));
+        let (mut map, me) = (ClusterMap::clone(&self.map), self.hardware.member(node.0 as usize));
         match self.dice.chance(0.5) {
             true => enrolment::recognise(&map, node, me.token).founded,
             false => enrolment::apply(&mut map, &me, true, &[]).map_or(vec![], |it| it.founded),

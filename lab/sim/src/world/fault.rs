@@ -118,8 +118,6 @@ pub enum Comeback {
     Moved,
     /// What it held at its last [`Fault::BackUp`]. It has been rolled back in place.
     Old,
-    /// Like `Old`, and the node is started without its seeds. No promise covers that.
-    Ancient,
     /// Like `Old`, even if another replica has lost its disk too. No promise covers that.
     OldAnyway,
     /// An empty disk.
@@ -329,9 +327,8 @@ impl World {
             };
             let machine = self.machine(node);
             (machine.suspect, machine.is_exact_copy) = (true, false);
-            machine.seeds.retain(|_| comeback != Comeback::Ancient);
             match comeback {
-                Comeback::Old | Comeback::OldAnyway | Comeback::Ancient => {
+                Comeback::Old | Comeback::OldAnyway => {
                     machine.disk.durable_state = machine.backup.clone()
                 }
                 Comeback::Damaged => {

@@ -1,7 +1,7 @@
 //! Tracks when the promises' time limits apply.
 //!
-//! The limits apply while every host has a working majority, on two machines if its replicas are on
-//! several, messages and disks are prompt, and the worker can reach a working node. So one node's
+//! The limits apply while every host has a working majority,
+//! messages and disks are prompt, and the worker can reach a working node. So one node's
 //! outage is seldom an excuse, but a second outage soon after it restarts the limit.
 
 use std::collections::BTreeSet;
@@ -43,7 +43,6 @@ impl World {
 
     pub(super) fn review_health_as_booked(&mut self) {
         self.health.review_booked = false;
-        self.attend_to_seeds();
         if self.mended {
             self.stop_waiting_for_the_gone();
         }
@@ -63,9 +62,8 @@ impl World {
         let is_lost =
             |hosted: &&NodeId| ailing.contains(hosted) || self.map.has_dismissed(**hosted);
         let short = |replicas: &[NodeId]| {
-            let working = || replicas.iter().filter(|it| !is_lost(it));
-            2 * working().count() <= replicas.len()
-                || (self.are_apart(replicas) && !self.are_apart(working()))
+            let working = replicas.iter().filter(|it| !is_lost(it));
+            2 * working.count() <= replicas.len()
         };
         let troubled = self.health.delays_excused
             || self.is_stormy()

@@ -114,7 +114,7 @@ impl World {
 
     /// Whether the manual lets `host` wait for a loss to be accepted: two of its folders are in doubt now,
     /// or it is a pair now, one folder is in doubt, and the partner has restarted. Before format 0.4 a partner cannot
-    /// show that it has not. Or the host rests on one restarted machine. A voter whose log was discarded after an override
+    /// show that it has not. A voter whose log was discarded after an override
     /// counts as a second lost folder, until it has been rebuilt.
     fn may_have_lost_quorum(&self, host: HostId) -> bool {
         let is_restarted_pair = self.is_restarted_pair(host);
@@ -128,7 +128,6 @@ impl World {
                 && self.replica_on(node, host).is_some_and(is_blank)
         };
         match self.map.holders(host).filter(|it| self.is_in_doubt(it)).count() {
-            _ if self.rests_on_one_restarted_machine(host) => true,
             0 => false,
             1 => is_restarted_pair || self.map.holders(host).any(is_discarded),
             _ => is_restarted_pair || self.has_lost_two,
@@ -147,31 +146,6 @@ impl World {
     fn is_current(&self, role: &Role) -> bool {
         *role == Role::Leader
             || (*role == Role::Follower && self.map.formats.in_use >= Format::V0_4)
-    }
-
-    /// Whether a machine has most of the voters, none of its replicas has kept running, and the folders elsewhere are all
-    /// in doubt. If it has every voter, those are the folders of its witnesses.
-    fn rests_on_one_restarted_machine(&self, host: HostId) -> bool {
-        let holders = Vec::from_iter(self.map.holders(host));
-        holders.iter().any(|node| {
-            let are_in_doubt = |nodes: &[NodeId]| {
-                let mut elsewhere =
-                    nodes.iter().filter(|it| self.are_apart([*it, node])).peekable();
-                elsewhere.peek().is_some() && elsewhere.all(|it| self.is_in_doubt(it))
-            };
-            let here = holders.iter().filter(|it| !self.are_apart([*it, node]));
-            let here = Vec::from_iter(here.filter_map(|&it| self.replica_on(it, host)));
-            let has_all = |it: &ReplicaStatus| !self.are_apart(it.voters.iter().chain([node]));
-            let has_most = |it: &ReplicaStatus| {
-                let voters = it.voters.iter().filter(|it| !self.are_apart([*it, node]));
-                2 * voters.count() > it.voters.len()
-            };
-            let is_alone = |it: &ReplicaStatus| {
-                (has_most(it) && are_in_doubt(&it.voters))
-                    || (has_all(it) && are_in_doubt(&self.nodes()))
-            };
-            here.iter().any(is_alone) && !here.iter().any(|it| self.is_current(&it.role))
-        })
     }
 
     /// Whether neither member of the host's latest pair can show that it has kept running. A member that was
@@ -201,7 +175,7 @@ impl World {
     }
 
     /// An override promises nothing if the waiting disk is old, so none is given then. Nor is one given
-    /// that could skip a witness, or to a replacement that passed for a restart.
+    /// to a replacement that passed for a restart.
     pub(super) fn give_override(&mut self, id: NodeId, gone: NodeId, stops_original: bool) {
         let map = self.map.clone();
         let machine = self.machine(id);

@@ -39,8 +39,6 @@ pub struct Machine {
     pub suspect: bool,
     /// An order to declare it gone has been given, and may have taken effect.
     pub condemned: bool,
-    /// The nodes whose addresses the node is started with.
-    pub seeds: Vec<NodeId>,
     pub wall_clock_ahead_ms: i64,
     /// The least and the most that this has been since the node last ran and had all its writes flushed, and
     /// that it has ever been.
@@ -86,7 +84,6 @@ impl Machine {
             backup,
             suspect: false,
             condemned: false,
-            seeds: Vec::new(),
             wall_clock_ahead_ms: 0,
             been_ahead_ms: [(0, 0); 2],
             twin: None,
@@ -143,7 +140,6 @@ impl World {
         let clock = LocalClock::start(now, &mut self.dice);
         let (pace, name) = (self.pace(), self.real_name(id));
         let retention = self.hardware.retention;
-        let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;
         self.ends.reset(id);
         // No promise may depend on the clock that a run starts with, so it is often lost.
@@ -159,7 +155,7 @@ impl World {
         let fence = Fence::new(id, runs.clone(), began, seed).after(predecessors.clone());
         let map = map.clone();
         machine.process = Some(Process {
-            node: Node::start(id, map, machine.disk.recover(), fence, seeds, seed, clock.read(now))
+            node: Node::start(id, map, machine.disk.recover(), fence, None, seed, clock.read(now))
                 .reclaiming(pace, retention, name),
             clock,
             boot_ahead: ms(seed % 3 * 86_400_000),
@@ -272,6 +268,7 @@ impl World {
             Effect::Disk(DiskJob::Append { host, number, records }) => {
                 self.note_sweeps(&records);
                 self.note_pairs(host, &records);
+                self.check_voters(host, &records);
                 self.machine(id).disk.append(host, number, records);
             }
             Effect::Disk(DiskJob::Snapshot(host, snapshot)) => {

@@ -3,16 +3,14 @@
 //! An order that the command line would refuse does nothing here: one that leaves too few nodes, or
 //! gives up on a node while a host cannot do without it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessel_base::ConnId;
 use tessel_io::Input;
-use tessel_node::Seeds;
 use tessel_placement as placement;
 use tessel_wire::log::Record;
 use tessel_wire::placement::Wish;
-use tessel_wire::status::{self, Hindrance, ReplicaStatus};
+use tessel_wire::status::{self, ReplicaStatus};
 use tessel_wire::worker::{FromWorker, Request};
 use tessel_wire::{
     ClusterMap, Format, HostId, Member, NodeId, Replication, RequestId, Role, Standing,
@@ -92,20 +90,20 @@ impl World {
 
     fn carry_out_order(&mut self, order: Order, map: &mut ClusterMap) -> bool {
         let is_staying = |node: &NodeId| map.members.contains_key(node) && !map.is_leaving(*node);
-        let staying = map.members.keys().filter(|node| is_staying(node)).count();
         match order {
             Order::Join if self.machines.len() >= MOST_NODES => return false,
             Order::Give(node, host) if is_staying(&node) => {
                 _ = map.hosting.heirs.insert(host, node)
             }
             Order::Join | Order::Grow => {
-                placement::join(map, self.hardware.member(self.machines.len() + 1));
-                return true;
+                let joiner = self.hardware.member(self.machines.len() + 1);
+                return placement::enrolment::admit(map, joiner, &[]).is_ok();
             }
             Order::Stand(node, Standing::Gone) if !self.may_condemn(node) => return false,
             Order::Stand(node, standing) if is_staying(&node) => {
                 let needed = map.hosts.keys().map(|&host| map.wanted(host).len().min(3)).max();
-                if standing != Standing::Drained && Some(staying) <= needed {
+                if standing != Standing::Drained && Some(map.places(|other| other != node)) < needed
+                {
                     return false;
                 }
                 map.standings.insert(node, standing);
@@ -118,7 +116,8 @@ impl World {
             }
             Order::Replicas(count) => map.set_replication(count),
             Order::Finalise if map.formats.required < Format::NEWEST => {
-                map.formats.required = Format::NEWEST
+                map.formats.required = Format::NEWEST;
+                map.record_kind();
             }
             Order::Finalise if map.formats.in_use < Format::NEWEST && self.have_all_saved(map) => {
                 map.formats.in_use = Format::NEWEST
@@ -183,7 +182,6 @@ impl World {
             self.probes.hit("host taken over");
         }
         self.map = map.clone();
-        self.note_spread();
         for &node in map.members.keys() {
             if node.0 as usize > self.machines.len() {
                 let new =
@@ -226,58 +224,6 @@ impl World {
                     self.tell_nodes(&Request::Override { host, gone });
                 }
             }
-        }
-    }
-
-    /// The operator takes a node out of the others' seeds when it is removed.
-    pub(super) fn seeds(&self, id: NodeId) -> Seeds {
-        let seeds = &self.machines[id.0 as usize - 1].seeds;
-        let members = seeds.iter().filter(|&&seed| !self.map.has_dismissed(seed));
-        Seeds::unheard(members.map(|seed| member(seed.0 as usize).address))
-    }
-
-    /// Restarts with seeds each node that asks for some, and fetches the maps that nodes wait for.
-    pub(super) fn attend_to_seeds(&mut self) {
-        let mut unseeded = BTreeSet::new();
-        for id in self.nodes() {
-            let Some(report) = self.node(id).map(|node| node.status()) else { continue };
-            let replicas = || report.copies.iter().map(|hosted| &hosted.replica);
-            if replicas().any(|hosted| hosted.hindrance == Some(Hindrance::NoSeeds)) {
-                unseeded.insert(id);
-            }
-            for hindrance in replicas().filter_map(|hosted| hosted.hindrance.as_ref()) {
-                if let Hindrance::NeighboursLackSeeds(nodes) = hindrance {
-                    unseeded.extend(nodes.iter().filter(|&&node| self.lacks_a_seed(node)));
-                }
-            }
-            if replicas().any(|hosted| !hosted.unheard_seeds.is_empty()) {
-                self.machine(id).seeds.clone().into_iter().for_each(|it| self.fetch_map(id, it));
-            }
-        }
-        unseeded.retain(|id| !self.neglected.contains(id));
-        unseeded.into_iter().for_each(|id| self.restart_with_seeds(id));
-    }
-
-    /// Has the operator ignore every request to give this node other seeds.
-    pub fn neglect_seeds(&mut self, id: NodeId) {
-        self.neglected.insert(id);
-    }
-
-    fn lacks_a_seed(&self, id: NodeId) -> bool {
-        let seeds = &self.machines[id.0 as usize - 1].seeds;
-        self.nodes().iter().any(|node| *node != id && !seeds.contains(node))
-    }
-
-    /// Gives a node the addresses of all the other members that there are now.
-    pub fn restart_with_seeds(&mut self, id: NodeId) {
-        self.machine(id).seeds = self.nodes().into_iter().filter(|&it| it != id).collect();
-        self.inflict_after(ms(1), Fault::Kill(id));
-        self.inflict_after(ms(2), Fault::Restart(id, Comeback::Intact));
-    }
-
-    fn fetch_map(&mut self, id: NodeId, seed: NodeId) {
-        if let Some(map) = self.map_in_reach(id, seed) {
-            self.feed(id, Input::Seeded(member(seed.0 as usize).address, map));
         }
     }
 

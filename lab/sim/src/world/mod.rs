@@ -109,10 +109,6 @@ pub struct World {
     has_lost_two: bool,
     /// Whether an operator has ever given an override.
     pub(crate) has_overridden: bool,
-    /// The hosts whose commits an operator may have left to one machine.
-    on_one_machine: BTreeSet<HostId>,
-    /// The nodes whose requests for other seeds the operator ignores.
-    neglected: BTreeSet<NodeId>,
     /// Whether half of the nodes that start read a wall clock of zero.
     pub(crate) loses_clocks: bool,
     dice: Dice,
@@ -166,8 +162,6 @@ impl World {
             paired: BTreeSet::new(),
             has_lost_two: false,
             has_overridden: false,
-            on_one_machine: BTreeSet::new(),
-            neglected: BTreeSet::new(),
             loses_clocks: false,
             hardware,
             dice: Dice::new(seed),
@@ -187,7 +181,6 @@ impl World {
             probes: Probes::default(),
             trace: Trace::default(),
         };
-        world.note_spread();
         let nodes = world.nodes();
         nodes.iter().for_each(|&node| world.boot(node));
         for &node in nodes.iter().cycle().take(world.hardware.workers) {

@@ -1,19 +1,22 @@
 //! Machines that have several nodes, and so can lose several disks at once.
 //!
-//! P1 covers the loss of a whole machine if every host is on two. The nodes come back with empty
+//! P1 covers the loss of a whole machine if the cluster is on several. The nodes come back with empty
 //! disks, and the usual checkers then find any result, read or wakeup that rested on the old ones.
 
-use tessel_wire::{Member, NodeId};
+use tessel_wire::log::Record;
+use tessel_wire::{HostId, Member, NodeId};
 
 use super::disk::Disk;
+use super::network::configuration_in;
 use super::{Hardware, World, membership};
 use tessel_node::Origin;
 
 impl Hardware {
-    /// The map's entry for node number `n`.
+    /// The map's entry for node number `n`. A cluster of under three nodes can only be on one machine.
     pub(super) fn member(&self, n: usize) -> Member {
         let own = membership::member(n);
-        Member { machine: self.layout.get(n - 1..n).map_or(own.machine.clone(), Into::into), ..own }
+        let name = if self.nodes < 3 { Some("a") } else { self.layout.get(n - 1..n) };
+        Member { machine: name.map_or(own.machine.clone(), Into::into), ..own }
     }
 }
 
@@ -29,18 +32,16 @@ impl World {
         machines.next().is_some_and(|first| machines.any(|other| other != first))
     }
 
-    /// Notes which hosts the newest map leaves to one machine. A host that an operator has once put
-    /// there stays listed until it has settled on two again. A silent node excuses nothing.
-    pub(super) fn note_spread(&mut self) {
-        let map = self.map.clone();
-        for (&host, settled) in &map.hosts {
-            let is_ordered = settled.iter().any(|node| map.standings.contains_key(node));
-            let was_apart = self.are_apart(settled.iter().filter(|it| !map.has_dismissed(**it)));
-            if !was_apart || (is_ordered && !self.are_apart(map.wanted(host))) {
-                self.on_one_machine.insert(host);
-            } else if !map.moves.contains_key(&host) {
-                self.on_one_machine.remove(&host);
-            }
+    /// Asserts that no configuration among a replica's `records` gives one of several machines two votes.
+    pub(super) fn check_voters(&self, host: HostId, records: &[Record]) {
+        let entries = records.iter().flat_map(|record| match record {
+            Record::Entries(entries) => &entries[..],
+            _ => &[],
+        });
+        for configuration in entries.filter_map(configuration_in) {
+            let voters = &configuration.voters;
+            let clash = voters.iter().find_map(|&node| self.map.clash(node, voters));
+            assert!(clash.is_none(), "host {host} has two voters on one machine: {voters:?}");
         }
     }
 
@@ -51,13 +52,20 @@ impl World {
                 !self.machines[other.0 as usize - 1].suspect || lost.contains(&other);
             has_its_disk && !self.is_dying(other) && !self.is_newborn(other)
         };
-        if !self.on_one_machine.is_empty() || !self.all_nodes().iter().all(is_sound) {
+        if self.map.is_on_one_machine() || !self.all_nodes().iter().all(is_sound) {
             return;
         }
         self.probes.hit("machine destroyed");
-        self.has_lost_two = true;
-        self.forget_checks_among(&lost);
-        for node in lost {
+        self.empty_together(&lost);
+    }
+
+    /// Stops the `lost` nodes, and empties their disks. No promise covers that if they have most of a host.
+    pub fn empty_together(&mut self, lost: &[NodeId]) {
+        let is_lost = |node: &NodeId| lost.contains(node);
+        let has_two = |&host: &HostId| self.map.holders(host).filter(is_lost).count() > 1;
+        self.has_lost_two |= self.map.hosts.keys().any(has_two);
+        self.forget_checks_among(lost);
+        for &node in lost {
             // A replaced process is on the machine that its node had before, and so lives on.
             if self.runs_original(node) {
                 self.swap(node);

@@ -71,26 +71,6 @@ fn they_wait_for_a_joiner_that_either_has_heard() {
     });
 }
 
-/// A has yet to catch up in one host when it is given a replica of a new one, of which its machine has two.
-#[test]
-fn a_new_host_does_not_wait_for_a_seed_that_has_been_removed() {
-    const LATE: HostId = HostId(2);
-    holds(&Hardware { layout: "abca", ..Hardware::plain(3, 1) }, |world| {
-        world.hold(|it| it.to == A && matches!(it.message, PeerMessage::Replica(LATE, _)));
-        world.restart_with_seeds(A);
-        world.run_for(ms(1000));
-        happen(world, [Fault::Kill(C), Fault::Order(Order::GoneAnyway(C))], 1000);
-        happen(world, [Fault::Order(Order::Join)], 1000);
-        assert!(world.map().hosts[&NEW].contains(&A));
-        world.release();
-        world.tell_nodes(&Request::Override { host: LATE, gone: C });
-        world.run_until("A to wait for no seed", |world| {
-            let replicas = world.node(A).expect("it is up").status().copies;
-            replicas.iter().all(|it| it.replica.unheard_seeds.is_empty())
-        })
-    });
-}
-
 #[test]
 #[should_panic(expected = "the new host waits for its dead joiner")]
 fn known_issue_they_serve_though_the_joiner_spoke_to_one_before_it_died() {
@@ -155,10 +135,10 @@ fn known_issue_nor_if_both_then_restart() {
     assert!(world.leader(HOST).is_some());
 }
 
-/// Its folder is still being rebuilt, and is the new host's only one on a second machine.
+/// Its folder is still being rebuilt, when the new host is given a replica there.
 #[test]
-fn a_host_is_made_though_the_second_machine_is_being_rebuilt() {
-    holds(&Hardware { layout: "aab", ..Hardware::plain(3, 1) }, |world| {
+fn a_host_is_made_though_a_folder_is_being_rebuilt() {
+    holds(&Hardware::plain(3, 1), |world| {
         world.hold(|packet| is_for(packet, C));
         world.restart_on_copy(C);
         world.run_for(ms(1000));

@@ -214,12 +214,10 @@ fn a_restarted_replica_does_not_skip_two() {
     });
 }
 
-/// The disks of B and C go back, on one machine or on two.
+/// The disks of B and C go back.
 #[test]
 fn nor_one_if_another_of_the_four_has_restarted_too() {
-    for (layout, format) in
-        [("abbcd", Format::NEWEST), ("abcde", Format::NEWEST), ("abcde", Format::V0_3)]
-    {
+    for (layout, format) in [("abcde", Format::NEWEST), ("abcde", Format::V0_3)] {
         needs(rules::SkipNeedsSoundDisks, &Hardware { layout, format, ..five() }, |world| {
             write_on_three(world)?;
             regroup(world, &[A]);

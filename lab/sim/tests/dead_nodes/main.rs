@@ -2,7 +2,7 @@
 
 mod blanks;
 mod five;
-mod lost_machine;
+mod lost_majority;
 mod pairs;
 
 use tessel_base::Rule;

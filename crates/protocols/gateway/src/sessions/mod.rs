@@ -108,7 +108,9 @@ impl Sessions {
             heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
             sponsors: placement::sponsors(map, node),
         };
-        self.notify(conn, Response::Welcome(Box::new(welcome)), transport, now);
+        let is_one = map.is_on_one_machine();
+        let id = if is_one { Welcome::ON_ONE_MACHINE } else { Welcome::ON_SEVERAL_MACHINES };
+        self.respond(Caller { conn, id }, Response::Welcome(Box::new(welcome)), transport, now);
     }
 
     /// Tells the workers if a node that they would turn to has changed its address since `before`.

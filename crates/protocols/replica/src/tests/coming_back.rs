@@ -284,27 +284,3 @@ fn a_replacement_that_follows_a_leader_catches_up_though_another_folder_is_lost(
         assert_eq!([B, C].map(|it| group.role(it)), [const { Some(Role::Follower) }; 2]);
     });
 }
-
-/// The host may have moved on to other nodes since the disk of A and B was written, and they would have to be asked.
-#[test]
-fn no_one_joins_on_the_word_of_one_machine_that_has_no_log() {
-    let have_joined = || {
-        let group = &mut Group::running(1);
-        for member in [A, B, C] {
-            let on = |(it, machine): (_, &str)| {
-                (node(it), Member { machine: machine.into(), ..Member::default() })
-            };
-            group.machines[member].map.members = [(A, "a"), (B, "a"), (C, "b")].map(on).into();
-            group.crash(member, 0);
-        }
-        [A, B, C].into_iter().for_each(|member| group.restart_from(member, Image::default()));
-        group
-            .replica(C)
-            .set_credentials(Credentials { is_rebuilding: true, ..Credentials::IN_PLACE });
-        group.run(2000);
-        assert_eq!([A, B, C].map(|it| group.role(it)), [const { Some(Role::Blank) }; 3]);
-        [A, B, C].map(|it| group.replica(it).has_joined())
-    };
-    assert_eq!(have_joined(), [false; 3]);
-    assert_eq!(rules::OneDiskRebuildsNoOne.broken_in(have_joined), [true; 3]);
-}

@@ -13,7 +13,7 @@ use tessel_wire::{ClusterMap, HostId, NodeId, Term};
 
 use super::disk::{Disk, Image};
 use super::history::{History, Link};
-use crate::{Assignment, Lead, Replica, Seeds, Sizes};
+use crate::{Assignment, Lead, Replica, Sizes};
 
 pub const HOST: HostId = HostId(1);
 
@@ -141,8 +141,7 @@ impl Group {
 
     pub fn restart(&mut self, member: usize) {
         self.crash(member, 0);
-        let assignment =
-            Assignment::of(&self.machines[member].map, HOST, node(member), &Seeds::default());
+        let assignment = Assignment::of(&self.machines[member].map, HOST, node(member));
         let (seed, now) = (self.rng.u64(..), self.time(member));
         let stored = self.machines[member].disk.image.read();
         let replica = Replica::start_with(SIZES, HOST, node(member), assignment, stored, seed, now);

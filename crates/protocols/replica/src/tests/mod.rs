@@ -9,7 +9,7 @@ mod group;
 mod history;
 mod lagging;
 mod leading;
-mod lost_machine;
+mod lost_majority;
 mod moving;
 mod recoveries;
 mod seeded;

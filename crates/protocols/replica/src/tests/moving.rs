@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use tessel_base::Time;
 use tessel_placement as placement;
 use tessel_wire::status::Role;
-use tessel_wire::{ClusterMap, Move, NodeId};
+use tessel_wire::{ClusterMap, Member, Move, NodeId};
 
 use super::coming_back::{needs, settle};
 use super::disk::Image;
 use super::group::{Group, HOST, Machine, Packet, node};
 use super::{A, B, C};
+use crate::Assignment;
 use crate::rules;
-use crate::{Assignment, Seeds};
 
 /// Two more machines, which start blank.
 pub const D: usize = 3;
@@ -31,10 +31,9 @@ fn tell(group: &mut Group, member: usize, map: &ClusterMap) {
     group.machines.extend(is_new.then(Machine::default));
     group.machines[member].map = map.clone();
     match &mut group.machines[member].replica {
-        Some(replica) => replica.set_assignment(
-            Assignment::of(map, HOST, node(member), &Seeds::default()),
-            Time::default(),
-        ),
+        Some(replica) => {
+            replica.set_assignment(Assignment::of(map, HOST, node(member)), Time::default())
+        }
         None if is_new => group.restart(member),
         None => {}
     }
@@ -73,9 +72,9 @@ fn crosses(packet: &Packet, side: &[usize]) -> bool {
 #[test]
 fn every_replica_moves_under_load() {
     for seed in 0..20 {
-        let mut group = Group::new(seed, [Image::founded()]);
+        let mut group = Group::running(seed);
         group.load = 0.3;
-        for to in [&[A, B, C][..], &[D, E, A], &[C, B, D], &[E]] {
+        for to in [&[D, E, A][..], &[C, B, D], &[E], &[A]] {
             move_to(&mut group, to);
             group.run_until(|group| group.serves(to[0]));
             group.load = 0.0;
@@ -186,6 +185,29 @@ fn a_leader_with_an_old_map_does_not_undo_a_move() {
 }
 
 #[test]
+fn a_sole_replica_starts_on_no_order_to_grow() {
+    let mut group = Group::new(1, [Image::founded()]);
+    order(&mut group, &[A, B, C]);
+    group.run(3000);
+    assert!(group.serves(A) && voters(&group, A) == nodes(&[A]));
+}
+
+/// A leader of release 0.4 may leave such voters behind.
+#[test]
+fn a_machine_with_most_of_the_voters_serves_nothing_by_itself() {
+    let mut group = Group::running(1);
+    let mut map = group.machines[A].map.clone();
+    let on = |(it, name): (_, &str)| (node(it), Member { machine: name.into(), ..<_>::default() });
+    map.members = [(A, "a"), (B, "a"), (C, "b")].map(on).into();
+    [A, B, C].into_iter().for_each(|member| tell(&mut group, member, &map));
+    group.block(|packet| packet.touches(C));
+    group.run(3000);
+    assert!(!group.serves(A) && !group.serves(B));
+    group.block(|_| false);
+    group.run_until(|group| group.serves(A));
+}
+
+#[test]
 fn a_sole_replica_does_not_wait_for_the_one_it_replaced() {
     let mut group = Group::new(1, [Image::founded()]);
     let map = order(&mut group, &[B]);
@@ -223,28 +245,4 @@ fn a_replica_that_dies_between_its_two_answers_is_replaced() {
     group.block(|_| false);
     move_to(&mut group, &[A, B, D]);
     group.run_until(|group| group.role(B) == Some(Role::Follower));
-}
-
-/// The host grows to B and C, and a second order replaces the first before the map records that.
-/// D and E have nothing yet when A comes back with the disk that it had alone.
-#[test]
-fn a_once_lone_replica_asks_the_nodes_of_an_order_that_was_replaced() {
-    needs(rules::LoneReplicaAsksAllVisited, || {
-        let mut group = Group::new(1, [Image::founded()]);
-        group.converge();
-        let old = group.image(A);
-        let mut map = order(&mut group, &[A, B, C]);
-        finish(&mut group, map.clone(), A);
-        settle(&mut group, A);
-
-        group.crash(A, 0);
-        map.epoch += 1;
-        let (to, visited) = (nodes(&[A, D, E]), BTreeSet::from_iter(nodes(&[A, B, C, D, E])));
-        map.moves.insert(HOST, Move { order: map.epoch, to, visited });
-        [A, D, E].into_iter().for_each(|member| tell(&mut group, member, &map));
-        group.block(|packet| crosses(packet, &[B, C]));
-        group.restart_from(A, old);
-        group.run(2000);
-        assert!(!group.serves(A));
-    });
 }

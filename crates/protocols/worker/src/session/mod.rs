@@ -94,6 +94,8 @@ pub struct Session {
     lost: Time,
     /// The other cluster that a connection has led to since then, and when one last did.
     stranger: Option<(ClusterId, Time)>,
+    /// Whether some node has said that the cluster is on several machines.
+    knows_several_machines: bool,
     /// How many welcomed connections have ended.
     pub connections_lost: u64,
     health: Health,
@@ -150,6 +152,7 @@ impl Session {
             is_identified: false,
             lost: now,
             stranger: None,
+            knows_several_machines: false,
             connections_lost: 0,
             credits: Credits::new(),
             open: SmallMap::default(),
@@ -400,7 +403,7 @@ impl Session {
             self.health.ponged();
         }
         match (self.link, response) {
-            (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome, now)?,
+            (Link::Greeting, Response::Welcome(welcome)) => self.greet(id, *welcome, now)?,
             (Link::Up, Response::Enrolled(host)) => {
                 self.holds.enrolments.note_enrolled(host);
                 self.releases.hold_back(|host| !self.holds.enrolments.has_accepted(host), now);
@@ -424,12 +427,16 @@ impl Session {
     }
 
     #[cold]
-    fn greet(&mut self, welcome: Welcome, now: Time) -> Result<(), Error> {
+    fn greet(&mut self, id: RequestId, welcome: Welcome, now: Time) -> Result<(), Error> {
         let expected = self.welcome.as_ref().map_or(welcome.cluster, |first| first.cluster);
         self.stranger = (welcome.cluster != expected).then_some((welcome.cluster, now));
         if self.stranger.is_some() {
             return Err(Error::WrongCluster { expected, found: welcome.cluster });
         }
+        if id == Welcome::ON_ONE_MACHINE && self.knows_several_machines {
+            return Err(Error::Invalid("the node's folder is from before its cluster grew".into()));
+        }
+        self.knows_several_machines |= id == Welcome::ON_SEVERAL_MACHINES;
         self.holds.welcomed(&welcome);
         (self.link, self.welcome) = (Link::Up, Some(Arc::new(welcome)));
         Ok(())

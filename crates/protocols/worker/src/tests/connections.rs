@@ -219,6 +219,20 @@ fn another_cluster_is_sent_nothing() {
 }
 
 #[test]
+fn nor_is_a_folder_from_before_the_cluster_grew() {
+    let (mut s, _) = committing();
+    let welcome = Box::new(Welcome::clone(&s.worker.welcome().unwrap()));
+    let mut greet = |id| {
+        s.disconnect();
+        s.worker.connected(true);
+        s.poll();
+        s.deliver(id, Response::Welcome(welcome.clone()))
+    };
+    assert!(greet(Welcome::ON_ONE_MACHINE).is_ok() && greet(Welcome::ON_SEVERAL_MACHINES).is_ok());
+    assert!(greet(Welcome::ON_ONE_MACHINE).is_err());
+}
+
+#[test]
 fn a_call_that_finds_only_another_cluster_is_told_so() {
     let mut s = Script::new();
     s.disconnect();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use tessel::binding::{OrderedLayout, RecordLayout};
 use tessel::{Id, Kind, binding};
-use tessel_wire::{Content, Delivery, Shape, Value, VarId};
+use tessel_wire::{Content, Delivery, HostId, Shape, Value, VarId};
 use tessel_worker::{Copies, HostCopy, WorkQueue};
 
 use super::lines::Lines;
@@ -72,6 +72,10 @@ pub enum Room {
 }
 
 impl Outline {
+    pub fn last_host(&self) -> Option<HostId> {
+        self.variables.keys().map(|var| var.host).max()
+    }
+
     /// It skips the lines that cannot be read, since the second reading will report the first.
     pub fn of(lines: &mut Lines, values: Values) -> Self {
         let (mut outline, mut handles) = (Self::default(), HashSet::new());

@@ -85,6 +85,11 @@ impl Reader {
         })
     }
 
+    /// The highest host that has a variable.
+    pub fn last_host(&self) -> Option<tessel_wire::HostId> {
+        self.outline.last_host()
+    }
+
     /// The next part, or `None` once the end of a complete dump has been reached.
     pub fn next_part(&mut self) -> Result<Option<Vec<Mutation>>> {
         let (mut part, mut bytes) = (Vec::new(), 0);

@@ -8,10 +8,10 @@ use std::rc::Rc;
 
 use tessel_wire::log::{Configuration, Point};
 use tessel_wire::replica::{Footing, KnownReplicas};
-use tessel_wire::{ClusterMap, Format, HostId, Member, NodeId, Standing, Term};
+use tessel_wire::{ClusterMap, HostId, Member, NodeId, Standing, Term};
 
 use crate::admission::{Knowledge, Shown, Verdict};
-use crate::{Assignment, Credentials, Seeds, rules};
+use crate::{Assignment, Credentials, rules};
 
 const HOST: HostId = HostId::DIRECTORY;
 
@@ -34,7 +34,6 @@ pub struct Node {
     /// The folders that it has had, and those of them that were replaced and may still be started.
     pub past: Vec<Rc<Folder>>,
     pub retired: Vec<Rc<Folder>>,
-    peers: Vec<NodeId>,
 }
 
 #[derive(Clone)]
@@ -52,12 +51,6 @@ pub struct Judgement {
     pub verdict: Verdict,
     /// The furthest end of a log that the node was shown.
     floor: u64,
-    /// Whether it leaves the other nodes of its machine unanswered.
-    holds_back: bool,
-}
-
-fn address(node: NodeId) -> String {
-    format!("node{node}")
 }
 
 impl Cluster {
@@ -70,9 +63,8 @@ impl Cluster {
             disks: 2,
             latest: Folder { map, configuration, end: 1, lineages },
         };
-        cluster.map().formats.in_use = Format::NEWEST;
         let voters = Vec::from_iter(layout.chars().map(|machine| cluster.add_node(machine)));
-        cluster.nodes.values_mut().for_each(|node| node.peers.clone_from(&voters));
+        cluster.map().record_kind();
         cluster.settle_on(voters);
         cluster.write();
         cluster
@@ -87,16 +79,6 @@ impl Cluster {
         let map = &self.latest.map;
         let kept = map.hosts[&HOST].iter().filter(|&&id| !map.has_dismissed(id));
         if kept.count() > 3 { 2 } else { 1 }
-    }
-
-    /// Whether `machine` had most of several voters, by its folders of this `age`.
-    pub fn had_most(&self, machine: char, age: usize) -> bool {
-        let mut folders = self.nodes.values().filter(|it| it.machine == machine);
-        folders.all(|node| {
-            let voters = &node.past.get(age).unwrap_or(&node.folder).configuration.voters;
-            let here = voters.iter().filter(|id| self.nodes[id].machine == machine).count();
-            here > 1 && 2 * here > voters.len()
-        })
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {
@@ -115,18 +97,10 @@ impl Cluster {
 
     fn add_node(&mut self, machine: char) -> NodeId {
         let id = NodeId(self.nodes.len() as u32 + 1);
-        let member = Member {
-            address: address(id),
-            machine: machine.into(),
-            permanent: true,
-            ..Member::default()
-        };
+        let member = Member { machine: machine.into(), permanent: true, ..Member::default() };
         self.map().members.insert(id, member);
         let (folder, footing) = (Rc::new(self.latest.clone()), Some(Footing::Current));
-        // A joiner need name only the node that it joins.
-        let peers = self.nodes.keys().copied().take(1).collect();
-        self.nodes
-            .insert(id, Node { machine, folder, footing, past: vec![], retired: vec![], peers });
+        self.nodes.insert(id, Node { machine, folder, footing, past: vec![], retired: vec![] });
         id
     }
 
@@ -153,7 +127,6 @@ impl Cluster {
         2 * nodes.len() > voters.len()
             && (nodes.len() >= self.disks.min(voters.len())
                 || !rules::FiveReplicasKeepThreeDisks.kept())
-            && self.machines(nodes).len() >= self.machines(voters).len().min(2)
     }
 
     /// Confirms a write if the host can, and notes what each folder then holds.
@@ -170,10 +143,10 @@ impl Cluster {
     }
 
     fn assignment(map: &ClusterMap) -> Assignment {
-        Assignment::of(map, HOST, NodeId(1), &Seeds::default())
+        Assignment::of(map, HOST, NodeId(1))
     }
 
-    /// Logs the dead voters out. One that is a second machine's only voter must be declared gone.
+    /// Logs the dead voters out.
     pub fn log_out(&mut self, is_gone: bool) -> Option<()> {
         let (rest, voters) = (self.running_voters(), self.voters());
         let dead = *voters.iter().find(|id| !rest.contains(id))?;
@@ -182,7 +155,6 @@ impl Cluster {
         (can_spare && (is_gone || self.is_quorum(&rest, voters))).then_some(())?;
         if is_gone {
             self.map().standings.insert(dead, Standing::Gone);
-            self.nodes.values_mut().for_each(|node| node.peers.retain(|&peer| peer != dead));
         }
         self.configure(rest);
         Some(())
@@ -201,32 +173,21 @@ impl Cluster {
         Some(())
     }
 
-    /// Adds a machine, with no replica. No later machine lists it in its `--peers`. The first `lists_it` only by
-    /// choice, once it lists another, and of a host on one machine only the leader's node is made to.
-    pub fn join(&mut self, lists_it: bool) -> Option<NodeId> {
-        let machine = ('a'..).find(|&it| self.nodes.values().all(|node| node.machine != it))?;
-        let (leader, joiner) = (*self.running_voters().first()?, self.add_node(machine));
-        let is_one_disk = self.machines(self.voters()).len() == 1;
-        for (&id, node) in self.nodes.range_mut(..joiner) {
-            if node.machine == 'a' && lists_it && (!is_one_disk || id == leader) {
-                node.peers.push(joiner);
-            }
-        }
-        Some(joiner)
-    }
-
-    /// Moves replicas until three machines have a running voter, and adds machines if need be.
-    pub fn grow(&mut self, lists_them: bool) -> Option<()> {
+    /// Moves replicas to new machines, until three machines have a running voter.
+    pub fn repair(&mut self) -> Option<()> {
         let mut voters = self.running_voters();
         voters.dedup_by_key(|id| self.nodes[id].machine);
         (voters.len() < 3).then_some(())?;
-        let is_spare = |it: &Node| it.past.iter().all(|folder| folder.end == 0);
-        voters.extend(self.nodes.iter().filter(|(_, it)| is_spare(it)).map(|(&id, _)| id));
         while voters.len() < 3 {
-            voters.push(self.join(lists_them)?);
+            let machine = ('a'..).find(|&it| self.nodes.values().all(|node| node.machine != it))?;
+            voters.push(self.add_node(machine));
         }
         self.settle_on(voters);
         Some(())
+    }
+
+    pub fn is_on_one_machine(&self) -> bool {
+        self.latest.map.is_on_one_machine()
     }
 
     /// Starts `id` on an empty folder, with the oldest map that a running node could give it. If that map
@@ -298,15 +259,7 @@ impl Cluster {
         let asked = || known.nodes.iter().copied().chain(node.folder.configuration.nodes());
         let is_refused = |id| asked().any(|peer| self.refuses(peer, id));
         let answers = |id: &NodeId| self.is_up(*id) && !is_refused(*id) && !is_refused(me);
-        let mut seeds = Seeds::unheard(node.peers.iter().copied().map(address));
-        // A seed that has a newer map would send the node to the host's current replicas.
-        let agrees =
-            |id: &NodeId| answers(id) && self.nodes[id].folder.map.epoch <= node.folder.map.epoch;
-        for peer in node.peers.iter().filter(|peer| agrees(peer)) {
-            seeds.unheard.remove(&address(*peer));
-        }
         let heard = self.nodes.iter().filter(|(id, _)| answers(id));
-        let epochs = heard.clone().map(|(&id, it)| (id, it.folder.map.epoch)).collect();
         let floor =
             heard.filter(|(id, _)| known.nodes.contains(id)).map(|(_, it)| it.folder.end).max();
         let shown = |id| (id, if answers(&id) { self.shown(id) } else { Shown::Nothing });
@@ -317,16 +270,12 @@ impl Cluster {
                 is_unrivalled: node.footing != Some(Footing::Rebuilding),
                 ..Credentials::IN_PLACE
             },
-            voters: &node.folder.configuration.voters,
             known: &known,
-            assignment: &Assignment::of(&node.folder.map, HOST, me, &seeds),
+            assignment: &Assignment::of(&node.folder.map, HOST, me),
             others: known.nodes.iter().copied().filter(|&id| id != me).map(shown).collect(),
-            epochs: &epochs,
-            shown: &self.nodes.keys().copied().map(shown).collect(),
             waived: &self.waived,
             has_steady_leader: false,
             is_done_without: false,
-            has_been_led: true,
         };
         for gone in &self.waived {
             knowledge.others.entry(*gone).and_modify(|shown| *shown = Shown::Excused);
@@ -338,30 +287,22 @@ impl Cluster {
         {
             knowledge.others.remove(&silent);
         }
-        Judgement {
-            verdict: knowledge.verdict(),
-            floor: floor.unwrap_or(0),
-            holds_back: knowledge.holds_neighbours_back(),
-        }
+        Judgement { verdict: knowledge.verdict(), floor: floor.unwrap_or(0) }
     }
 
     /// For each node that could lead and serve now, whether it has every confirmed write.
     pub fn leaders(&self) -> Vec<bool> {
-        let (mut floors, mut held_back) = (BTreeMap::new(), BTreeSet::new());
+        let mut floors = BTreeMap::new();
         for (&id, node) in &self.nodes {
             match node.footing {
                 None => {}
                 Some(Footing::Current) => _ = floors.insert(id, node.folder.end),
                 Some(_) => {
-                    let Judgement { verdict, floor, holds_back } = self.judge(id);
+                    let Judgement { verdict, floor } = self.judge(id);
                     floors.extend((verdict == Verdict::TakePart).then_some((id, floor)));
-                    let is_held =
-                        |it: &NodeId| holds_back && self.nodes[it].machine == node.machine;
-                    held_back.extend(node.folder.configuration.nodes().filter(is_held));
                 }
             }
         }
-        floors.retain(|id, _| !held_back.contains(id));
         let can_serve = |folder: &&Folder| {
             let voters = &folder.configuration.voters;
             let backs = |id: &NodeId| floors.get(id).is_some_and(|&floor| floor <= folder.end);

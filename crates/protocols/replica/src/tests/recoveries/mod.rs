@@ -8,7 +8,6 @@ mod cluster;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Rule;
-use tessel_base::rules::BorrowedMapsProveNothing;
 use tessel_wire::NodeId;
 use tessel_wire::replica::Footing;
 
@@ -24,11 +23,8 @@ enum Step {
     LogOut,
     LogIn,
     RemoveGone,
-    Grow,
-    /// A machine joins, and has no replica yet.
-    Join,
-    /// As `Grow`, but the first machine's `--peers` stay as they are.
-    GrowUnlisted,
+    /// New machines take over replicas.
+    Repair,
 }
 
 /// What becomes of the nodes of a machine. A number picks one of their earlier folders.
@@ -59,9 +55,7 @@ fn take(step: Step, mut cluster: Cluster) -> Option<Cluster> {
         Step::LogOut => cluster.log_out(false)?,
         Step::LogIn => cluster.log_in()?,
         Step::RemoveGone => cluster.log_out(true)?,
-        Step::Grow => cluster.grow(true)?,
-        Step::Join => _ = cluster.join(true)?,
-        Step::GrowUnlisted => cluster.grow(false)?,
+        Step::Repair => cluster.repair()?,
     }
     cluster.write();
     cluster.has_majority().then_some(cluster)
@@ -72,14 +66,9 @@ fn histories(layout: &str, length: usize) -> Vec<(Vec<Step>, Cluster)> {
     let mut next = 0;
     while let Some((steps, cluster)) = all.get(next).filter(|it| it.0.len() < length).cloned() {
         let of_voter = |id: &NodeId| [Step::Die(id.0), Step::Return(id.0), Step::Replace(id.0)];
-        // No host leaves one machine with no witness, and one that is down meanwhile is a known issue.
-        let has_witness = cluster.machines(cluster.voters()).len() > 1
-            && cluster.nodes.keys().all(|&id| cluster.is_up(id));
-        for step in cluster.voters().iter().flat_map(of_voter).chain(
-            [Step::LogOut, Step::LogIn, Step::RemoveGone, Step::Grow]
-                .into_iter()
-                .chain(has_witness.then_some(Step::GrowUnlisted)),
-        ) {
+        let repair = (!cluster.is_on_one_machine()).then_some(Step::Repair);
+        let of_host = [Step::LogOut, Step::LogIn, Step::RemoveGone].into_iter().chain(repair);
+        for step in cluster.voters().iter().flat_map(of_voter).chain(of_host) {
             all.extend(
                 take(step, cluster.clone()).map(|after| ([&steps[..], &[step]].concat(), after)),
             );
@@ -123,29 +112,20 @@ fn is_mirror_image(cluster: &Cluster, fates: &Fates) -> bool {
 }
 
 /// Any number of folders may be empty, copied or retired. But a disk that was rolled back in place looks
-/// like one that was not, so a quorum of such disks looks like a power cut, which must mend itself. A machine
-/// may go back to when it had most of several replicas while all the others are lost or away.
+/// like one that was not, so a quorum of such disks looks like a power cut, which must mend itself. So does
+/// an old disk of a cluster's only machine.
 fn is_covered(cluster: &Cluster, fates: &Fates) -> bool {
     let count = |test: fn(&Fate) -> bool| {
         cluster.nodes.values().filter(|it| fates.get(&it.machine).is_some_and(test)).count()
     };
     let lost =
         count(|it| matches!(it, Fate::Empty | Fate::Blank | Fate::Copied(_) | Fate::RolledBack(_)));
-    let has_retired = count(|it| matches!(it, Fate::Retired(_))) > 0;
-    let is_out =
-        |it: &&Fate| matches!(it, Fate::Away | Fate::Empty | Fate::Blank | Fate::Copied(_));
-    let is_one_left = fates.values().filter(is_out).count() + 1 == fates.len();
     fates.iter().all(|(&machine, fate)| {
         let is_only_machine = cluster.machines(cluster.voters()) == [machine].into();
         let disks = cluster.nodes.values().filter(|it| it.machine == machine).count();
         let spare = cluster.spare_disks();
         match fate {
             Fate::Copied(_) => !is_only_machine,
-            // Its two disks may be all that knew of the third's replacement.
-            Fate::RolledBack(_) if disks > 1 && has_retired => false,
-            Fate::RolledBack(age) if is_one_left && cluster.had_most(machine, *age) => {
-                !is_only_machine
-            }
             Fate::RolledBack(_) => !is_only_machine && lost <= disks.max(spare),
             _ => true,
         }
@@ -208,8 +188,8 @@ fn no_recovery_of_three_machines_loses_a_write() {
 }
 
 #[test]
-fn no_recovery_of_nodes_that_share_a_machine_does() {
-    ["aab", "aaa", "a"].into_iter().for_each(|layout| expect_no_loss(layout, 3));
+fn no_recovery_of_one_machine_does() {
+    ["aaa", "a"].into_iter().for_each(|layout| expect_no_loss(layout, 3));
 }
 
 #[test]
@@ -219,7 +199,6 @@ fn no_recovery_of_five_replicas_does() {
     let is_of_first_three = |step: &Step| matches!(step, Step::Die(..4) | Step::Replace(..4));
     histories.retain(|(steps, _)| !steps.iter().any(is_of_first_three));
     assert_eq!(losses(histories).first(), None);
-    expect_no_loss("aabbc", 2);
 }
 
 fn after(layout: &str, steps: &[Step]) -> Cluster {
@@ -229,38 +208,6 @@ fn after(layout: &str, steps: &[Step]) -> Cluster {
 
 fn history_of_five(steps: &[Step]) -> Vec<(Vec<Step>, Cluster)> {
     vec![(steps.into(), after("abcde", steps))]
-}
-
-/// The fates that lose a write, if the first machine's `--peers` name only the second.
-fn losses_with_one_witness(layout: &str) -> Vec<Vec<Fate>> {
-    let steps = [Step::Join, Step::GrowUnlisted];
-    losses(vec![(steps.into(), after(layout, &steps))]).into_iter().map(|it| it.1).collect()
-}
-
-#[test]
-fn a_witness_whose_folder_is_empty_or_a_copy_vouches_for_no_old_disk() {
-    for layout in ["a", "aaa"] {
-        assert_eq!(losses_with_one_witness(layout).iter().find(|it| it[1] != Fate::Blank), None);
-        let losses = BorrowedMapsProveNothing.broken_in(|| losses_with_one_witness(layout));
-        assert!(losses.contains(&vec![Fate::Copied(1), Fate::Empty, Fate::Away]), "{losses:?}");
-    }
-}
-
-/// Under a map of format 0.3, an emptied node cannot say that it is.
-#[test]
-#[should_panic(expected = "a blank witness vouched")]
-fn known_issue_nor_does_one_that_cannot_say_so() {
-    assert!(losses_with_one_witness("aaa").is_empty(), "a blank witness vouched");
-}
-
-/// The two machines are then, byte for byte, a cluster of two after a power cut.
-#[test]
-#[should_panic(expected = "a witness that had missed the growth vouched")]
-fn known_issue_nor_does_one_that_was_down_while_the_host_grew() {
-    let fates = [Fate::RolledBack(0), Fate::Restarts, Fate::Away, Fate::Away];
-    let cluster = after("aab", &[Step::Die(3), Step::GrowUnlisted]);
-    let leaders = meet(&('a'..).zip(fates).collect(), cluster).leaders();
-    assert!(!leaders.contains(&false), "a witness that had missed the growth vouched");
 }
 
 #[test]
@@ -280,29 +227,19 @@ fn nor_after_two_are() {
 
 #[test]
 fn a_power_cut_mends_itself_though_one_of_three_disks_is_lost() {
-    for layout in ["abc", "aab"] {
-        for (steps, cluster) in histories(layout, 3) {
-            let voters = cluster.voters();
-            if voters.len() < 3 || !cluster.nodes.keys().all(|&id| cluster.is_up(id)) {
-                continue;
-            }
-            for fate in [Fate::Restarts, Fate::Empty, Fate::Copied(0)] {
-                let mut fates =
-                    Fates::from_iter(cluster.nodes.values().map(|it| (it.machine, Fate::Restarts)));
-                fates.insert(cluster.nodes[&voters[2]].machine, fate);
-                // On two machines, all that is left is one disk, which may be old.
-                let mends = fate == Fate::Restarts || cluster.machines(voters).len() == 3;
-                let leaders = meet(&fates, cluster.clone()).leaders();
-                assert_eq!(leaders.contains(&true), mends, "{steps:?} {fates:?}");
-            }
+    for (steps, cluster) in histories("abc", 3) {
+        let voters = cluster.voters();
+        if voters.len() < 3 || !cluster.nodes.keys().all(|&id| cluster.is_up(id)) {
+            continue;
+        }
+        for fate in [Fate::Restarts, Fate::Empty, Fate::Copied(0)] {
+            let mut fates =
+                Fates::from_iter(cluster.nodes.values().map(|it| (it.machine, Fate::Restarts)));
+            fates.insert(cluster.nodes[&voters[2]].machine, fate);
+            let leaders = meet(&fates, cluster.clone()).leaders();
+            assert!(leaders.contains(&true), "{steps:?} {fates:?}");
         }
     }
-}
-
-#[test]
-fn so_does_a_lost_second_machine_while_the_first_runs() {
-    let fates = Fates::from([('a', Fate::Runs), ('b', Fate::Empty)]);
-    assert_eq!(meet(&fates, Cluster::found("aab")).judge(NodeId(3)).verdict, Verdict::TakePart);
 }
 
 fn expect_loss_without(rule: Rule, layout: &str, steps: &[Step], fates: &[Fate]) {
@@ -329,7 +266,12 @@ fn it_finds_two_lost_folders_beside_a_survivor_that_is_behind_or_retired() {
     for lost in [Fate::Empty, Fate::Copied(0)] {
         expect_loss_without(rule, "abc", &[Step::Die(3)], &[lost, lost, Fate::Restarts]);
     }
-    expect_loss_without(rule, "aab", &[Step::Replace(3)], &[Fate::Empty, Fate::Retired(0)]);
+    expect_loss_without(
+        rule,
+        "abc",
+        &[Step::Replace(3)],
+        &[Fate::Empty, Fate::Empty, Fate::Retired(0)],
+    );
 }
 
 #[test]
@@ -337,29 +279,15 @@ fn it_finds_a_blank_voter_that_elects_such_a_survivor() {
     let rule = rules::BlankVotersAwaitOperator;
     let fates = [Fate::Empty, Fate::Blank, Fate::Retired(0)];
     expect_loss_without(rule, "abc", &[Step::Replace(3)], &fates);
-    expect_loss_without(rule, "aab", &[Step::Replace(3)], &fates[1..]);
 }
 
+/// This is why a cluster keeps its kind. The histories above leave the step out, as `enrolment` refuses it.
 #[test]
-fn it_finds_a_first_machine_on_a_disk_from_before_the_cluster_grew() {
-    for rule in [rules::MachineIsOneDisk, rules::NeighboursAwaitWitnesses] {
-        expect_loss_without(rule, "aaa", &[Step::Grow], &[Fate::Copied(0), Fate::Away, Fate::Away]);
+fn it_finds_an_old_disk_of_a_machine_that_its_cluster_has_outgrown() {
+    for layout in ["a", "aaa"] {
+        let losses = losses(vec![(vec![Step::Repair], after(layout, &[Step::Repair]))]);
+        assert!(losses.iter().any(|it| it.1 == [Fate::Copied(0), Fate::Away, Fate::Away]));
     }
-}
-
-#[test]
-fn it_finds_one_that_rebuilds_the_only_other_machine_that_it_knows() {
-    for lost in [Fate::Empty, Fate::Blank, Fate::Copied(0)] {
-        let fates = [Fate::RolledBack(0), lost, Fate::Away];
-        expect_loss_without(rules::OneDiskRebuildsNoOne, "aab", &[Step::GrowUnlisted], &fates);
-    }
-}
-
-#[test]
-fn it_finds_one_on_a_disk_from_after_the_other_machine_was_declared_gone() {
-    let steps = [Step::Die(3), Step::RemoveGone, Step::Grow];
-    let fates = [Fate::RolledBack(2), Fate::Away, Fate::Away, Fate::Away];
-    expect_loss_without(rules::DismissedAreNoWitnesses, "aab", &steps, &fates);
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! B and C go on without A, and then lose their disks together. Once the host has recovered, B comes back
-//! on a copy of its folder from just before the loss. The map does not say that they shared a machine.
+//! on a copy of its folder from just before the loss.
 
 use tessel_wire::Member;
 use tessel_wire::log::{Entry, Point, Record};
@@ -109,7 +109,7 @@ fn so_they_do_though_the_map_has_both_as_newcomers() {
     for machine in &mut group.machines[B..] {
         machine.map.hosts.values_mut().for_each(|replicas| replicas.truncate(1));
         let on = |name: &str| Member { machine: name.into(), ..Member::default() };
-        machine.map.members = [(node(A), on("a")), (node(B), on("b")), (node(C), on("b"))].into();
+        machine.map.members = [(node(A), on("a")), (node(B), on("b")), (node(C), on("c"))].into();
     }
     expect_recovery_by_replacements(group, &copy);
 }

@@ -1,0 +1,57 @@
+//! Refuses a start that does not suit the cluster's kind (`tessel-wire/src/machines.rs`).
+
+use tessel_wire::{ClusterMap, NodeId};
+
+use crate::NodeError;
+use crate::listener::is_local;
+
+/// Fails if the folder's `map` is of neither kind, or if it is on one machine and a seed is on another.
+pub fn check(map: &ClusterMap, node: NodeId, seeds: &[String]) -> Result<(), NodeError> {
+    map.check_kind().map_err(NodeError::Crowded)?;
+    // Nodes in containers may share a machine and not an address.
+    let is_elsewhere = |seed: &&String| map.member_at(seed).is_none() && !is_local(seed);
+    match map.is_on_one_machine().then(|| seeds.iter().find(is_elsewhere)).flatten() {
+        Some(seed) => Err(NodeError::PeerElsewhere { node, seed: seed.clone() }),
+        None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::{ClusterId, Format, Member};
+
+    use super::*;
+
+    /// The addresses are reserved for documentation, and nothing is sent to them.
+    fn refusal(machines: &str, format: Format, seed: &str) -> Option<String> {
+        let member = |(nth, machine): (usize, char)| Member {
+            address: format!("192.0.2.{nth}:7400"),
+            machine: machine.into(),
+            permanent: true,
+            ..Member::default()
+        };
+        let blank = ClusterMap { cluster: ClusterId(1), formats: format.into(), ..<_>::default() };
+        let members = machines.chars().enumerate().map(member).collect();
+        let map = tessel_placement::found_as(blank, members);
+        check(&map, NodeId(1), &[seed.into()]).err().map(|it| it.to_string())
+    }
+
+    #[test]
+    fn a_node_of_a_cluster_on_one_machine_refuses_a_peer_on_another() {
+        for format in [Format::V0_4, Format::NEWEST] {
+            let words = refusal("aaa", format, "192.0.2.9:7400").expect("it is refused");
+            assert!(words.contains("192.0.2.9:7400") && words.contains("restore"), "{words}");
+            assert_eq!(refusal("aaa", format, "192.0.2.1:7400"), None);
+            assert_eq!(refusal("aaa", format, "127.0.0.1:7409"), None);
+            assert_eq!(refusal("abc", format, "192.0.2.9:7400"), None);
+        }
+    }
+
+    #[test]
+    fn a_folder_of_release_0_4_with_two_replicas_on_one_of_several_machines_is_refused() {
+        for machines in ["ab", "aab"] {
+            let words = refusal(machines, Format::V0_4, "192.0.2.1:7400").expect("it is refused");
+            assert!(words.contains("until three machines have one"), "{words}");
+        }
+    }
+}
