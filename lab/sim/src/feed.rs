@@ -1,5 +1,8 @@
 //! A consumer of the feed that is killed and restarted amid the faults, and the check of what it was given.
 //!
+//! It may lag, and save seldom. It also reads on with a new follower from a transaction that it has not saved, as the
+//! library does where a spread collection gets new parts.
+//!
 //! - It gets transactions in the order of their positions, and the same ones after each restart.
 //! - Replaying them on a backup gives every later backup.
 //! - In that replay, each change finds the old content that it names, no count is negative, and each
@@ -119,14 +122,23 @@ impl FeedAudit {
         }
         let restart = || context.worker.follow(NAME, None, self.0.borrow().saved);
         let (mut follower, pace) = (restart(), dice.pick(&[ms(2), ms(20), ms(200)]));
+        let (lags, saves) = (dice.pick(&[0.0, 0.05]), dice.pick(&[0.2, 1.0]));
         while !self.0.borrow().is_ending {
             let (from, saved) = (follower.position(), self.0.borrow().saved);
+            let is_catching_up = self.0.borrow().is_catching_up;
             match follower.poll(saved).await {
-                Ok(given) => {
+                Ok(mut given) => {
+                    let switch = given.iter().position(|it| is_switch(it) || dice.chance(0.01));
+                    if let Some(nth) = switch {
+                        given.truncate(nth + 1);
+                        follower = context.worker.follow(NAME, None, given[nth].position);
+                    }
                     let mut places = Vec::from_iter(given.iter().map(|it| it.position));
                     places.extend([saved, saved, follower.position()]);
                     let mut record = self.0.borrow_mut();
-                    record.saved = dice.pick(&places);
+                    if is_catching_up || dice.chance(saves) {
+                        record.saved = dice.pick(&places);
+                    }
                     let verdict = record.note(from, given, follower.position());
                     record.violation = record.violation.take().or(verdict.err());
                 }
@@ -135,17 +147,28 @@ impl FeedAudit {
                 Err(other) => panic!("the consumer failed: {other}"),
             }
             // Progress is promised only to a consumer that lives long enough to read a transaction.
-            let may_restart = !self.0.borrow().is_catching_up || self.0.borrow().saved > saved;
+            let may_restart = !is_catching_up || self.0.borrow().saved > saved;
             if dice.chance(0.1) && may_restart {
                 follower = restart();
             }
-            context.sleep(dice.span(ms(1), pace)).await;
+            let rest = match (is_catching_up, follower.has_more()) {
+                (false, _) if dice.chance(lags) => ms(1000),
+                (_, true) => ms(2),
+                (_, false) => pace,
+            };
+            context.sleep(dice.span(ms(1), rest)).await;
         }
         while context.worker.unsubscribe(NAME).await.is_err() {
             context.sleep(ms(20)).await;
         }
         self.0.borrow_mut().has_ended = true;
     }
+}
+
+/// Whether a transaction replaces a collection's parts. No other both writes a cell and deletes a variable.
+fn is_switch(Transaction { changes, .. }: &Transaction) -> bool {
+    changes.iter().any(|it| matches!(it, Change::Free(..)))
+        && changes.iter().any(|it| matches!(it, Change::Cell { .. }))
 }
 
 impl Record {

@@ -38,6 +38,7 @@ use std::rc::Rc;
 
 use tessel_base::Rule;
 use tessel_gateway::with_stuck_limit;
+use tessel_host::with_page_bytes;
 
 pub use self::dice::{ms, us};
 pub use self::feed::FeedAudit;
@@ -121,7 +122,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     (plan.has_timers, plan.has_snapshots) = (options.timers, options.snapshots);
     plan.has_trees = options.trees;
     plan.has_feed = options.feed;
-    plan.has_spreads = options.spreads;
+    plan.has_spreads = options.spreads || options.feed && dice.chance(0.3);
     plan.hardware.guesses_recklessly = options.guesses;
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
@@ -155,6 +156,8 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.five { plan.with_five_replicas(&mut dice) } else { plan };
     let plan = if options.grows { plan.growing(&mut dice) } else { plan };
     let stuck_limit = options.hand_backs.then(|| dice.pick(&[0, 0, 1, 3]));
+    let is_paged = options.feed && !options.large;
+    let page_bytes = is_paged.then(|| dice.pick(&[2 << 10, 16 << 10, 1 << 20]));
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.excuse_lost_last_chances(options.hand_backs);
     world.loses_clocks = options.twins;
@@ -166,7 +169,7 @@ pub fn run(seed: u64, options: Options) -> Report {
             false => play(&mut world, &plan, &mix, &mut dice, |_, _| {}),
         }
     };
-    let verdict = with_stuck_limit(stuck_limit, || catching(story));
+    let verdict = with_stuck_limit(stuck_limit, || with_page_bytes(page_bytes, || catching(story)));
     let (trace, digest) = (world.trace.lines.unwrap_or_default(), world.trace.digest);
     Report { verdict, probes: world.probes, trace, digest }
 }

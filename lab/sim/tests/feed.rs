@@ -6,10 +6,12 @@ use std::rc::Rc;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Comeback, Fault, FeedAudit, Hardware, Order, World, ms, rules};
-use tessel_wire::feed::{Lapse, Position, Terms};
+use tessel_sim::{Comeback, Fault, FeedAudit, Order, World, ms, rules};
+use tessel_wire::feed::{self, Consumer, Edit, Found, Lapse, Position, Terms, Want};
 use tessel_wire::host::Request;
-use tessel_wire::{Format, HostId, Key, NodeId, Query, VarId};
+use tessel_wire::log::Mutation;
+use tessel_wire::worker::{self, Response};
+use tessel_wire::{Answer, HostId, Key, NodeId, Priority, Query, Timestamp, VarId};
 use tessel_worker::Error;
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -23,11 +25,19 @@ fn subscribe(world: &mut World, terms: Terms) -> Result<Position, Error> {
     result.take().unwrap()
 }
 
-fn finalise(world: &mut World) {
-    while world.map().formats.in_use < Format::NEWEST {
-        world.inflict(Fault::Order(Order::Finalise));
-        world.run_for(ms(500));
+/// A lone node, with the consumer "it" as format 0.3 stored that: with no record of what it was given.
+fn with_old_consumer() -> World {
+    let mut world = World::ready(1, 1, 0).unwrap();
+    let terms = Terms { keep_bytes: u64::MAX, is_temporary: false };
+    let consumer = Consumer { done: Timestamp::NEVER, terms, lapse: None };
+    world.inflict(Fault::Kill(NodeId(1)));
+    for host in [HostId::DIRECTORY, A.host()] {
+        let edit = Edit::Consumer(("it".into(), Some(consumer)).into());
+        world.tamper(NodeId(1), host, Mutation::Feed(edit));
     }
+    world.inflict(Fault::Restart(NodeId(1), Comeback::Intact));
+    world.run_for(ms(5000));
+    world
 }
 
 /// For all the replicas together, how many have a consumer, and the size of their backlogs.
@@ -110,6 +120,36 @@ fn a_consumer_that_is_left_behind_delays_no_writer_and_soon_costs_nothing() {
     }
 }
 
+fn ask(world: &mut World, host: HostId, at: Timestamp, want: Want) -> feed::Reply {
+    let queries = vec![(host, Query::Feed(feed::Request { at, want }.into()))];
+    let request = worker::Request::Query { priority: Priority::default(), attempt: 1, queries };
+    let Ok(Response::Answers(mut answers)) = world.ask(0, request) else {
+        panic!("it was refused")
+    };
+    let Some(Answer::Feed(reply)) = answers.pop() else { panic!("it is not about the feed") };
+    *reply
+}
+
+/// A client of release 0.4 can ask so.
+#[test]
+fn a_reader_that_asks_for_trimmed_entries_is_told_that_it_is_lost() {
+    let mut world = World::ready(3, 3, 0).unwrap();
+    let start = subscribe(&mut world, Terms { keep_bytes: u64::MAX, is_temporary: false }).unwrap();
+    let read =
+        |done, from| Want::ReadOn { name: "it".into(), done, from, vars: None, reached: done };
+    let Found::Page(first) = ask(&mut world, A.host(), start.stamp, read(start.stamp, None)).found
+    else {
+        panic!("there is no page")
+    };
+    world.complete(1, [Set(A)]).unwrap();
+    world.complete(1, [Set(A)]).unwrap();
+    let done = ask(&mut world, A.host(), start.stamp, read(start.stamp, None)).clock;
+    ask(&mut world, A.host(), done, Want::Keep("it".into(), done));
+    world.run_for(ms(500));
+    let found = ask(&mut world, A.host(), done, read(done, Some(first.next))).found;
+    assert_eq!(found, Found::Lapsed(Lapse::Passed(A.host())));
+}
+
 #[test]
 fn a_consumer_outlasts_its_worker_but_not_an_override() {
     let mut world = World::ready(3, 3, 0).unwrap();
@@ -124,12 +164,10 @@ fn a_consumer_outlasts_its_worker_but_not_an_override() {
     assert_eq!(kept(&world), (0, 0));
 }
 
-/// The consumer reads once before the upgrade is finalised, and then not until the node's folder has been copied.
+/// The consumer does not read until the node's folder has been copied.
 #[test]
-fn a_consumer_from_before_finalising_does_not_go_on_from_a_lost_history() {
-    let hardware = Hardware { format: Format::OLDEST, ..Hardware::plain(1, 1) };
-    let mut world = World::ready_on(hardware, 0).unwrap();
-    let start = subscribe(&mut world, Terms { keep_bytes: u64::MAX, is_temporary: false }).unwrap();
+fn a_consumer_from_format_0_3_does_not_go_on_from_a_lost_history() {
+    let (mut world, start) = (with_old_consumer(), Position::after(Timestamp::NEVER));
     let (is_reading, last) = (Rc::new(RefCell::new(false)), Rc::new(RefCell::new(Ok(()))));
     let (may_read, told) = (is_reading.clone(), last.clone());
     world.spawn(0, async move |context| {
@@ -148,8 +186,6 @@ fn a_consumer_from_before_finalising_does_not_go_on_from_a_lost_history() {
         is_reading.replace(false);
         last.borrow().clone()
     };
-    write_and_read(&mut world).unwrap();
-    finalise(&mut world);
     world.inflict(Fault::BackUp(NodeId(1)));
     write_and_read(&mut world).unwrap();
     world.inflict(Fault::Kill(NodeId(1)));
@@ -162,13 +198,8 @@ fn a_consumer_from_before_finalising_does_not_go_on_from_a_lost_history() {
 /// The host may have been put back from a folder from before finalising, and so have lost that position.
 #[test]
 fn another_consumers_reads_do_not_vouch_for_one_that_has_not_read_since_finalising() {
-    let hardware = Hardware { format: Format::OLDEST, ..Hardware::plain(1, 1) };
-    let (mut world, terms) = (
-        World::ready_on(hardware, 0).unwrap(),
-        Terms { keep_bytes: u64::MAX, is_temporary: false },
-    );
-    subscribe(&mut world, terms).unwrap();
-    finalise(&mut world);
+    let (mut world, terms) =
+        (with_old_consumer(), Terms { keep_bytes: u64::MAX, is_temporary: false });
     world.complete(0, [Set(A)]).unwrap();
     let checked = Rc::new(RefCell::new(None));
     let told = checked.clone();

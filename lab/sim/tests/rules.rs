@@ -735,6 +735,7 @@ fn the_feed_needs_its_rules() {
         FeedShowsOnlyDurable,
         CutsRaiseClocks,
         CountsFollowTheFeed,
+        TrimsFollowReads,
     ] {
         seeds_with_options_need(rule, Options { feed: true, ..Options::default() });
     }

@@ -53,6 +53,8 @@ use tessel_wire::{
 
 use self::claims::Claims;
 use self::feed::Feed;
+#[cfg(feature = "sabotage")]
+pub use self::feed::pages::with_page_bytes;
 use self::jobs::alarms::Alarms;
 pub use self::participant::{CutClocks, Owner};
 use self::participant::{Obstacle, OwedVote, Participant, Pause};

@@ -107,6 +107,16 @@ impl Backlog {
         self.first + low as u64
     }
 
+    /// The first entry that a reader may yet ask for, if it has told this host that it is `done`.
+    ///
+    /// The reader is past every part that was applied below that. But a part that was applied at `done` itself
+    /// may have been added since its last page, and so may the closed marks before that part.
+    pub fn first_needed(&self, done: Timestamp) -> u64 {
+        let part = self.seek(Timestamp(done.0.saturating_sub(1)));
+        let earlier = (0..(part - self.first) as usize).rev();
+        part - earlier.take_while(|&at| matches!(self.entries[at], Entry::Closed(_))).count() as u64
+    }
+
     pub(super) fn is_in_part(&self) -> bool {
         self.is_in_part
     }
@@ -419,6 +429,18 @@ mod tests {
         for state in [leader.state(), &backup] {
             assert_eq!(state.cell(key).unwrap().content, extended);
         }
+    }
+
+    #[test]
+    fn what_may_have_followed_a_readers_last_page_is_needed() {
+        let mut leader = recording();
+        apply_part(&mut leader, 2, 3);
+        let read = leader.state().backlog().end();
+        leader.mutation(Mutation::Feed(Edit::Closed(Timestamp(3))));
+        assert_eq!(leader.state().backlog().first_needed(Timestamp(3)), read);
+        apply_part(&mut leader, 3, 3);
+        let backlog = leader.state().backlog();
+        assert_eq!([3, 4].map(|it| backlog.first_needed(Timestamp(it))), [read, backlog.end()]);
     }
 
     #[test]

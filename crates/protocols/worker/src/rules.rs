@@ -140,6 +140,8 @@ tessel_base::rules! {
 
     /// A consumer adds up the changes to a count in the feed's order, and not in its host's.
     CountsFollowTheFeed,
+    /// A reader of the feed lets the hosts drop only what it has read, even if its consumer has saved more.
+    TrimsFollowReads,
 
     // Spreading a collection anew.
 

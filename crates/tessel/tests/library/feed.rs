@@ -286,23 +286,6 @@ async fn other_variables_and_a_position_that_was_never_given_are_refused_and_los
     feed.save(feed.position()).await.unwrap();
 }
 
-/// Release 0.3 follows the first copy, and takes any other digest for a sign of a spread.
-#[tokio::test]
-async fn a_consumer_of_a_copied_variable_has_the_digest_that_release_0_3_expects() {
-    let cluster = Cluster::start();
-    cluster.settle().await;
-    let tessel = cluster.worker(2).await;
-    let setting = tessel.copied(5).await.unwrap();
-    tessel.feed("it", [setting.erase()]).await.unwrap();
-    let root = tessel.atomically(async |tx| tessel::binding::read(tx, setting.id().key()).await);
-    let first = root.await.unwrap().refs()[1];
-    assert_ne!(first.host, setting.id().variable().host);
-    let saved: tessel::TVar<tessel::Dynamic> = tessel.lookup("tessel/feed/it").await.unwrap();
-    let saved = tessel.atomically(async |tx| saved.read(tx).await).await.unwrap();
-    let expected = twox_hash::XxHash64::oneshot(0, &tessel_wire::frame::encode(&Some(vec![first])));
-    assert_eq!(saved["selection"]["stored"].as_u64(), Some((expected as u32).into()));
-}
-
 #[tokio::test]
 async fn a_consumer_of_a_copied_variable_goes_on_once_a_lower_host_has_a_copy() {
     let cluster = Cluster::start();

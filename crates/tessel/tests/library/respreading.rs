@@ -225,6 +225,45 @@ async fn a_consumer_outlasts_spreads_whether_it_is_open_or_not() {
     assert_eq!(values(&open("late").await, 6).await, [1, 1, 2, 2, 3, 3]);
 }
 
+/// The receipts make the backlog many pages long. The consumer saves and rests just after each switch, so
+/// that its saved position moves while it reads again from the old one.
+#[tokio::test]
+async fn a_consumer_that_lags_through_spreads_gets_the_true_counts() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let tessel = cluster.worker(0).await;
+    let create = async |tx: &Tx| {
+        let here = tx.on(FIRST[0]);
+        Ok((tx.spread_map::<i64, i64>(FIRST)?, here.counter(0)?, here.var(String::new())?))
+    };
+    let (prices, sold, receipt) = tessel.atomically(create).await.unwrap();
+    let feed = tessel.feed("reports", [prices.erase(), sold.erase()]).await.unwrap();
+    let hosts = tessel.hosts().await.unwrap();
+    for sale in 1..=90_usize {
+        let text = sale.to_string().repeat(50_000);
+        tessel.atomically(async |tx| sold.add(tx, 1).and(receipt.write(tx, &text))).await.unwrap();
+        if sale % 30 == 0 {
+            spread(&tessel, &prices.erase(), &hosts[sale / 30 % 2..]).await;
+        }
+    }
+    let (mut counts, mut unsaved, mut empty_polls) = (Vec::new(), None, 0);
+    while counts.len() < 90 {
+        let transactions = in_time(feed.poll()).await.unwrap();
+        let changes = transactions.iter().flat_map(|it| &it.changes);
+        counts.extend(changes.map(|change| change.value.as_i64().unwrap()));
+        unsaved = transactions.last().map(|it| it.position).or(unsaved);
+        empty_polls = if transactions.is_empty() { empty_polls + 1 } else { 0 };
+        // The first such poll passes the switch, and the second begins to read again.
+        if empty_polls >= 2
+            && let Some(position) = unsaved.take()
+        {
+            feed.save(position).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(600)).await;
+        }
+    }
+    assert_eq!(counts, Vec::from_iter(1..=90));
+}
+
 #[tokio::test]
 async fn a_feed_of_everything_ends_the_new_parts_of_a_chosen_collection_at_its_switch() {
     use tessel::feed::{Op, Options};

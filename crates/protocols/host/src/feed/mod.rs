@@ -2,19 +2,21 @@
 //!
 //! - The backlog has every part that a consumer which has not lapsed may need. Such a part was applied
 //!   above the consumer's `done`.
+//! - It also has every entry that an open reader has yet to read, and no [page](pages) skips one.
 //! - No commit waits for a consumer. One that falls too far behind lapses, and is told so.
 //! - A host that joins a cluster accepts no part until it has been **introduced**. The directory then
 //!   gives it the consumers, and a clock above every closed mark that the directory gave without
 //!   listing the host. So no consumer can have passed the new host's first change.
 
 mod given;
+pub mod pages;
 mod timer_readings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_state::{Backlog, State};
-use tessel_wire::feed::{Consumer, Edit, Entry, Found, Lag, Lapse, Page, Status, Terms, Want};
+use tessel_wire::feed::{Consumer, Edit, Entry, Found, Lag, Lapse, Status, Terms, Want};
 use tessel_wire::host::Reply;
 use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterMap, Content, HostId, Timestamp, VarId, feed, frame, limits};
@@ -22,10 +24,8 @@ use tessel_wire::{ClusterMap, Content, HostId, Timestamp, VarId, feed, frame, li
 use crate::request::Asker;
 use crate::{Leader, Output, Step, rules, timing};
 
-/// A page ends once the entries that it covers have this weight.
-const PAGE_BYTES: usize = 1 << 20;
-/// The backlog gets a closed mark whenever it has grown by this much, so that every page has some.
-const MARK_EVERY_BYTES: u64 = 128 << 10;
+/// The backlog gets about this many closed marks for each page.
+const MARKS_PER_PAGE: usize = 8;
 /// The most entries that one turn drops.
 const TRIM_SLICE: u64 = 1 << 13;
 
@@ -195,38 +195,6 @@ impl Leader {
         }
     }
 
-    fn page(
-        &self,
-        done: Timestamp,
-        from: Option<u64>,
-        vars: Option<&[VarId]>,
-        step: &Step,
-    ) -> Found {
-        let backlog = step.state().backlog();
-        let mut next = from.unwrap_or_else(|| backlog.seek(done)).max(backlog.first());
-        if next > backlog.end() {
-            return Found::Lapsed(Lapse::Overridden(self.participant.host()));
-        }
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for entry in backlog.entries_from(next) {
-            match (entry, entries.last_mut()) {
-                _ if bytes >= PAGE_BYTES => break,
-                (Entry::Change(it), _) if vars.is_some_and(|all| !it.concerns(all)) => {}
-                // No other part is joined to one that has a single participant.
-                (
-                    Entry::Part(_),
-                    Some(empty @ Entry::Part(feed::Header { participants: 1, .. })),
-                )
-                | (Entry::Member(_), Some(empty @ Entry::Member(_))) => *empty = entry.clone(),
-                _ => entries.push(entry.clone()),
-            }
-            (next, bytes) = (next + 1, bytes + entry.weight());
-        }
-        let has_more = next < backlog.end();
-        entries.extend((!has_more).then(|| Entry::Closed(self.closed_mark(step))));
-        Found::Page(Page { entries, next, has_more })
-    }
-
     /// A claim that has a guard gets a reading from the moment of its look, which may be past.
     fn closed_mark(&self, step: &Step) -> Timestamp {
         let looks = self.claims.looks_out().filter(|_| rules::MarksAwaitLooks.kept());
@@ -284,7 +252,7 @@ impl Leader {
         let backlog = step.state().backlog();
         let live = backlog.consumers().iter().filter(|(_, it)| it.lapse.is_none());
         let last = live.min_by_key(|(_, it)| (it.done, it.terms.keep_bytes));
-        let seek = || last.map_or(backlog.end(), |(_, it)| backlog.seek(it.done));
+        let seek = || last.map_or(backlog.end(), |(_, it)| backlog.first_needed(it.done));
         let (needed_from, bytes) =
             (*self.feed.needed_from.get_or_insert_with(seek), backlog.bytes());
         let room = self.participant.room.backlog_bytes();
@@ -298,8 +266,8 @@ impl Leader {
             let lapse = Some(Lapse::Behind(self.participant.host()));
             self.set_consumer(name.clone(), Some(Consumer { lapse, ..it }), step);
         }
-        let backlog = step.state().backlog();
-        if backlog.is_recording() && backlog.bytes() >= self.feed.marked_bytes + MARK_EVERY_BYTES {
+        let (backlog, gap) = (step.state().backlog(), pages::page_bytes() / MARKS_PER_PAGE);
+        if backlog.is_recording() && backlog.bytes() >= self.feed.marked_bytes + gap as u64 {
             step.edit_backlog(Edit::Closed(self.closed_mark(step)));
             self.feed.marked_bytes = step.state().backlog().bytes();
         }

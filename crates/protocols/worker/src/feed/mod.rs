@@ -14,6 +14,8 @@
 //!   recorded had been applied by then, and so belongs to a transaction before that start.
 //! - A cut has exactly the transactions whose stamps are at most its own (`hosted/cut/mod.rs`).
 //! - A consumer goes on only from a position that every host has given (`host/src/feed/given.rs`).
+//! - A follower reads each backlog without a gap, from where the consumer had saved when it began. That may be
+//!   far behind its own position, so it lets the hosts drop no more than it has read.
 
 mod joiner;
 
@@ -33,7 +35,7 @@ use tessel_wire::{
 
 use self::joiner::{Joiner, Stream};
 use crate::reader::inapt;
-use crate::{Error, Worker};
+use crate::{Error, Worker, rules};
 
 /// A host that is ahead of the others is not read while this much of it is waiting for them.
 const AHEAD_BYTES: usize = 2 << 20;
@@ -47,6 +49,8 @@ pub struct Follower {
     sources: BTreeMap<HostId, Source>,
     joiner: Joiner,
     position: Position,
+    /// What the hosts have been told that the consumer is [done](feed::Consumer::done) with.
+    done: Option<Timestamp>,
     /// The highest clock that any host has shown.
     clock: Timestamp,
     /// Every transaction from before this time has a stamp up to this one.
@@ -180,7 +184,9 @@ impl Worker {
         let mut follower = self.follow(name, Some([cell.var].into()), position);
         // A version is at least the stamp of the transaction that gave it.
         while follower.position() < Position::after(version) {
-            for change in follower.poll(saved).await?.into_iter().flat_map(|it| it.changes) {
+            // The caller will read again from `position`.
+            let transactions = follower.poll(saved.min(position)).await?;
+            for change in transactions.into_iter().flat_map(|it| it.changes) {
                 if let feed::Change::Cell { key, old: Content::Value(old), .. } = change
                     && key == cell
                 {
@@ -205,6 +211,7 @@ impl Worker {
             sources: BTreeMap::new(),
             joiner: Joiner::new(position),
             position,
+            done: None,
             clock: position.stamp,
             checkpoint: None,
             complete_until: WallTime::default(),
@@ -294,7 +301,7 @@ impl Follower {
             let hosts = self.worker.feed_hosts().await?;
             self.sources.extend(hosts.into_iter().map(|host| (host, Source::default())));
         }
-        let (done, mark) = (saved.min(self.position).done(), self.mark());
+        let (done, mark) = (self.raise_done(saved), self.mark());
         let hosts = Vec::from_iter(self.sources.keys().copied());
         let ask = |&host| self.worker.ask_feed(host, self.clock, self.want(host, done, mark));
         let asked = self.worker.0.driver.now();
@@ -316,6 +323,16 @@ impl Follower {
             self.complete_until = time;
         }
         Ok(ready)
+    }
+
+    /// The first poll begins to read at `saved`. Later ones go no further than every backlog has been read.
+    fn raise_done(&mut self, saved: Position) -> Timestamp {
+        let unwanted = saved.min(self.position).done();
+        let done = match self.done.filter(|_| rules::TrimsFollowReads.kept()) {
+            Some(done) => done.max(unwanted.min(self.mark())),
+            None => unwanted,
+        };
+        *self.done.insert(done)
     }
 
     /// The lowest of the hosts' closed marks.
