@@ -4,11 +4,14 @@
 
 **The cause.** The order named only a machine. The command repeats it, so it was left waiting at the hosts that had collected already.
 
-**The fix.** The command names the sessions that were unheard when it began. That order is new in format 0.4. An order for a whole machine is still used before the upgrade is finalised, and
-for workers that a list of 4,096 has no room for. A host now applies that only to the sessions that it had enrolled when the order arrived.
+**The first fix.** The command named the sessions that were unheard when it began. It still used the order for a whole machine where a node's list of 4,096 had no room,
+and a host applied that only to the sessions that it had enrolled by then. A repeat of the order still ended a worker that had started meanwhile. Commit 3eb9b55d has that code.
 
-**What is left.** In those two cases, a worker that starts and falls silent while the command is still running is ended too.
+**The fix.** The command lists all the unheard workers before its first order, a page at a time (`Request::Unheard`), and names each. Nodes refuse the order for a machine.
+A node of 0.4 gives only the first page, so before finalising the command refuses if that page is full.
+
+**Rejected.** Ending one page's workers to bring the next to light needs no new request. But a later page could have a later worker, and the workers of other machines could fill the first for ever.
 
 **The cost.** A worker that died too recently to be listed needs the command again.
 
-**The tests** are `gone_spares_later_sessions` in `lab/sim/tests/reclaiming/silent_workers.rs`, which fails without `GoneSparesLaterSessions`, and `an_operator_can_give_up_a_silent_machine`, which now uses the new order.
+**The tests** are `an_order_for_a_whole_machine_is_refused_and_spares_later_sessions`, `a_node_lists_every_unheard_worker_a_page_at_a_time` and `every_page_of_workers_is_listed_or_none_is`.

@@ -3,24 +3,26 @@
 //! A silent worker may still be alive, so the variables that it may hold stay on disk until
 //! something proves it gone. If no node will ever run on its machine again, only this command can.
 //!
-//! It ends the sessions that are unheard when it begins, and none that start later.
+//! It lists the unheard sessions first, a page at a time, and then names each in its orders. So it ends none that
+//! starts later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
-use tessel_wire::reclaim::Progress;
+use tessel_wire::limits::UNHEARD_LISTED;
+use tessel_wire::reclaim::{Holder, Progress};
 use tessel_wire::worker::Request;
-use tessel_wire::{Format, SessionId};
+use tessel_wire::{Format, NodeId, SessionId};
 
 use crate::client::Client;
 use crate::output::{counted, note, one_line, say};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// The orders for thousands of machines keep a node busy, so the pause before they are repeated is
+/// The lists and orders for thousands of workers keep a node busy, so the pause before they are repeated is
 /// this many times as long as they took.
 const REST_FACTOR: u32 = 4;
 
@@ -53,28 +55,16 @@ pub fn unheard_by_machine(progress: &Progress) -> BTreeMap<String, u64> {
 impl Gone {
     pub fn run(self) -> Result<()> {
         let (given, survey) = (self.machines.join(" or "), self.client.survey()?);
-        let progress = (survey.reclaiming_everywhere())
-            .context("some host has not looked for garbage yet; see `tessel status`")?;
-        let mut chosen = self.choose(&progress);
-        ensure!(
-            !chosen.is_empty() || progress.is_cut_short(),
-            "no worker of {given} is unheard; see `tessel status`"
-        );
+        let chosen = self.unheard(&survey).context("nothing was changed")?;
+        ensure!(!chosen.is_empty(), "no worker of {given} is unheard; see `tessel status`");
         ensure!(
             self.for_good,
             "nothing was changed: whatever only the {} can reach would be deleted, so bring them \
              back if you can, or else repeat this with --for-good",
             describe(&chosen)
         );
-        if chosen.is_empty() {
-            self.order(&survey, self.machines.iter().cloned().map(Request::Condemn).collect())?;
-            bail!(
-                "too many workers are unheard to tell whether any is of {given}; the order was \
-                 given for those exact names, but it cannot be confirmed"
-            );
-        }
         note("Waiting for the next collections...");
-        self.give_up(&mut chosen, survey)?;
+        self.give_up(&chosen, survey)?;
         let (machines, workers) = (machines_of(&chosen), chosen.len());
         Ok(match self.client.json {
             true => {
@@ -87,52 +77,76 @@ impl Gone {
         }?)
     }
 
-    fn choose(&self, progress: &Progress) -> Workers {
-        let all = progress.unheard.iter().map(|it| (it.session, it.process.machine.clone()));
-        all.filter(|(_, machine)| self.machines.iter().any(|it| stands_for(it, machine))).collect()
+    /// All the unheard workers of the given machines.
+    fn unheard(&self, survey: &Survey) -> Result<Workers> {
+        let mut workers = Workers::new();
+        for (&node, report) in &survey.nodes {
+            let Ok(report) = report else { continue };
+            let progress = (report.reclaiming.as_ref())
+                .context("some host has not looked for garbage yet; see `tessel status`")?;
+            let page_from = |first| {
+                ensure!(
+                    survey.map.formats.in_use >= Format::V0_5,
+                    "node {node} has more unheard workers than it can list before `tessel upgrade finalise`"
+                );
+                (self.probe(survey, node).unheard(first)).map_err(|why| {
+                    anyhow!("node {node} did not list its workers ({why}); try again")
+                })
+            };
+            let holders = all_pages(progress.unheard.clone(), UNHEARD_LISTED, page_from)?;
+            workers.extend(holders.iter().map(|it| (it.session, it.process.machine.clone())));
+        }
+        workers.retain(|_, machine| self.machines.iter().any(|it| stands_for(it, machine)));
+        Ok(workers)
     }
 
-    /// An order is not logged until a collection acts on it, so this repeats it until every host's
-    /// has. If the list of unheard workers was cut short, those that then come to light are added.
-    fn give_up(&self, chosen: &mut Workers, mut survey: Survey) -> Result<()> {
-        let (mut left, mut is_cut_short) = (chosen.clone(), false);
-        let (mut repeat_at, mut named) = (Instant::now(), BTreeSet::new());
+    /// An order is not logged until a collection acts on it, so this repeats it until every host's has.
+    fn give_up(&self, chosen: &Workers, mut survey: Survey) -> Result<()> {
+        let mut left = Vec::from_iter(chosen.keys().copied());
         loop {
-            if let Some(progress) = survey.reclaiming_everywhere() {
-                left = self.choose(&progress);
-                match std::mem::replace(&mut is_cut_short, progress.is_cut_short()) {
-                    true => chosen.extend(left.clone()),
-                    false => left.retain(|session, _| chosen.contains_key(session)),
-                }
+            let began = Instant::now();
+            // A list can fail while a host changes its leader.
+            if let Ok(unheard) = self.unheard(&survey) {
+                left = chosen.keys().copied().filter(|it| unheard.contains_key(it)).collect();
             }
             if left.is_empty() {
                 return Ok(());
             }
-            let began = Instant::now();
-            if repeat_at <= began {
-                let (mut machines, mut orders) = (machines_of(&left), Vec::new());
-                if survey.map.formats.in_use >= Format::V0_4 {
-                    // Only an order for its machine reaches a worker that the list has no room for.
-                    machines.retain(|it| is_cut_short && named.insert(it.clone()));
-                    orders.push(Request::CondemnSessions(left.keys().copied().collect()));
-                }
-                orders.extend(machines.into_iter().map(Request::Condemn));
-                self.order(&survey, orders)?;
-                repeat_at = began + began.elapsed() * REST_FACTOR;
-            }
-            sleep(LOOK_EVERY);
+            self.order(&survey, &left)?;
+            sleep(LOOK_EVERY.max(began.elapsed() * REST_FACTOR));
             survey = self.client.survey()?;
         }
     }
 
-    fn order(&self, survey: &Survey, orders: Vec<Request>) -> Result<()> {
+    fn order(&self, survey: &Survey, sessions: &[SessionId]) -> Result<()> {
         let leader = survey.leader(tessel_wire::HostId::DIRECTORY);
         let node = leader.context("the directory is not served; see `tessel status`")?;
-        let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
-        (Probe { address, cluster, node, timeout: self.client.timeout })
-            .order(orders.into_iter())
+        let orders = sessions.chunks(UNHEARD_LISTED).map(|it| Request::CondemnSessions(it.into()));
+        (self.probe(survey, node).order(orders))
             .map_err(|why| anyhow!("node {node} did not take the order ({why}); try again"))
     }
+
+    fn probe<'a>(&self, survey: &'a Survey, node: NodeId) -> Probe<'a> {
+        let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
+        Probe { address, cluster, node, timeout: self.client.timeout }
+    }
+}
+
+/// Adds the later pages to the first. Each is in the order of its sessions, and only the last is not full.
+fn all_pages(
+    mut all: Vec<Holder>,
+    page_len: usize,
+    page_from: impl Fn(SessionId) -> Result<Vec<Holder>>,
+) -> Result<Vec<Holder>> {
+    let mut last_len = all.len();
+    while last_len >= page_len
+        && let Some(next) = all.last().and_then(|it| it.session.0.checked_add(1))
+    {
+        let page = page_from(SessionId(next))?;
+        last_len = page.len();
+        all.extend(page);
+    }
+    Ok(all)
 }
 
 fn stands_for(given: &str, machine: &str) -> bool {
@@ -148,5 +162,19 @@ fn describe(chosen: &Workers) -> String {
     match &machines_of(chosen)[..] {
         [only] => format!("{workers} of {}", one_line(only)),
         all => format!("{workers} of {}", counted(all.len() as u64, "machine")),
+    }
+}
+
+#[test]
+fn every_page_of_workers_is_listed_or_none_is() {
+    let holder =
+        |session| Holder { session, connection: 1, node: NodeId(1), process: Default::default() };
+    for count in 0..8 {
+        let all = Vec::from_iter((0..count).map(|it| holder(SessionId(it * 2))));
+        let page_from =
+            |first| Ok(all.iter().filter(|it| it.session >= first).take(3).cloned().collect());
+        let first: Vec<_> = page_from(SessionId(0)).unwrap();
+        assert_eq!(all_pages(first.clone(), 3, page_from).unwrap(), all);
+        assert_eq!(all_pages(first, 3, |_| Err(anyhow!("no answer"))).is_err(), count >= 3);
     }
 }

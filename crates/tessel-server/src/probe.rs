@@ -11,11 +11,12 @@ use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello, Rejection};
 use tessel_wire::limits::FRAME_BYTES;
-use tessel_wire::reclaim::{Residence, Why};
+use tessel_wire::reclaim::{Holder, Residence, Why};
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{
-    ClusterId, HostId, NodeId, Predecessor, PredecessorId, Priority, Query, RequestId, Role, VarId,
+    ClusterId, HostId, NodeId, Predecessor, PredecessorId, Priority, Query, RequestId, Role,
+    SessionId, VarId,
 };
 
 /// How many variables one request asks about. The node commits nothing while it looks them up.
@@ -105,6 +106,15 @@ impl Probe<'_> {
             }
         }
         Ok(all)
+    }
+
+    /// A page of the node's unheard workers, from the session `first` on. The node must know format 0.5.
+    pub fn unheard(self, first: SessionId) -> Result<Vec<Holder>, String> {
+        match self.ask(Request::Unheard(first)).map_err(in_plain_words)? {
+            Response::Reclaiming(Some(progress)) => Ok(progress.unheard),
+            Response::Reclaiming(None) => Err("a host has not looked for garbage yet".into()),
+            other => Err(format!("it answered {other:?}")),
+        }
     }
 
     /// Gives orders whose answers say nothing.

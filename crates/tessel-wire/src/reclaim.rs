@@ -81,7 +81,7 @@ pub enum Body {
     Request(Party, Box<Request>),
     /// `None` if the request did not reach its party.
     Reply(Option<Box<Reply>>),
-    /// An operator has declared this machine gone for good. It gets no reply.
+    /// Release 0.4's order for all the silent workers of a machine. Nodes ignore it.
     Condemned(String),
     /// The sender runs on this machine, for which the map has another name. It gets no reply.
     RunsOn(String),

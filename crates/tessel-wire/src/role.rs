@@ -91,6 +91,7 @@ impl Request {
             | Self::Ping
             | Self::Map
             | Self::Headroom
+            | Self::Unheard(_)
             | Self::Awaited
             | Self::Load
             | Self::NewHost(_)
@@ -141,6 +142,7 @@ impl Request {
             | Self::Received(_)
             | Self::Map
             | Self::Headroom
+            | Self::Unheard(_)
             | Self::Awaited
             | Self::Load
             | Self::NewHost(_)

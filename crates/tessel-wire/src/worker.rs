@@ -78,8 +78,7 @@ pub enum Request {
     /// Asks where these variables are stored, without taking holds or searching for what refers to
     /// them. The response is `Residences`.
     Residences(Vec<VarId>),
-    /// An operator's statement that the silent workers which this machine has had so far will never
-    /// be back. The response is `Status`.
+    /// Release 0.4's order for all the silent workers of a machine. Nodes refuse it.
     Condemn(String),
     /// An operator's order that this node stop waiting to hear from this seed address. The response
     /// is `Status`.
@@ -106,11 +105,15 @@ pub enum Request {
     /// Asks which keys of the hosts that are led here have calls waiting. The response is `Awaited`. Since
     /// format 0.3.
     Awaited,
-    /// As `Condemn`, for these sessions alone. Since format 0.4.
+    /// An operator's statement that these silent workers will never be back. The response is `Status`.
+    /// Since format 0.4.
     CondemnSessions(Vec<SessionId>),
     /// The connection has brought this many bytes in [`Response::Piece`]s. A node sends those only after it has
     /// had one of these. Since format 0.4.
     Received(u64),
+    /// Asks for a page of the unheard workers of the hosts that are led here, from this session on. The
+    /// response is `Reclaiming`. Since format 0.5.
+    Unheard(SessionId),
 }
 
 impl Request {
@@ -255,6 +258,8 @@ pub enum Response {
     Due {
         within_ms: u16,
     },
+    /// It is `None` until each host that is led here has finished a collection. Since format 0.5.
+    Reclaiming(Option<Box<crate::reclaim::Progress>>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

@@ -82,6 +82,7 @@ impl Gateway {
             | Request::Received(_)
             | Request::Status
             | Request::Headroom
+            | Request::Unheard(_)
             | Request::Awaited
             | Request::Load
             | Request::NewHost(_)

@@ -386,7 +386,8 @@ impl Node {
     /// A report for an operator, without its [`Activity`].
     pub fn status(&self) -> NodeStatus {
         let replicas = self.replicas.values().map(HostedReplica::status).collect();
-        let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
+        let (gateway, reclaiming) =
+            (self.gateway.status(), self.reclaimer.progress(Default::default()));
         let (node, saved_epoch) = (self.id, self.saved_epoch);
         NodeStatus {
             node,

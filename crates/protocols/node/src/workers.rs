@@ -8,7 +8,7 @@ use tessel_wire::handshake::Rejection;
 use tessel_wire::reclaim::Body;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
-use tessel_wire::{Format, Role, backup};
+use tessel_wire::{Role, backup};
 
 use crate::Node;
 use crate::inquiries::Inquiry;
@@ -30,17 +30,14 @@ impl Node {
             }
             Request::Load => return self.inquire(conn, message.id, Inquiry::Load, now),
             Request::NewHost(wish) => self.ask_for_host(wish, now),
-            Request::Condemn(machine) => {
-                self.reclaimer.tell_all(Body::Condemned(machine), &self.gateway);
-                self.status_response(now)
-            }
-            // The command repeats the order until this node has heard of the format too.
+            Request::Condemn(_) => Response::Invalid(
+                "an order for a whole machine could end a later worker; use `tessel gone` of release 0.5".into(),
+            ),
             Request::CondemnSessions(sessions) => {
-                if self.map().formats.in_use >= Format::V0_4 {
-                    self.reclaimer.tell_all(Body::CondemnedSessions(sessions), &self.gateway);
-                }
+                self.reclaimer.tell_all(Body::CondemnedSessions(sessions), &self.gateway);
                 self.status_response(now)
             }
+            Request::Unheard(first) => Response::Reclaiming(self.reclaimer.progress(first).map(Box::new)),
             Request::Override { host, gone } => self.override_wait(host, gone, now),
             Request::OverrideSeed(_) => Response::Invalid("this node waits for no address".into()),
             Request::Stopped(processes) => self.note_stopped(&processes),

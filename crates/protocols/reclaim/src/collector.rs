@@ -18,7 +18,6 @@ use tessel_wire::reclaim::{CollectionId, Holder, Progress, Status};
 use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
 use super::collection::Collection;
-use super::condemned::Condemned;
 use super::exchange::{Exchange, Urgency};
 use super::graph::Mark;
 use super::outcomes::Orphans;
@@ -26,6 +25,8 @@ use super::roots::{Absentee, RootSet, Turn};
 use super::{Outbox, Pace, Retention, Site, results};
 use crate::timing;
 
+/// The most condemned sessions that wait for one period. `tessel gone` repeats its order for any others.
+const MAX_CONDEMNED: usize = 1 << 18;
 /// The most variables that a collection takes in, unless the last one needed more or was interrupted.
 const USUAL_BUDGET: usize = 1 << 18;
 const MIN_BUDGET: usize = 1 << 15;
@@ -56,7 +57,7 @@ pub type Unheard = BTreeMap<SessionId, Holder>;
 #[derive(Default)]
 struct Survey {
     /// The workers that count as ended if they are unheard.
-    condemned: Condemned,
+    condemned: BTreeSet<SessionId>,
     /// The gateways of all the enrolled connections, and the gateways to ask.
     gateways: BTreeSet<NodeId>,
     chosen: BTreeSet<NodeId>,
@@ -94,7 +95,7 @@ pub struct Collector {
     holding_gateways: BTreeSet<NodeId>,
     last_routine: NodeId,
     /// The orders that wait for the next period.
-    pub condemned: Condemned,
+    condemned: BTreeSet<SessionId>,
     /// For each absentee, when it was first missed, and the period in which it was last missed.
     absentees: BTreeMap<Absentee, (Time, u64)>,
     orphans: Orphans,
@@ -136,10 +137,15 @@ impl Collector {
     }
 
     /// How the last period went, if one has ended.
-    pub fn progress(&self) -> Option<Progress> {
-        let unheard =
-            self.unheard.values().take(tessel_wire::limits::UNHEARD_LISTED).cloned().collect();
+    pub fn progress(&self, first: SessionId) -> Option<Progress> {
+        let page = self.unheard.range(first..).take(tessel_wire::limits::UNHEARD_LISTED);
+        let unheard = page.map(|(_, holder)| holder.clone()).collect();
         Some(Progress { unheard, ..self.progress.clone()? })
+    }
+
+    /// Has the next period end those of these sessions that are unheard, since an operator has declared them gone.
+    pub fn condemn(&mut self, sessions: &BTreeSet<SessionId>) {
+        self.condemned.extend(sessions.iter().take(MAX_CONDEMNED - self.condemned.len()));
     }
 
     pub fn running(&self) -> Option<CollectionId> {
@@ -231,7 +237,7 @@ impl Collector {
             }
             &mut Stage::ChoosingGateways(first) => {
                 let (holders, next) = self.next_page(first, step.speculative.state());
-                self.choose_doubtful_gateways(&holders, step.speculative.state());
+                self.choose_doubtful_gateways(&holders);
                 if next.is_none() {
                     self.choose_routine_gateways();
                 }
@@ -259,7 +265,7 @@ impl Collector {
             }
             &mut Stage::NotingHolders(first) => {
                 let (holders, next) = self.next_page(first, step.speculative.state());
-                let ended = self.note_holders(&holders, step.speculative.state());
+                let ended = self.note_holders(&holders);
                 leader.participant().retire(&ended, &mut step);
                 let unheard = self.survey.unheard.range(first..).map(|(&session, _)| session);
                 leader.participant().log_horizons(unheard, &mut step);
@@ -356,11 +362,11 @@ impl Collector {
     }
 
     /// Notes the gateways of these connections, and chooses each that there is a reason to ask.
-    fn choose_doubtful_gateways(&mut self, holders: &[&Holder], state: &State) {
+    fn choose_doubtful_gateways(&mut self, holders: &[&Holder]) {
         let Survey { condemned, gateways, chosen, .. } = &mut self.survey;
-        for holder @ Holder { session, node, .. } in holders {
+        for Holder { session, node, .. } in holders {
             gateways.insert(*node);
-            if self.unheard.contains_key(session) || condemned.includes(holder, state) {
+            if self.unheard.contains_key(session) || condemned.contains(session) {
                 chosen.insert(*node);
             }
         }
@@ -378,14 +384,14 @@ impl Collector {
     }
 
     /// Notes which of these connections are unheard. Returns the sessions that have ended.
-    fn note_holders(&mut self, holders: &[&Holder], state: &State) -> Vec<SessionId> {
+    fn note_holders(&mut self, holders: &[&Holder]) -> Vec<SessionId> {
         let Survey { condemned, roots, unheard, .. } = &mut self.survey;
         let mut ended = Vec::new();
         for &holder in holders {
             match roots.status(holder) {
                 None | Some(Status::Heard) => {}
                 Some(Status::Ended) => ended.push(holder.session),
-                Some(_) if condemned.includes(holder, state) => ended.push(holder.session),
+                Some(_) if condemned.contains(&holder.session) => ended.push(holder.session),
                 Some(_) => drop(unheard.insert(holder.session, holder.clone())),
             }
         }
@@ -445,6 +451,6 @@ fn a_report_fits_in_a_frame_however_many_workers_are_unheard() {
         collector.unheard.insert(session, holder);
     }
     collector.progress = Some(Progress::default());
-    let progress = collector.progress().unwrap();
+    let progress = collector.progress(SessionId(0)).unwrap();
     assert!(progress.is_cut_short() && frame::encode(&progress).len() < limits::FRAME_BYTES / 16);
 }

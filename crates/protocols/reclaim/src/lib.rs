@@ -116,7 +116,6 @@
 mod blocked;
 mod collection;
 mod collector;
-mod condemned;
 mod deposits;
 mod enrolling;
 mod exchange;
@@ -372,12 +371,13 @@ impl Reclaimer {
         self.deposits.is_made()
     }
 
-    /// `None` until every host that is led here has finished a collection.
-    pub fn progress(&self) -> Option<Progress> {
+    /// `None` until every host that is led here has finished a collection. It lists the unheard workers from
+    /// the session `first` on.
+    pub fn progress(&self, first: SessionId) -> Option<Progress> {
         let (finished, failed) = self.ended;
         let mut progress = Progress { finished, failed, ..Progress::default() };
         for led in self.led.values() {
-            progress.add(&led.collector.progress()?);
+            progress.add(&led.collector.progress(first)?);
             progress.unheard.truncate(tessel_wire::limits::UNHEARD_LISTED);
         }
         Some(progress)
@@ -502,21 +502,11 @@ impl Reclaimer {
                 self.void_horizons(site);
             }
             Body::RunsOn(machine) => self.machines.register(origin, machine),
-            Body::Condemned(machine) => {
-                site.gateway.condemn(|holder| holder.process.machine == machine, site.now);
-                for (&host, led) in &mut self.led {
-                    if let Some((leader, _)) = site.leader(host) {
-                        let clock = leader.participant().last_timestamp();
-                        led.collector.condemned.add_machine(&machine, clock);
-                    }
-                }
-            }
+            Body::Condemned(_) => {}
             Body::CondemnedSessions(sessions) => {
                 let sessions = BTreeSet::from_iter(sessions);
                 site.gateway.condemn(|holder| sessions.contains(&holder.session), site.now);
-                self.led
-                    .values_mut()
-                    .for_each(|led| led.collector.condemned.add_sessions(&sessions));
+                self.led.values_mut().for_each(|led| led.collector.condemn(&sessions));
             }
         }
     }

@@ -52,6 +52,4 @@ tessel_base::rules! {
     ForgettingWaitsForDecisions,
     /// No unreleased record is dropped until every host has been asked.
     ForgettingNeedsEveryHost,
-    /// An operator's declaration that a machine is gone ends no session that enrols after it.
-    GoneSparesLaterSessions,
 }

@@ -63,10 +63,22 @@ impl World {
         self.dormant_reads.by_nodes
     }
 
-    /// Sends the first worker's node an operator's declaration that `machine` is gone for good.
+    /// Sends the first worker's node an operator's declaration that the workers which `machine` has now are gone for good.
     pub fn condemn(&mut self, machine: &str) {
-        let request = Request::Condemn(machine.into());
-        self.spawn(0, async move |context| drop(context.worker.request(request).await));
+        for request in self.orders_to_condemn(machine) {
+            self.spawn(0, async move |context| drop(context.worker.request(request).await));
+        }
+    }
+
+    pub(super) fn orders_to_condemn(&self, machine: &str) -> Vec<Request> {
+        let replicas = self.map.hosts.iter().flat_map(|(&host, nodes)| {
+            nodes.iter().filter_map(move |&node| self.node(node)?.state(host))
+        });
+        let holders = replicas.flat_map(|it| it.state().holders().values());
+        let sessions = holders.filter(|it| it.process.machine == machine).map(|it| it.session);
+        let sessions = Vec::from_iter(std::collections::BTreeSet::from_iter(sessions));
+        let pages = sessions.chunks(tessel_wire::limits::UNHEARD_LISTED);
+        pages.map(|page| Request::CondemnSessions(page.into())).collect()
     }
 
     pub(super) fn spill(&mut self, bundle: &Bundle) {

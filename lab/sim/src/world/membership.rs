@@ -247,7 +247,8 @@ impl World {
     pub(crate) fn give_up_on_removed_machines(&mut self) {
         let map = self.map.clone();
         for node in self.all_nodes().into_iter().filter(|&node| map.has_dismissed(node)) {
-            self.tell_nodes(&Request::Condemn(member(node.0 as usize).machine));
+            let orders = self.orders_to_condemn(&member(node.0 as usize).machine);
+            orders.iter().for_each(|order| self.tell_nodes(order));
         }
     }
 

@@ -216,32 +216,21 @@ fn a_machine_cut_off_for_an_hour_keeps_what_it_held_but_no_later_garbage() {
     });
 }
 
-/// The order waits for the next period. Meanwhile a worker enrols from that machine, and falls silent.
+/// `tessel gone` of release 0.4 repeats such an order. Meanwhile a worker enrols from that machine, and falls silent.
 #[test]
-fn gone_spares_later_sessions() {
-    needs(rules::GoneSparesLaterSessions, 3, |world| {
-        world.condemn("machine3");
+fn an_order_for_a_whole_machine_is_refused_and_spares_later_sessions() {
+    holds(3, |world| {
+        let order = tessel_wire::worker::Request::Condemn("machine3".into());
+        world.tell_nodes(&order);
         world.run_for(ms(100));
-        make(world, 2, 1)?;
+        let held = make(world, 2, 1)?;
         cut_off(world, THREE);
+        world.tell_nodes(&order);
         world.run_for(PROMISED);
+        assert_eq!(world.residence(held), Residence::Dormant);
         world.settle()?;
         transact(world, 2, [Visit(0)])
     });
-}
-
-/// Until an upgrade is finalised, `tessel gone` repeats its order for a whole machine while it waits.
-#[test]
-#[should_panic(expected = "a later worker's variable was deleted")]
-fn known_issue_a_repeated_order_for_a_machine_spares_later_sessions() {
-    let world = &mut World::ready(3, 3, 0).unwrap();
-    world.condemn("machine3");
-    world.run_for(ms(100));
-    let held = make(world, 2, 1).unwrap();
-    cut_off(world, THREE);
-    world.condemn("machine3");
-    world.run_for(PROMISED);
-    assert_ne!(world.residence(held), Residence::Gone, "a later worker's variable was deleted");
 }
 
 #[test]

@@ -48,6 +48,21 @@ fn collect_beside(world: &mut World, process: &Arc<Process>) {
 }
 
 #[test]
+fn a_node_lists_every_unheard_worker_a_page_at_a_time() {
+    use tessel_wire::limits::UNHEARD_LISTED;
+    use tessel_wire::worker::{Request, Response};
+
+    let (world, count) = (&mut World::ready(2, 2, 0).unwrap(), UNHEARD_LISTED as u64 + 5);
+    enrol_unheard(world, count, None);
+    world.run_for(MINUTE);
+    let mut page = |first| match world.ask(0, Request::Unheard(SessionId(first))).unwrap() {
+        Response::Reclaiming(Some(it)) => Vec::from_iter(it.unheard.iter().map(|it| it.session.0)),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([page(0), page(UNHEARD_LISTED as u64 + 1)].concat(), Vec::from_iter(1..=count));
+}
+
+#[test]
 fn a_collection_lists_only_so_many_workers_in_one_turn() {
     let world = &mut World::ready(2, 2, 0).unwrap();
     let process = enrol_unheard(world, CROWD, None);

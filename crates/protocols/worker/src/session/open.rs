@@ -185,13 +185,13 @@ impl Open {
             | (Request::Map, Response::Map(_))
             | (Request::NewHost(_), Response::Host(_))
             | (Request::Why(_), Response::Why(_))
+            | (Request::Unheard(_), Response::Reclaiming(_))
             | (Request::Residences(_), Response::Residences(_))
             | (
                 Request::Status
                 | Request::Override { .. }
                 | Request::OverrideSeed(_)
                 | Request::Found(_)
-                | Request::Condemn(_)
                 | Request::CondemnSessions(_),
                 Response::Status(_),
             )
