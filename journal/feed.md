@@ -40,6 +40,7 @@ These are the seeds, of 300, in which the simulator notices a broken rule.
 | `MarksAwaitDecisions` | 207 |
 | `StampsAreLoggedReadings` | 60 |
 | `CountsFollowTheFeed` | 43 |
+| `TrimsFollowReads` ([its bug](bugs/feed-skips-its-backlog.md)) | 23 |
 | `MarksAwaitLooks`, `FeedShowsOnlyDurable` | 9 each |
 | `CutsRaiseClocks` | 3 |
 | `NewHostsAwaitIntroduction` | 0, so it has a story |

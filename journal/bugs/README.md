@@ -280,6 +280,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [`tessel set` destroyed a copied variable](set-destroys-a-root.md).
 - [`tessel up` founded an empty cluster beside data](up-beside-data.md).
 - [`tessel watch` skipped changes](watch-skips-changes.md).
+- [After a spread, the feed gave counts that never existed](feed-skips-its-backlog.md).
+- [A continuous backup kept a lost history after finalising](backup-keeps-a-lost-history.md).
 - [The feed gave a pointer in place of a count](feed-gives-a-pointer.md).
 - [A feed that was opened during a spread stayed silent](feed-opened-in-a-spread.md).
 - [A consumer stayed after its opening had failed](refused-consumer-stays.md).

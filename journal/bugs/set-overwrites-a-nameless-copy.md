@@ -8,7 +8,7 @@
 
 **The fix.** If the id is that of a counter before a variable, or of that variable, it asks the hosts what refers to it, as `tessel why` does. It refuses if that is the root of a copied variable.
 
-**What is left.** A host searches only 50,000 variables. To refuse whenever it gives up would refuse ordinary variables.
-`test_known_issue_so_does_it_on_a_host_with_many_variables` shows that.
+**The limit.** A host searches only 50,000 variables, and at first the command then went ahead, which left copies unequal. It now refuses if any host gave up or did not answer.
+That also refuses an ordinary variable on a large host, if it was made just after a counter and no name leads to it.
 
-**The test** is `set_refuses_one_copy_of_a_variable_that_has_no_name`.
+**The tests** are `set_refuses_one_copy_of_a_variable_that_has_no_name`, `set_refuses_what_may_be_a_copy_if_its_search_gives_up` and `test_so_does_it_on_a_host_with_many_variables`.

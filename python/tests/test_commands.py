@@ -5,7 +5,6 @@ import subprocess
 from contextlib import suppress
 
 from conftest import BUILD, PATIENCE, cluster_of
-from machines import StillBroken, known_issue
 
 import tessel
 
@@ -35,10 +34,6 @@ def test_set_leaves_the_copies_of_a_variable_with_no_name_equal(lone):
     assert copies_after_a_set_of_one(lone, 0) == [5, 5]
 
 
-@known_issue
-def test_known_issue_so_does_it_on_a_host_with_many_variables(tmp_path):
+def test_so_does_it_on_a_host_with_many_variables(tmp_path):
     with cluster_of(1, tmp_path) as lone:
-        values = copies_after_a_set_of_one(lone, 51_000)
-    if sorted(values) == [5, 7]:
-        raise StillBroken("the copies differ")
-    assert values == [5, 5]
+        assert copies_after_a_set_of_one(lone, 51_000) == [5, 5]

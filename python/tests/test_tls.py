@@ -50,7 +50,7 @@ def test_known_issue_a_continuous_backup_takes_up_new_certificates(
     monkeypatch.setenv("TESSEL_TCP", "1")
 
     def goes_on() -> bool:
-        check = [BUILD / "tessel", "restore", folder, "--at", moment, "--check"]
+        check = [BUILD / "tessel", "restore", folder, "--at", moment, "--trust-clocks", "--check"]
         return subprocess.run(check, capture_output=True).returncode == 0
 
     subprocess.check_call([BUILD / "tessel", "certs", certs], env={})

@@ -1,6 +1,7 @@
 //! Finds what a typed id stands for. Dumps and errors print ids without their kinds, and a host knows only
 //! a variable's shape. It takes the root of a copied variable or a spread map for a plain variable.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +19,14 @@ pub struct Identity {
     pub id: Id,
     /// The named variable of another kind that it is a part of, if there is one.
     pub part_of: Option<Reached>,
+    /// Whether a name is known to lead to it.
+    pub is_named: bool,
+}
+
+impl Identity {
+    fn bare(id: Id) -> Self {
+        Self { id, part_of: None, is_named: false }
+    }
 }
 
 /// Returns `None` only if there is known to be no such variable.
@@ -36,15 +45,13 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
             && let Found::Value(root) =
                 inspector.read(whole.id().variable().head()).with_context(silent)?
         {
-            return Ok(
-                id_of_first_part(var, whole.id(), &root).map(|id| Identity { id, part_of: None })
-            );
+            return Ok(id_of_first_part(var, whole.id(), &root).map(Identity::bare));
         }
         return Ok(None);
     };
     let mut id = id_from_outline(var, outline);
     if !matches!(outline, Outline::Var | Outline::Counter) || var.is_inborn() {
-        return Ok(Some(Identity { id, part_of: None }));
+        return Ok(Some(Identity::bare(id)));
     }
     let values =
         inspector.inspect(&[(var.head(), VALUE)]).pop().flatten().with_context(silent)?.values;
@@ -62,10 +69,15 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
         ControlFlow::Break(())
     });
     let id = found.as_ref().map_or(id, |it| it.id);
-    Ok(Some(Identity { id, part_of: found.filter(|it| it.kind != id.kind()) }))
+    Ok(Some(Identity {
+        id,
+        is_named: found.is_some(),
+        part_of: found.filter(|it| it.kind != id.kind()),
+    }))
 }
 
 /// The copied variable that has `var` as the stamp or the value of a copy, whether or not a name leads to it.
+/// It fails if the hosts' search gives up.
 pub fn root_of_copy(var: VarId, client: &Client) -> Result<Option<Id>> {
     let survey = client.survey()?;
     let silent = || format!("a host did not say what refers to {var}; see `tessel status`");
@@ -73,18 +85,26 @@ pub fn root_of_copy(var: VarId, client: &Client) -> Result<Option<Id>> {
     // A copy is a counter and the variable just after it. Nothing else needs the hosts to search.
     let mut is = |offset, outline| {
         let var = VarId { serial: var.serial.wrapping_add_signed(offset), ..var };
-        inspector.outline_waking(var) == Some(outline)
+        inspector.outline_waking(var).map_or_else(|| !inspector.is_missing(var), |it| it == outline)
     };
     if ![-1, 0].into_iter().any(|at| is(at, Outline::Counter) && is(at + 1, Outline::Var)) {
         return Ok(None);
     }
-    let answers = survey.why(var, client.timeout).into_iter().filter_map(|it| it.1.ok());
-    for (referrer, _) in answers.flat_map(|why| why.referrers) {
-        if let Some(Found::Value(root)) = inspector.read(referrer.head())
+    let answers = BTreeMap::from_iter(survey.why(var, client.timeout));
+    for &(referrer, _) in answers.values().flatten().flat_map(|why| &why.referrers) {
+        if let Found::Value(root) = inspector.read(referrer.head()).with_context(silent)?
             && Copies::listed_in(&root).is_some()
         {
             return Ok(Some(id(Kind::Copied, referrer, 0)));
         }
+    }
+    for &host in survey.map.hosts.keys() {
+        let why = survey.leader(host).and_then(|node| answers.get(&node)?.as_ref().ok());
+        ensure!(
+            !why.with_context(silent)?.partial,
+            "{var} may be one copy of a copied variable, and the hosts have too many variables to \
+             find out; set it by a name or a path that leads to it, or from a program"
+        );
     }
     Ok(None)
 }

@@ -192,7 +192,8 @@ impl Set {
         let is_whole = self.target.path().is_ok_and(|path| path.steps.is_empty());
         if let Some(typed) = self.target.typed_id().filter(|_| is_whole)
             && matches!(typed.kind(), Kind::Var | Kind::Counter)
-            && let Some(Identity { id, part_of }) = identify(typed.variable(), &self.client)?
+            && let Some(Identity { id, part_of, is_named }) =
+                identify(typed.variable(), &self.client)?
         {
             if let Some(whole) = part_of.filter(|it| !is_array(it.kind)) {
                 bail!(
@@ -201,7 +202,7 @@ impl Set {
                     whole.kind
                 );
             }
-            if let Some(root) = root_of_copy(id.variable(), &self.client)? {
+            if !is_named && let Some(root) = root_of_copy(id.variable(), &self.client)? {
                 bail!("{id} is a part of {root}, and cannot be set alone");
             }
             let is_plain = matches!(id.kind(), Kind::Var | Kind::MVar | Kind::Counter | Kind::Sem);

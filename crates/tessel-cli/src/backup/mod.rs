@@ -26,6 +26,7 @@ use tessel_store::archive::{self, Archive, Contents, Part};
 use tessel_wire::{ClusterMap, HostId, WallTime};
 
 use self::leaders::{Cut, is_forbidden};
+use self::replay::Wanted;
 use self::source::Source;
 use self::transplant::{Ids, Transplant};
 use crate::client::{Client, seconds};
@@ -156,6 +157,10 @@ pub struct Restore {
     /// [default: as many as the old one]
     #[arg(long, value_name = "N", conflicts_with = "check")]
     hosts: Option<usize>,
+    /// Restore that time even if the backup did not see the nodes' clocks then, as while it was stopped.
+    /// If one was wrong, the state is off by as much
+    #[arg(long, requires = "at")]
+    trust_clocks: bool,
     /// Only check that the file is complete and undamaged
     #[arg(long, conflicts_with = "nodes")]
     check: bool,
@@ -170,7 +175,8 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let file = self.file.to_string_lossy();
-        let source = Source::open(&self.file, self.at);
+        let wanted = self.at.map(|at| Wanted { at, trusts_clocks: self.trust_clocks });
+        let source = Source::open(&self.file, wanted);
         let mut source = if self.check { source? } else { source.context(UNCHANGED)? };
         let time = source.moment().map(moment::print);
         let as_of = time.as_ref().map(|time| format!(" as of {time}")).unwrap_or_default();

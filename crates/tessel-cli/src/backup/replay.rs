@@ -21,6 +21,14 @@ use crate::moment::print;
 const PART_BYTES: usize = 128 << 10;
 const CHANGED: &str = "the folder changed while it was being read";
 
+/// The moment that an operator has asked for.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub at: WallTime,
+    /// Whether the nodes' clocks are taken to have been right while the follower did not see them.
+    pub trusts_clocks: bool,
+}
+
 /// One state of a cluster, to be read as a backup is.
 pub struct Replayed {
     pub cluster: ClusterId,
@@ -46,8 +54,8 @@ struct Replay<'a> {
 
 impl Replayed {
     /// The state at a moment, or else the latest one.
-    pub fn open(path: &Path, at: Option<WallTime>) -> Result<Self> {
-        let folder = ChangeFolder(path.into());
+    pub fn open(path: &Path, wanted: Option<Wanted>) -> Result<Self> {
+        let (folder, at) = (ChangeFolder(path.into()), wanted.map(|it| it.at));
         let (numbers, mut problem, mut later_bases) = (folder.numbers()?, None, Vec::new());
         let first_of = |later: &[(usize, WallTime)]| {
             let is_whole = |it: &&(usize, _)| Replay::load(&folder, &numbers[it.0..], it.1).is_ok();
@@ -65,7 +73,7 @@ impl Replayed {
                     Err(why) => Err(why),
                 };
             match loaded {
-                Ok(replay) => return replay.advance(at, || first_of(&later_bases)),
+                Ok(replay) => return replay.advance(wanted, || first_of(&later_bases)),
                 // An earlier base may lead to the same moment.
                 Err(why) => problem = Some(why),
             }
@@ -121,12 +129,12 @@ impl<'a> Replay<'a> {
     /// Goes on to a moment, or else as far as the folder should go. `next_base` finds the time of a later base.
     fn advance(
         mut self,
-        at: Option<WallTime>,
+        wanted: Option<Wanted>,
         next_base: impl Fn() -> Option<WallTime>,
     ) -> Result<Replayed> {
         let mut chain = chain_of(self.folder, self.numbers)?;
-        let (timeline, last_commit) = self.survey(&mut chain, at);
-        let reached = chain.reached.time;
+        let (timeline, last_commit) = self.survey(&mut chain, wanted);
+        let (at, reached) = (wanted.map(|it| it.at), chain.reached.time);
         let reaches = match at {
             Some(at) if at <= reached => Ok(()),
             Some(at) => {
@@ -166,8 +174,12 @@ impl<'a> Replay<'a> {
 
     /// Reads the times in a chain, as far as they bear on the moment. Also returns that of any transaction
     /// that the chain ends with.
-    fn survey(&mut self, chain: &mut Chain, at: Option<WallTime>) -> (Timeline, WallTime) {
-        let (mut timeline, mut last_commit) = (Timeline::default(), WallTime(0));
+    fn survey(&mut self, chain: &mut Chain, wanted: Option<Wanted>) -> (Timeline, WallTime) {
+        let mut timeline = match wanted {
+            Some(Wanted { trusts_clocks: false, .. }) => Timeline::noting_absences_from(self.began),
+            _ => Timeline::default(),
+        };
+        let mut last_commit = WallTime(0);
         while let Some(event) = chain.next() {
             match event {
                 Event::Transaction(transaction) => {
@@ -183,10 +195,11 @@ impl<'a> Replay<'a> {
                     last_commit = WallTime(0);
                 }
                 Event::Skew(skew_us) => timeline.add_skew(skew_us),
-                Event::Base if at.is_some_and(|at| at <= chain.reached.time) => break,
+                Event::Base if wanted.is_some_and(|it| it.at <= chain.reached.time) => break,
                 Event::Base => {}
             }
         }
+        timeline.note_presence(chain.reached.time);
         (timeline, last_commit)
     }
 
@@ -197,9 +210,20 @@ impl<'a> Replay<'a> {
             .flatten()
             .filter(|it| (self.began..=reached).contains(it));
         let choices = String::from_iter(clear.map(|it| format!("{}, ", print(it))));
+        let (cause, remedy) = match timeline.absence_at(at) {
+            Some(away) => (
+                format!(
+                    "the backup did not see the nodes' clocks from {} to {}",
+                    print(away.start),
+                    print(away.end)
+                ),
+                "add `--trust-clocks` if they were right then; otherwise ",
+            ),
+            None => ("some node's clock was wrong".into(), ""),
+        };
         anyhow!(
-            "some node's clock was wrong, so it is not known which commits came before {}; the \
-             nearest states that can be restored are: {choices}the latest, without `--at`",
+            "{cause}, so it is not known which commits came before {}; {remedy}the nearest states \
+             that can be restored are: {choices}the latest, without `--at`",
             print(at)
         )
     }

@@ -11,7 +11,7 @@ use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterId, Format, WallTime};
 
 use super::dump;
-use super::replay::Replayed;
+use super::replay::{Replayed, Wanted};
 use super::time_left::stop_old_timers;
 use crate::output::note;
 
@@ -22,7 +22,7 @@ pub enum Source {
 }
 
 impl Source {
-    pub fn open(path: &Path, at: Option<WallTime>) -> Result<Self> {
+    pub fn open(path: &Path, at: Option<Wanted>) -> Result<Self> {
         if path.is_dir() {
             return Replayed::open(path, at).map(Self::Replayed);
         }

@@ -15,6 +15,9 @@
 //! transaction lies between two checkpoints, unless some clock was wrong. A poll also shows the **skew**, by
 //! which the clocks differ. If a clock was wrong by more than [`TOLERANCE_US`],
 //! the moments that it casts doubt on are refused.
+//!
+//! An **absence** is a time of over [`ABSENCE_US`] with no checkpoint. A clock that is wrong only then, and by less than
+//! its length, leaves no trace. So the moments in it are refused too, unless the operator trusts the clocks.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -26,6 +29,9 @@ use tessel_wire::{HostId, WallTime};
 const TOLERANCE_US: u64 = 500_000;
 /// A smaller difference between the clocks may not show in the checkpoints.
 const UNSEEN_US: u64 = 50_000;
+
+/// A running follower makes a checkpoint every half second.
+const ABSENCE_US: u64 = 2_000_000;
 
 /// The transactions and the checkpoints that follow a base.
 #[derive(Default)]
@@ -39,6 +45,9 @@ pub struct Timeline {
     /// The skews before the last checkpoint, and since then.
     skews_us: [u64; 2],
     doubts: Vec<Range<WallTime>>,
+    /// When the follower last saw the clocks, unless those are trusted.
+    seen: Option<WallTime>,
+    absences: Vec<Range<WallTime>>,
 }
 
 struct Commit {
@@ -51,6 +60,11 @@ struct Commit {
 }
 
 impl Timeline {
+    /// A timeline that notes the absences after a base of this time. The default one trusts the clocks.
+    pub fn noting_absences_from(base: WallTime) -> Self {
+        Self { seen: Some(base), ..Self::default() }
+    }
+
     pub fn add_transaction(&mut self, transaction: &Transaction) {
         let &Transaction { position, time, ref changes } = transaction;
         let mut hosts = Vec::from_iter(changes.iter().map(|it| it.var().host));
@@ -72,8 +86,24 @@ impl Timeline {
         let [before_us, since_us] = self.skews_us;
         let latest = WallTime(time.0.saturating_add(before_us.max(since_us)));
         self.note_order(latest, time, self.checkpoint.min(time));
+        self.note_presence(time);
         self.skews_us = [since_us, 0];
         (self.before_checkpoints, self.checkpoint) = ([earlier, self.commits.len()], time);
+    }
+
+    /// An absence includes the checkpoint that ends it, since only the next one bounds the transactions before that.
+    pub fn note_presence(&mut self, time: WallTime) {
+        let Some(seen) = &mut self.seen else { return };
+        if time.0.saturating_sub(seen.0) > ABSENCE_US {
+            self.absences.push(WallTime(seen.0 + 1)..WallTime(time.0.saturating_add(1)));
+        }
+        *seen = time;
+    }
+
+    /// The absence that a moment is in, if nothing else leaves that moment open.
+    pub fn absence_at(&self, at: WallTime) -> Option<Range<WallTime>> {
+        let absence = self.absences.iter().find(|it| it.contains(&at))?;
+        self.choose_by_clocks(at).ok().map(|_| absence.clone())
     }
 
     pub fn add_skew(&mut self, skew_us: u64) {
@@ -108,8 +138,12 @@ impl Timeline {
     }
 
     /// Whether each transaction belongs to the state at a moment, as far as the last that does. If wrong
-    /// clocks leave that open, it returns some moments around this one for which they do.
+    /// or unseen clocks leave that open, it returns some moments around this one for which they do.
     pub fn choose(&self, at: WallTime) -> Result<Vec<bool>, Range<WallTime>> {
+        self.absence_at(at).map_or_else(|| self.choose_by_clocks(at), Err)
+    }
+
+    fn choose_by_clocks(&self, at: WallTime) -> Result<Vec<bool>, Range<WallTime>> {
         if let Some(doubt) = self.doubts.iter().find(|it| it.contains(&at)) {
             return Err(doubt.clone());
         }
@@ -163,7 +197,7 @@ mod tests {
         Transaction { position: Position::after(Timestamp(stamp)), time: WallTime(time), changes }
     }
 
-    /// The hosts' logical clocks are apart, and the follower is away until the end.
+    /// The hosts' logical clocks are apart, and the follower is away until the end. The clocks are trusted.
     #[test]
     fn with_right_clocks_a_moment_has_exactly_the_commits_before_it() {
         for seed in 0..200 {
@@ -184,7 +218,7 @@ mod tests {
         }
     }
 
-    /// One worker commits on each host in turn. The follower sees the skew once, and is then away.
+    /// One worker commits on each host in turn. The follower sees the skew once, and is then away. The clocks are trusted.
     #[test]
     fn a_steady_skew_gives_no_effect_without_its_cause() {
         for seed in 0..500 {
@@ -253,5 +287,56 @@ mod tests {
             }
         }
         assert!(restored > 100 && refused > 20);
+    }
+
+    /// As above, but the follower is away twice, and a clock is wrong only within the first absence.
+    #[test]
+    fn a_clock_that_is_wrong_during_an_absence_spoils_no_moment() {
+        let (mut restored, mut refused) = (0, 0);
+        for seed in 0..300 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let error: i64 = [1, -1][random.usize(..2)] * (1000 << random.u32(..15));
+            let from = random.u64(..5 * SECOND);
+            let first = from..from + random.u64(ABSENCE_US + UNSEEN_US..10 * SECOND);
+            let back = first.end + random.u64(..2) * SECOND + 20_000;
+            let second = back..back + random.u64(..2) * 5 * SECOND;
+            let wrong = random.u64(first.clone())..random.u64(first.clone());
+            let (mut timeline, step_us) =
+                (Timeline::noting_absences_from(WallTime(START_US)), 5000);
+            for step in 0..5000 {
+                let (host, now) = (step as usize % 3, step * step_us);
+                let error = error * i64::from(host == 0 && wrong.contains(&now));
+                timeline.add_transaction(&commit(
+                    host,
+                    now,
+                    (START_US + now).saturating_add_signed(error),
+                ));
+                if step % 4 == 0 && !first.contains(&now) && !second.contains(&now) {
+                    timeline.add_checkpoint(WallTime(START_US + now));
+                }
+            }
+            let at = WallTime(START_US + random.u64(..22 * SECOND));
+            let around = timeline.clear_around(at).into_iter().flatten();
+            for moment in around.filter(|it| (START_US..START_US + 24 * SECOND).contains(&it.0)) {
+                let chosen = timeline.choose(moment).unwrap();
+                let off_us = (START_US + chosen.len() as u64 * step_us).abs_diff(moment.0);
+                assert!(
+                    !chosen.contains(&false) && off_us <= TOLERANCE_US + UNSEEN_US,
+                    "seed {seed}"
+                );
+            }
+            let is_near = |it: &Range<u64>| {
+                (it.start.saturating_sub(UNSEEN_US)..it.end + UNSEEN_US)
+                    .contains(&(at.0 - START_US))
+            };
+            if timeline.choose(at).is_ok() {
+                restored += 1;
+            } else {
+                let is_wrong = error.unsigned_abs() > TOLERANCE_US;
+                assert!(is_wrong || is_near(&first) || is_near(&second), "seed {seed}");
+                refused += 1;
+            }
+        }
+        assert!(restored > 100 && refused > 50);
     }
 }

@@ -1,10 +1,12 @@
 //! `tessel watch`. It takes each new value from the feed, since a transaction that parks sees only the latest.
+//!
+//! It prints every value, or stops with an error. With `--latest` it parks instead, and may skip some.
 
 mod members;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use serde_json::Value;
 use tessel::feed::{Change, Feed, Op, Options};
 use tessel::{AnyHandle, Attempt, Dynamic, Error, Kind, Tessel, Tx, binding};
@@ -23,6 +25,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// The feed of a collection is polled for this long after a change, and then only once in each `REST`.
 const ALERT: Duration = Duration::from_millis(300);
 const REST: Duration = Duration::from_secs(1);
+const SILENT: &str = "some host did not answer";
+const MOVED: &str = "the path has come to lead to another variable";
 
 #[derive(clap::Args)]
 pub struct Watch {
@@ -34,6 +38,10 @@ pub struct Watch {
     /// Show at most this many members of a collection [default: 100, or 10 of an array]
     #[arg(long, short)]
     limit: Option<usize>,
+    /// Print only the latest value after each wait, and so perhaps skip some. This works on anything
+    /// that `tessel get` shows, such as a work queue, and while other hosts are down
+    #[arg(long)]
+    latest: bool,
     #[command(flatten)]
     client: Client,
 }
@@ -62,105 +70,80 @@ impl Watch {
         self.target.complete(&self.client);
         self.client.with_cluster(async |tessel| {
             let _held = self.target.typed_id().map(|id| binding::adopt(tessel, id));
-            let mut printed = Printed::default();
-            while !self.is_done(&printed) {
-                let Err(error) = self.watch(tessel, &mut printed).await else { continue };
-                match error.downcast_ref() {
-                    Some(Error::Unreachable(_) | Error::Disconnected) if printed.count > 0 => {
-                        note(format_args!("still watching, but {error}"))
-                    }
-                    Some(Error::FeedLost(_)) => {
-                        note(format_args!("Some changes may be missed, since {error}."))
-                    }
-                    _ => return Err(error),
-                }
-                sleep(RETRY_AFTER).await;
+            let look = async |tx: &Tx| {
+                let sight = self.target.look(tessel, tx, self.limit).await?;
+                Ok((sight, Mirror::of(&self.target, tessel, tx).await?))
+            };
+            let (sight, mirror) = tessel.atomically_within(self.client.timeout, look).await?;
+            match self.latest {
+                true => self.print_latest(tessel, sight).await,
+                false => self.print_every(tessel, mirror).await,
             }
-            Ok(())
         })
     }
 
-    /// Prints values until it is done, or the path leads to another variable.
-    async fn watch(&self, tessel: &Tessel, printed: &mut Printed) -> Result<()> {
-        let look = async |tx: &Tx| {
-            Ok((
-                self.target.look(tessel, tx, self.limit).await?,
-                Mirror::of(&self.target, tessel, tx).await?,
-            ))
-        };
-        let (sight, mirror) = match printed.count {
-            0 => tessel.atomically_within(self.client.timeout, look).await?,
-            _ => tessel.atomically(look).await?,
-        };
-        if let Some(Mirror { variable, .. }) = mirror {
-            match self.open(tessel, variable).await {
-                Ok((feed, sight, mirror)) => {
-                    self.print(sight, printed)?;
-                    let followed = self.follow(tessel, &feed, mirror, printed).await;
-                    _ = timeout(self.client.probe_timeout(), feed.close()).await;
-                    return followed;
-                }
-                Err(why) => note(format_args!("Some changes may be missed, since {why}.")),
-            }
-        }
-        self.print(sight, printed)?;
-        let last = printed.last.as_ref().map(|it| it.id);
-        while !self.is_done(printed) {
-            let change = tessel.atomically(async |tx| {
+    async fn print_latest(&self, tessel: &Tessel, first: Sight) -> Result<()> {
+        let mut printed = Printed::default();
+        self.print(first, &mut printed)?;
+        while !self.is_done(&printed) {
+            let change = async |tx: &Tx| {
                 let sight = self.target.look(tessel, tx, self.limit).await?;
                 tx.check(Some(&sight) != printed.last.as_ref()).map(|()| sight)
-            });
-            match change.await? {
-                sight if Some(sight.id) == last => self.print(sight, printed)?,
-                _ => break,
-            }
+            };
+            let sight = through_outages(async || tessel.atomically(&change).await).await?;
+            self.print(sight, &mut printed)?;
         }
         Ok(())
     }
 
-    /// Opens a feed, and returns it with the state that it goes on from.
-    async fn open(
-        &self,
-        tessel: &Tessel,
-        variable: AnyHandle,
-    ) -> Result<(Feed, Sight, Option<Mirror>)> {
-        let open = async {
-            let feed = tessel
-                .feed_with(Options { of: vec![variable.clone()], ..Options::default() })
-                .await?;
-            let (sight, mirror, listing, position) = tessel
-                .snapshot(async |tx| {
-                    let sight = self.target.look(tessel, tx, self.limit).await?;
-                    let mirror = Mirror::of(&self.target, tessel, tx).await?;
-                    let mirror = mirror.filter(|it| it.variable == variable);
-                    let listing = match mirror.as_ref().is_some_and(Mirror::is_of_collection) {
-                        true => Some(Listing::of(tx, &variable, self.limit).await?),
-                        false => None,
-                    };
-                    Ok((sight, mirror, listing, tx.position().await?))
-                })
-                .await?;
-            feed.seek(position).await?;
-            let members = listing.map(|it| Members::new(it, tessel)).transpose()?;
-            Ok((feed, sight, mirror.map(|it| Mirror { members, ..it })))
-        };
-        timeout(self.client.timeout, open)
+    async fn print_every(&self, tessel: &Tessel, mirror: Option<Mirror>) -> Result<()> {
+        let variable = mirror
+            .ok_or_else(|| refusal("the feed does not have what `get` shows of this"))?
+            .variable;
+        let open = tessel.feed_with(Options { of: vec![variable.clone()], ..Options::default() });
+        let feed = timeout(self.client.timeout, open)
             .await
-            .map_err(|_| anyhow::anyhow!("some host did not answer"))?
+            .map_err(|_| refusal(SILENT))?
+            .map_err(refusal)?;
+        let followed = self.follow(tessel, &feed, variable).await;
+        _ = timeout(self.client.probe_timeout(), feed.close()).await;
+        followed
     }
 
-    async fn follow(
+    /// Takes a snapshot, and has the feed go on from it.
+    async fn copy(
         &self,
         tessel: &Tessel,
         feed: &Feed,
-        mirror: Option<Mirror>,
-        printed: &mut Printed,
-    ) -> Result<()> {
-        let Some(mut mirror) = mirror else { return Ok(()) };
+        variable: &AnyHandle,
+    ) -> Result<(Sight, Mirror)> {
+        let (sight, mirror, listing, position) = tessel
+            .snapshot(async |tx| {
+                let sight = self.target.look(tessel, tx, self.limit).await?;
+                let mirror = Mirror::of(&self.target, tessel, tx).await?;
+                let mirror = mirror.filter(|it| it.variable == *variable);
+                let listing = match mirror.as_ref().is_some_and(Mirror::is_of_collection) {
+                    true => Some(Listing::of(tx, variable, self.limit).await?),
+                    false => None,
+                };
+                Ok((sight, mirror, listing, tx.position().await?))
+            })
+            .await?;
+        feed.seek(position).await?;
+        let members = listing.map(|it| Members::new(it, tessel)).transpose()?;
+        Ok((sight, Mirror { members, ..mirror.ok_or_else(|| anyhow!(MOVED))? }))
+    }
+
+    async fn follow(&self, tessel: &Tessel, feed: &Feed, variable: AnyHandle) -> Result<()> {
+        let copied = timeout(self.client.timeout, self.copy(tessel, feed, &variable)).await;
+        let (sight, mut mirror) = copied.map_err(|_| refusal(SILENT))?.map_err(refusal)?;
+        let mut printed = Printed::default();
+        self.print(sight, &mut printed)?;
         let (stirring, mut stirred) = watch::channel(Instant::now());
-        let mut moved = std::pin::pin!(self.await_move(tessel, mirror.variable.clone(), &stirring));
-        let mut end = None;
-        while !self.is_done(printed) && end.is_none_or(|end| feed.position() < end) {
+        let mut moved = std::pin::pin!(self.await_move(tessel, &variable, &stirring));
+        let is_in_place =
+            async |tx: &Tx| Ok(self.target.last_variable(tessel, tx).await?.0 == variable);
+        while !self.is_done(&printed) {
             let rests = mirror.members.is_some() && stirred.borrow_and_update().elapsed() > ALERT;
             let poll = async {
                 if rests {
@@ -168,30 +151,42 @@ impl Watch {
                 }
                 feed.poll().await
             };
-            tokio::select! {
-                position = &mut moved, if end.is_none() => end = Some(position?),
-                transactions = poll => for transaction in transactions? {
-                    stirring.send_replace(Instant::now());
-                    transaction.changes.into_iter().try_for_each(|it| mirror.apply(it, tessel))?;
-                    mirror.sight().map(|sight| self.print(sight, printed)).transpose()?;
-                },
+            let transactions = tokio::select! {
+                           moved = &mut moved => return Err(moved.map_or_else(Into::into, |()| refusal(MOVED))),
+                           transactions = poll => transactions.map_err(|why| match why {
+            Error::FeedLost(_) => refusal("the hosts no longer keep the changes that it has yet to print"),
+            other => other.into(),
+            })?,
+                       };
+            if transactions.is_empty() {
+                continue;
+            }
+            stirring.send_replace(Instant::now());
+            // Changes from after a move are not the path's.
+            ensure!(
+                through_outages(async || tessel.atomically(&is_in_place).await).await?,
+                refusal(MOVED)
+            );
+            for transaction in transactions {
+                transaction.changes.into_iter().try_for_each(|it| mirror.apply(it, tessel))?;
+                self.print(mirror.sight().ok_or_else(|| refusal(MOVED))?, &mut printed)?;
             }
         }
         Ok(())
     }
 
-    /// Waits until the path no longer ends in this variable, and returns a position from after then.
-    /// Meanwhile it tells `stirring` when the variable was last seen to change.
+    /// Waits until the path no longer ends in this variable. Meanwhile it tells `stirring` when the variable was last
+    /// seen to change.
     async fn await_move(
         &self,
         tessel: &Tessel,
-        variable: AnyHandle,
+        variable: &AnyHandle,
         stirring: &watch::Sender<Instant>,
-    ) -> Result<tessel::feed::Position> {
+    ) -> tessel::Result<()> {
         let has_moved = async |tx: &Tx| {
             stirring.send_replace(Instant::now());
             let (last, steps) = self.target.last_variable(tessel, tx).await?;
-            if last != variable {
+            if last != *variable {
                 return Ok(());
             }
             // This read lets `tessel why` and `status` list the watch among the variable's waiters.
@@ -200,20 +195,10 @@ impl Watch {
             }
             tx.retry()
         };
-        loop {
-            let moved = async {
-                tessel.atomically(has_moved).await?;
-                tessel.snapshot(async |tx| tx.position().await).await
-            };
-            match moved.await {
-                Err(error @ (Error::Unreachable(_) | Error::Disconnected | Error::Snapshot(_))) => {
-                    note(format_args!("still watching, but {error}"));
-                    sleep(RETRY_AFTER).await;
-                }
-                // An id leads to the same variable for ever.
-                Err(Error::EmptyRetry) => std::future::pending().await,
-                position => return Ok(position?),
-            }
+        match through_outages(async || tessel.atomically(&has_moved).await).await {
+            // An id leads to the same variable for ever.
+            Err(Error::EmptyRetry) => std::future::pending().await,
+            moved => moved,
         }
     }
 
@@ -227,6 +212,24 @@ impl Watch {
 
     fn is_done(&self, printed: &Printed) -> bool {
         self.count.is_some_and(|count| printed.count >= count.max(1))
+    }
+}
+
+fn refusal(why: impl std::fmt::Display) -> anyhow::Error {
+    anyhow!(
+        "not every change can be printed, since {why}; add `--latest` to skip some, or use `tessel feed`"
+    )
+}
+
+async fn through_outages<T>(call: impl AsyncFn() -> tessel::Result<T>) -> tessel::Result<T> {
+    loop {
+        match call().await {
+            Err(error @ (Error::Unreachable(_) | Error::Disconnected)) => {
+                note(format_args!("still watching, but {error}"));
+                sleep(RETRY_AFTER).await;
+            }
+            done => return done,
+        }
     }
 }
 

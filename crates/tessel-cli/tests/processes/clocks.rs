@@ -82,8 +82,7 @@ async fn one_wrong_clock_ends_no_restored_delay() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the moment lacks a commit")]
-async fn known_issue_a_clock_that_is_wrong_while_the_follower_is_away_spoils_no_moment() {
+async fn a_clock_that_is_wrong_while_the_follower_is_away_spoils_no_moment() {
     const ERROR_S: u64 = 10;
     let dir = tempfile::tempdir().unwrap();
     let (shim, folder) = (Shim::install(dir.path()).unwrap(), dir.path().join("folder"));
@@ -109,5 +108,7 @@ async fn known_issue_a_clock_that_is_wrong_while_the_follower_is_away_spoils_no_
         !worker.names("sold").await.unwrap().is_empty()
     };
     assert!(has_sold(&[]).await);
-    assert!(has_sold(&["--at", &moment]).await, "the moment lacks a commit");
+    let refusal = tessel(&["restore", text(&folder), "--check", "--at", &moment]);
+    refusal.fails_with("add `--trust-clocks` if they were right");
+    assert!(!has_sold(&["--at", &moment, "--trust-clocks"]).await);
 }

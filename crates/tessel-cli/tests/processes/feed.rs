@@ -155,7 +155,8 @@ async fn each_moment_restores_whole_though_the_follower_and_a_node_are_killed_an
         let dir = tempfile::tempdir().unwrap();
         let new = candidates(dir.path(), 1);
         let address = new.node(0).address();
-        tessel(&["restore", text(&folder), "--at", &time, address, "--timeout", "50"]).ok();
+        let flags = ["--at", &time, "--trust-clocks", "--timeout", "50"];
+        tessel(&[&["restore", text(&folder), address], &flags[..]].concat()).ok();
         let auditor = Tessel::connect(address).await.unwrap();
         Ledger::audit_restored(&auditor, &before, &after).await;
         assert_eq!(auditor.lookup::<tessel::AnyHandle>("late").await.is_ok(), step > 0);

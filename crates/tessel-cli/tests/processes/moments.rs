@@ -64,7 +64,7 @@ async fn a_moment_has_exactly_the_commits_before_it_though_the_logical_clocks_ar
     }
     stop(resume(&rig, &folder));
     for (moment, expected) in moments.iter().zip(1..) {
-        let (worker, _node) = restored(&folder, &["--at", moment]).await;
+        let (worker, _node) = restored(&folder, &["--at", moment, "--trust-clocks"]).await;
         assert_eq!([count(&worker, "sold").await, count(&worker, "visits").await], [expected; 2]);
     }
 }

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use rustix::process::Signal;
 use tessel::{HostId, Tessel};
 
-use crate::rig::{Rig, read, signal, tessel, text};
+use crate::rig::{Rig, read, tessel, text};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn set_never_takes_another_kind_for_a_variable_or_an_id_for_a_new_name() {
@@ -116,21 +115,62 @@ async fn set_refuses_one_copy_of_a_variable_that_has_no_name() {
     assert!(!set.status.success(), "one copy was set alone");
 }
 
+/// A copy is a counter and the variable after it. A host's search gives up once it has found twenty referrers.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "some states were skipped")]
-async fn known_issue_watch_prints_every_state_of_a_work_queue() {
+async fn set_refuses_what_may_be_a_copy_if_its_search_gives_up() {
     let rig = Rig::new(1);
     let worker = rig.worker(0).await;
-    let jobs = worker.work_queue::<u8>(1).await.unwrap();
+    let pair = async |tx: &tessel::Tx| Ok((tx.counter(0)?, tx.var(5)?));
+    let (_counter, var) = worker.atomically(pair).await.unwrap();
+    let set = || rig.tessel(&["set", &var.id().to_string(), "7", "--timeout", "50"]);
+    set().ok();
+    let refer = async |tx: &tessel::Tx| (0..21).map(|_| tx.var(var.clone())).collect();
+    let _referrers: Vec<_> = worker.atomically(refer).await.unwrap();
+    set().fails_with("set it by a name or a path");
+    worker.register("it", &var).await.unwrap();
+    set().ok();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watch_prints_a_work_queue_or_a_large_collection_only_with_latest() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let (jobs, large) =
+        (worker.work_queue::<u8>(1).await.unwrap(), worker.bag::<u8>().await.unwrap());
     worker.register("jobs", &jobs).await.unwrap();
-    let mut watcher = rig.tessel(&["watch", "jobs", "--json", "--timeout", "50"]);
-    watcher.line();
-    signal(watcher.pid(), Signal::STOP);
-    for job in 0..10 {
-        worker.atomically(async |tx| jobs.put(tx, job)).await.unwrap();
+    worker.register("large", &large).await.unwrap();
+    for _ in 0..101 {
+        worker.atomically(async |tx| (0..1000).try_for_each(|_| large.put(tx, 7))).await.unwrap();
     }
-    signal(watcher.pid(), Signal::CONT);
-    let last = rig.tessel(&["get", "jobs", "--json", "--timeout", "50"]).ok();
-    let earlier = std::iter::repeat_with(|| watcher.line()).take_while(|it| it != last.trim());
-    assert_eq!(earlier.count(), 9, "some states were skipped");
+    for name in ["jobs", "large"] {
+        rig.tessel(&["watch", name, "--timeout", "50"]).fails_with("add `--latest`");
+        let mut watcher = rig.tessel(&["watch", name, "--latest", "--json", "--timeout", "50"]);
+        watcher.line();
+        worker.atomically(async |tx| jobs.put(tx, 1).and(large.put(tx, 1))).await.unwrap();
+        let last = rig.tessel(&["get", name, "--json", "--timeout", "50"]).ok();
+        assert_eq!(watcher.line(), last.trim());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watch_stops_if_it_loses_its_feed_or_its_path_leads_elsewhere() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let (old, new) = (worker.var(1).await.unwrap(), worker.var(2).await.unwrap());
+    let shelf = worker.var(vec![old.clone()]).await.unwrap();
+    worker.register("shelf", &shelf).await.unwrap();
+    let watch = |flags: &[&str]| {
+        let mut watcher = rig.tessel(&[&["watch", "shelf[0]", "--timeout", "50"], flags].concat());
+        assert_eq!(watcher.line(), "1");
+        watcher
+    };
+    let lost = watch(&[]);
+    worker.drop_feed(&worker.feeds().await.unwrap()[0].name).await.unwrap();
+    lost.fails_with("no longer keep the changes");
+
+    let (moved, mut latest) = (watch(&[]), watch(&["--latest"]));
+    let change = async |tx: &tessel::Tx| shelf.write(tx, vec![new.clone()]).and(old.write(tx, 3));
+    worker.atomically(change).await.unwrap();
+    moved.fails_with("another variable");
+    assert_eq!(latest.line(), "2");
 }

@@ -15,6 +15,7 @@ mod jobs;
 mod lines;
 mod maps;
 mod outline;
+mod queued;
 mod read;
 mod records;
 mod references;

@@ -522,8 +522,7 @@ fn a_suffix_on_a_jobs_line_counts_its_tries() {
 }
 
 #[test]
-#[should_panic(expected = "the letter has lost its id")]
-fn known_issue_a_letter_with_no_record_keeps_its_id_beside_large_queues() {
+fn a_letter_with_no_record_keeps_its_id_beside_large_queues() {
     let lines = [r#"{"in":"1.a.1","value":7}"#, r#"{"create":"1.b.1","kind":"queue"}"#];
     let mut mutations = read(work_queue(&lines[..1]).as_bytes()).unwrap().0;
     let create = read(dump(&lines[1..]).as_bytes()).unwrap().0.remove(0);

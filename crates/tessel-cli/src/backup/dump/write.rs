@@ -13,14 +13,12 @@ use tessel_wire::jobs::{
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Delivery, Format, HostId, Key, Shape, Timestamp, Value, VarId, expiry};
 
+use super::queued::Queued;
 use super::records::Counts;
 use super::values::{Values, put_schedule};
 use super::{Line, NEEDS, TITLE, VERSION, jobs};
 use crate::backup::needs::{self, trailer_of};
 use crate::output::note;
-
-/// How much of the items of queues is kept in memory, in case those turn out to be dead letters.
-const QUEUED_BYTES: usize = 256 << 20;
 
 /// The last line is written only if every part could be read.
 pub fn write(
@@ -38,8 +36,7 @@ pub fn write(
         work_queues: HashSet::new(),
         bags: HashSet::new(),
         letters: HashMap::new(),
-        queued: Vec::new(),
-        queued_bytes: 0,
+        queued: Queued::default(),
         timers: BTreeMap::new(),
         dead: BTreeMap::new(),
     };
@@ -85,9 +82,8 @@ struct Writer<W: Write> {
     bags: HashSet<VarId>,
     /// The indexes of the items in each queue, since any may be a work queue's dead letters.
     letters: HashMap<VarId, Vec<u64>>,
-    /// Those items themselves, up to [`QUEUED_BYTES`], and their weight.
-    queued: Vec<(Key, Value)>,
-    queued_bytes: usize,
+    /// Those items themselves.
+    queued: Queued,
     /// Timers come after the other variables, in the order in which they were armed. Those that are due
     /// together fire in that order.
     timers: BTreeMap<(Timestamp, VarId), Shape>,
@@ -135,7 +131,8 @@ impl<W: Write> Writer<W> {
     /// Gives a job's line to each dead letter that an earlier release left with no record, so that it keeps its id.
     fn name_letters(&mut self) -> Result<()> {
         self.work_queues.retain(|bag| self.bags.contains(bag));
-        for (key, letter) in std::mem::take(&mut self.queued) {
+        for item in std::mem::take(&mut self.queued).into_items()? {
+            let (key, letter) = item?;
             if self.work_queues.contains(&bag_of(key.var)) && !self.dead.contains_key(&key) {
                 let id = Listed::Letter(key.index).id();
                 self.job(
@@ -150,8 +147,7 @@ impl<W: Write> Writer<W> {
     fn item(&mut self, key @ Key { var, index }: Key, item: Value) -> Result<()> {
         if let Some(indexes) = self.letters.get_mut(&var) {
             indexes.push(index);
-            self.queued_bytes += size_of::<(Key, Value)>() + item.weight();
-            self.queued.extend((self.queued_bytes <= QUEUED_BYTES).then(|| (key, item.clone())));
+            self.queued.push(key, &item)?;
         }
         self.line(json!({ "in": var.to_string() }), Some(Content::Value(item)))
     }

@@ -127,7 +127,7 @@ impl<'a> Follower<'a> {
         folder: ChangeFolder,
     ) -> Result<Self> {
         let (numbers, cluster) = (folder.numbers()?, tessel.cluster());
-        let head = match folder.head() {
+        let mut head = match folder.head() {
             Ok(head) => head,
             Err(_) if numbers.is_empty() => {
                 let consumer = format!("backup-{:x}", WallTime::from(SystemTime::now()).0);
@@ -145,6 +145,10 @@ impl<'a> Follower<'a> {
             head.cluster
         );
         folder.remove_unfinished_bases()?;
+        if head.end.is_some() && goes_through_format_0_3(&folder, &numbers) {
+            note("Starting from a new base, since format 0.3 could follow changes that were lost.");
+            head.end = None;
+        }
         let since_base = bytes_since_base(&folder, &numbers);
         let number = numbers.last().copied().unwrap_or(0);
         Ok(Self {
@@ -403,6 +407,19 @@ fn note_skew(writer: &mut ChangeWriter, skew: Duration) -> Result<u64> {
     })
 }
 
+/// Whether the last base, or any file since, is from a cluster in format 0.3. That did not tell a follower when it
+/// had gone back to an earlier state, so the files may have changes which the cluster lacks.
+fn goes_through_format_0_3(folder: &ChangeFolder, numbers: &[u32]) -> bool {
+    for &number in numbers.iter().rev() {
+        if folder.open(number).is_ok_and(|file| file.format < Format::V0_4) {
+            return true;
+        } else if let Ok(base) = Archive::open(&folder.base(number)) {
+            return base.format() < Format::V0_4;
+        }
+    }
+    false
+}
+
 /// The size of the changes since the last base, unless that base and those changes cannot all be restored.
 fn bytes_since_base(folder: &ChangeFolder, numbers: &[u32]) -> Option<u64> {
     let mut bytes = 0;
@@ -419,31 +436,4 @@ fn bytes_since_base(folder: &ChangeFolder, numbers: &[u32]) -> Option<u64> {
 }
 
 #[cfg(test)]
-#[tokio::test]
-async fn a_follower_that_is_stopped_just_after_a_poll_catches_up() -> Result<()> {
-    use clap::{Args, FromArgMatches};
-
-    let dir = tempfile::tempdir()?;
-    let tessel =
-        tessel::NodeOptions::new(dir.path().join("node")).listen("127.0.0.1:0").open().await?;
-    let address = tessel.map().await?.members.values().next().unwrap().address.clone();
-    let command = Client::augment_args(clap::Command::new("backup"));
-    let flags = command.get_matches_from(["backup", "-a", &address, "--timeout", "50"]);
-    let (client, path) = (Client::from_arg_matches(&flags)?, dir.path().join("folder"));
-    std::fs::create_dir(&path)?;
-    let limits = Limits { keep_bytes: None, base_every_bytes: u64::MAX };
-    let mut follower = Follower::new(&tessel, &client, limits, ChangeFolder(path.clone()))?;
-    let mut run = follower.open().await?;
-    follower.finish_base().await?;
-    while run.feed.complete_until().await <= Some(run.end.time.into()) {
-        run.append().await?;
-        run.polled = Some(run.feed.poll_stored().await?);
-    }
-
-    let last = tessel.var(7).await?;
-    follower.catch_up(&mut run).await?;
-    let mut restored = super::replay::Replayed::open(&path, None)?;
-    let mut mutations = std::iter::from_fn(|| restored.next_part()).flatten();
-    assert!(mutations.any(|it| it.variable() == Some(last.id().variable())));
-    Ok(())
-}
+mod tests;
