@@ -1,9 +1,8 @@
 //! `tessel rebalance`, `move`, `pin` and `unpin`, which say where hosts are led.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_placement::balance::{self, Relief, Reports, Shift};
-use tessel_placement::hosts;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use crate::client::Client;
@@ -49,7 +48,6 @@ pub struct Move {
 impl Rebalance {
     pub fn run(self) -> Result<()> {
         let survey = self.client.survey()?;
-        hosts::check_format(&survey.map, "its load balanced").map_err(|why| anyhow!(why))?;
         let serving = survey.nodes.values().flatten().filter(|it| survey.map.is_active(it.node));
         let reports: Reports = serving.filter_map(|it| Some((it.node, it.load.clone()?))).collect();
         let overloaded = balance::overloaded(&reports);
@@ -147,7 +145,6 @@ fn check_host(map: &ClusterMap, host: HostId) -> Result<(), String> {
 }
 
 fn pin(map: &mut ClusterMap, host: HostId) -> Result<(), String> {
-    hosts::check_format(map, "a pinned host")?;
     map.hosting.heirs.insert(host, home(map, host));
     map.hosting.pinned.insert(host);
     Ok(())

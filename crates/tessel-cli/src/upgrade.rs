@@ -296,8 +296,8 @@ mod tests {
 
     use super::*;
 
-    const OLD: Format = Format::V0_3;
-    const NEW: Format = Format::V0_4;
+    const OLD: Format = Format::OLDEST;
+    const NEW: Format = Format::NEWEST;
 
     /// A cluster in the old format. Its nodes know these formats, or are down, and have saved its
     /// map.

@@ -43,16 +43,14 @@ impl Probe<'_> {
             Response::Status(status) => *status,
             other => return Err(format!("it answered {other:?}")),
         };
-        if status.release.newest >= tessel_wire::Format::V0_3 {
-            if let Ok(Response::Headroom(headroom)) = line.ask(Request::Headroom) {
-                status.headroom = headroom;
-            }
-            if let Ok(Response::Awaited(awaited)) = line.ask(Request::Awaited) {
-                status.activity.awaited = awaited;
-            }
-            if let Ok(Response::Load(load)) = line.ask(Request::Load) {
-                status.load = Some(*load);
-            }
+        if let Ok(Response::Headroom(headroom)) = line.ask(Request::Headroom) {
+            status.headroom = headroom;
+        }
+        if let Ok(Response::Awaited(awaited)) = line.ask(Request::Awaited) {
+            status.activity.awaited = awaited;
+        }
+        if let Ok(Response::Load(load)) = line.ask(Request::Load) {
+            status.load = Some(*load);
         }
         status.gateway.workers = status.gateway.workers.saturating_sub(1);
         Ok(status)
@@ -64,7 +62,7 @@ impl Probe<'_> {
     }
 
     /// Tells the node that these of its predecessors, if any, have stopped. Returns those that still
-    /// keep it from taking an override. The node must know format 0.3.
+    /// keep it from taking an override.
     pub fn predecessors(self, stopped: &[PredecessorId]) -> Result<Vec<Predecessor>, String> {
         match self.ask(Request::Stopped(stopped.into())).map_err(in_plain_words)? {
             Response::Predecessors(processes) => Ok(processes),

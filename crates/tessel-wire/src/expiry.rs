@@ -12,10 +12,6 @@ use crate::{Schedule, Value};
 const LASTING: &[u8] = &[0x91];
 const EXPIRING: &[u8] = &[0xdc, 0, 1];
 
-/// Why a cluster of format 0.2 has no entries that expire.
-pub const OLD_FORMAT: &str =
-    "entries that expire need format 0.3; upgrade every node, and run `tessel upgrade finalise`";
-
 /// The [digest](crate::worker::Parked::digest) of a parked call that has read an entry, but not its expiry.
 pub const UNSEEN: Option<u64> = Some(u64::MAX - 1);
 

@@ -33,7 +33,7 @@ impl FromStr for Replication {
 }
 
 /// The key in [`ClusterMap::arrivals`] under which the setting is kept. No host has this number.
-/// The map cannot gain a field, since clients of 0.2 decode it, and write it back.
+/// The map cannot gain a field, since older clients decode it, and write it back.
 const SETTING: HostId = HostId(u32::MAX);
 
 impl ClusterMap {
@@ -45,7 +45,7 @@ impl ClusterMap {
         }
     }
 
-    /// Changes the setting. Only a cluster that has format 0.3 in use may be given five.
+    /// Changes the setting.
     pub fn set_replication(&mut self, replication: Replication) {
         self.arrivals.remove(&SETTING);
         if replication != Replication::default() {

@@ -184,7 +184,8 @@ pub enum Failure {
     Lost(HostId),
     #[error("host {0} has {most} snapshots open already", most = crate::limits::SNAPSHOTS)]
     TooMany(HostId),
-    #[error("snapshots need format 0.3; `tessel upgrade finalise` ends the upgrade")]
+    /// No node sends this any longer.
+    #[error("the cluster's format has no snapshots")]
     OldFormat,
     #[error("host {0} joined as it was taken, so it has no position in the feed; take another")]
     Joined(HostId),

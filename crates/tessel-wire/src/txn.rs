@@ -465,11 +465,6 @@ impl Part {
         created.chain(stored).sum::<usize>() + keys * size_of::<ReadCondition>()
     }
 
-    /// Whether it creates a shape that format 0.2 lacks.
-    pub fn creates_record_table(&self) -> bool {
-        self.creates.iter().any(|(_, shape)| matches!(shape, Shape::RecordTable))
-    }
-
     /// Every variable that it names, and the root of each work queue that it claims from.
     pub fn used(&self) -> impl Iterator<Item = VarId> {
         let referrers = self.registration.iter().flat_map(|it| &it.referrers);

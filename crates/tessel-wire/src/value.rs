@@ -220,8 +220,6 @@ impl Shape {
     /// Where a [record table](Self::RecordTable) has the counts of its records' fields. Such a count
     /// takes no room while it is zero, like a value that is empty.
     pub const FIELD_COUNTS: std::ops::Range<u64> = 1 << 62..1 << 63;
-    /// Why a cluster of format 0.2 creates no record table.
-    pub const NO_RECORD_TABLES: &str = "a record map or an ordered map needs format 0.3; upgrade every node, and run `tessel upgrade finalise`";
 
     /// The index of a table's first value. All the elements before it are counters.
     pub fn first_value(&self) -> u64 {

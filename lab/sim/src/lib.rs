@@ -96,7 +96,7 @@ pub struct Options {
     pub pairs: bool,
     /// Whether workers also take snapshots, and run slow bodies that only read.
     pub snapshots: bool,
-    /// Whether the cluster is founded in format 0.2, and its upgrade may be finalised amid the faults.
+    /// Whether the cluster is founded in the last release's format, and its upgrade may be finalised amid the faults.
     pub upgrades: bool,
     /// Whether there are spare hosts, and hosts are made and moved as nodes come and go.
     pub grows: bool,

@@ -86,7 +86,7 @@ struct Arguments {
     /// Add snapshots, and slow bodies that only read
     #[arg(long)]
     snapshots: bool,
-    /// Start in format 0.2, and finalise the upgrade amid the faults
+    /// Start in the last release's format, and finalise the upgrade amid the faults
     #[arg(long, conflicts_with_all = ["restore", "timers", "kinds", "five", "snapshots", "grow", "trees", "feed"])]
     upgrade: bool,
     /// Start with spare hosts, and make and move hosts as nodes come and go

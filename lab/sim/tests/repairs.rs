@@ -8,7 +8,7 @@ use tessel_sim::history::End;
 use tessel_sim::{Comeback, Fault, Hardware, Order, World, ms};
 use tessel_wire::placement::Wish;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Format, HostId, Key, NodeId, Standing, VarId};
+use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const ONE: NodeId = NodeId(1);
@@ -391,14 +391,4 @@ fn no_request_for_spare_hosts_waits_for_a_disk_that_has_just_hung() {
         world.run_for(ms(25));
         assert!(world.now() - began < ms(5000), "the request waited for the disk");
     }
-}
-
-#[test]
-#[should_panic(expected = "the node keeps its replicas")]
-fn known_issue_a_node_whose_disk_is_full_is_replaced_before_finalising() {
-    let hardware = Hardware { format: Format::V0_3, ..Hardware::plain(4, 1) };
-    let world = &mut World::ready_on(hardware, 1).unwrap();
-    world.inflict(Fault::Fill(THREE, Fullness::Exhausted));
-    world.run_for(ms(60_000));
-    assert_eq!(world.map().replicas_on(THREE).count(), 0, "the node keeps its replicas");
 }

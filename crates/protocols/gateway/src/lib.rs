@@ -53,6 +53,8 @@ use tessel_wire::*;
 use self::bounds::BoundsChecks;
 use self::combiner::Combiner;
 use self::coordinator::Coordinator;
+#[cfg(feature = "sabotage")]
+pub use self::coordinator::claims::with_operations_refused;
 use self::ids::Caller;
 use self::looks::Looks;
 use self::parking::{Ending, Parking};

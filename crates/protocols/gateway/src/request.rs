@@ -163,7 +163,7 @@ impl Gateway {
         now: Time,
     ) {
         let Self { transport, reads, scheduler, coordinator, .. } = self;
-        coordinator.queues.adapt_locks(&mut queries, transport);
+        coordinator.queues.adapt_locks(&mut queries);
         let at_hosts = |clock: &mut Clock| scheduler.priority(priority, Occasion::Read, clock, now);
         if let Some(gathered) = reads.scatter(to, priority, queries, at_hosts, transport, now) {
             self.on_gathered(gathered, now);

@@ -60,7 +60,7 @@ impl Leader {
         step: &mut Step,
     ) {
         prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
-        self.watches.on_decided(&prepared, self.participant.timer_clocks.format(), step);
+        self.watches.on_decided(&prepared, step);
         let Some(changed) = changed else {
             // A look may be waiting for a put to be decided.
             return prepared.accesses.iter().for_each(|access| self.claims.stir(access.key));

@@ -453,7 +453,6 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
-        self.stock_for_old_claims(priority, query, step);
         let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);

@@ -42,7 +42,6 @@ struct Bench {
     /// How far the wall clock and the boot clock are ahead of `now`.
     wall_ahead_ms: i64,
     suspended: Duration,
-    format: Format,
     out: Vec<Output>,
 }
 
@@ -72,7 +71,6 @@ impl Bench {
             now: Time(0),
             wall_ahead_ms: 0,
             suspended: Duration::ZERO,
-            format: Format::NEWEST,
             out: Vec::new(),
         }
     }
@@ -84,7 +82,7 @@ impl Bench {
     fn read_clocks(&mut self) {
         let wall = WallTime(self.now.0.saturating_add_signed(1000 * self.wall_ahead_ms));
         let time = MachineTime { wall, boot: self.now + self.suspended, at: self.now };
-        self.leader.clocks().advance(time, self.format);
+        self.leader.clocks().advance(time, Format::NEWEST);
     }
 
     fn send_from(&mut self, gateway: NodeId, n: u64, request: Request) {

@@ -78,8 +78,6 @@ pub const LEASE_READING_INTERVAL: Duration = part(WAKE_DEADLINE, 1, 4);
 pub const DELAY_READING_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
 /// Leases stop running once no reading has become durable for this long.
 pub const LEASE_STALL: Duration = times(LEASE_READING_INTERVAL, 3);
-/// How far the next leader's wall clock may be ahead without cutting short a span of format 0.2.
-pub const WALL_CLOCK_TOLERANCE: Duration = WAKE_DEADLINE;
 
 // Logging, forgetting and backing up.
 

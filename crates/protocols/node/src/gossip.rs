@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use tessel_base::{FEW_MEMBERS, Time};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterMap, Format, MapChange, NodeId};
+use tessel_wire::{ClusterMap, MapChange, NodeId};
 
 use super::Node;
 use crate::timing;
@@ -130,7 +130,5 @@ impl Node {
 
 /// A small map fits in a packet or two, and sending it whole saves a node that is behind a round trip.
 fn is_sent_whole(map: &ClusterMap) -> bool {
-    map.members.len() <= FEW_MEMBERS
-        || map.formats.in_use < Format::V0_4
-        || !map.unrecorded.is_empty()
+    map.members.len() <= FEW_MEMBERS || !map.unrecorded.is_empty()
 }

@@ -474,7 +474,7 @@ impl Node {
             PeerMessage::Replica(host, message) => self.take_in(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
             PeerMessage::RunState(run, state) => self.handle_run_state(from, run, state),
-            // A node of release 0.3 gets no answer to these, and so waits for an operator.
+            // Only release 0.3 sent these.
             PeerMessage::Seat(..) | PeerMessage::AskToVouch | PeerMessage::Vouch(_) => {}
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
             PeerMessage::RollCall => self.answer_roll_call(from),

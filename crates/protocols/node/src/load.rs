@@ -11,9 +11,9 @@ use tessel_base::Time;
 use tessel_hosted::Work;
 use tessel_io::Fullness;
 use tessel_state::State;
+use tessel_wire::HostId;
 use tessel_wire::capacity::{Headroom, Resource};
 use tessel_wire::placement::{HostLoad, Message, NodeLoad, Room, Size};
-use tessel_wire::{Format, HostId};
 
 use super::Node;
 use crate::timing;
@@ -67,8 +67,7 @@ impl Node {
 
     /// This node's report of its room, if it has measured that.
     pub(super) fn room(&self) -> Option<Message> {
-        let is_understood = self.map().formats.in_use >= Format::V0_4;
-        self.load_meter.room.clone().filter(|_| is_understood).map(Message::Room)
+        self.load_meter.room.clone().map(Message::Room)
     }
 
     /// About how much memory the replicas' variables have given up, and not taken again.

@@ -6,11 +6,11 @@ use std::collections::BTreeSet;
 
 use tessel_base::Time;
 use tessel_placement::hosts;
+use tessel_wire::NodeId;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::placement::{Message, Suspicion, Wish};
 use tessel_wire::status::Role;
 use tessel_wire::worker::Response;
-use tessel_wire::{Format, NodeId};
 
 use super::Node;
 
@@ -43,9 +43,7 @@ impl Node {
     /// Tells `asker` which nodes are away, so that it does not wait for spare hosts that will not be made.
     pub(super) fn tell_who_is_away(&mut self, asker: NodeId, now: Time) {
         let away = Vec::from_iter(self.away(now).into_iter().map(|it| (it, Suspicion::Away)));
-        if (self.controller.is_some() && asker != self.id && !away.is_empty())
-            && self.map().formats.in_use >= Format::V0_4
-        {
+        if self.controller.is_some() && asker != self.id && !away.is_empty() {
             self.outbox.send(asker, PeerMessage::Placement(Message::Suspects(away)));
         }
     }

@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_base::Time;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::placement::{Message, Suspicion};
-use tessel_wire::{Format, HostId, NodeId};
+use tessel_wire::{HostId, NodeId};
 
 use super::Node;
 use crate::timing;
@@ -175,18 +175,16 @@ impl Node {
         let mut suspects = BTreeSet::from_iter(silent.map(|node| (node, Suspicion::Silent)));
         suspects.extend(unanswered.iter().map(|&node| (node, Suspicion::DelaysStop)));
         suspects.extend(crashing.map(|(&node, _)| (node, Suspicion::Crashing)));
-        if map.formats.in_use >= Format::V0_4 {
-            for (&host, hosted) in self.replicas.iter() {
-                // With no spare, taking the node out of service would only keep new hosts from being made.
-                let can_go = |node: &NodeId| {
-                    absent.contains(node) || tessel_placement::can_replace(map, host, *node)
-                };
-                slow.extend(hosted.replica.slow_followers().filter(can_go).map(|node| (node, now)));
-            }
-            slow.retain(|_, at| now < *at + timing::SHORT_RUN);
-            suspects.extend(slow.keys().map(|&node| (node, Suspicion::Slow)));
-            suspects.extend(self.disk_watch.is_stalled().then_some((self.id, Suspicion::Away)));
+        for (&host, hosted) in self.replicas.iter() {
+            // With no spare, taking the node out of service would only keep new hosts from being made.
+            let can_go = |node: &NodeId| {
+                absent.contains(node) || tessel_placement::can_replace(map, host, *node)
+            };
+            slow.extend(hosted.replica.slow_followers().filter(can_go).map(|node| (node, now)));
         }
+        slow.retain(|_, at| now < *at + timing::SHORT_RUN);
+        suspects.extend(slow.keys().map(|&node| (node, Suspicion::Slow)));
+        suspects.extend(self.disk_watch.is_stalled().then_some((self.id, Suspicion::Away)));
         if !suspects.is_empty() {
             self.tell_directory(&Message::Suspects(Vec::from_iter(suspects)), now);
         }
@@ -196,8 +194,7 @@ impl Node {
 
     /// This node's report of itself, if its disk is stuck.
     pub(super) fn own_stuck_disk(&self) -> Option<Message> {
-        (self.disk_watch.is_stuck() && self.map().formats.in_use >= Format::V0_4)
-            .then(|| Message::Suspects(vec![(self.id, Suspicion::Stuck)]))
+        self.disk_watch.is_stuck().then(|| Message::Suspects(vec![(self.id, Suspicion::Stuck)]))
     }
 
     /// Reports this node if its disk is stuck, and tells the replicas here whose disks are.

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tessel_wire::placement::Wish;
-use tessel_wire::{ClusterMap, Format, HostId, NodeId, Numbers, Standing, limits};
+use tessel_wire::{ClusterMap, HostId, NodeId, Numbers, Standing, limits};
 
 use super::loads::Loads;
 use super::{REPLICAS, place};
@@ -33,7 +33,6 @@ pub fn most_hosts(map: &ClusterMap) -> usize {
 
 /// Says why the cluster cannot have `more` hosts than it has, if it cannot.
 pub fn check_room(map: &ClusterMap, more: usize) -> Result<(), String> {
-    check_format(map, "more hosts than nodes")?;
     let limit = most_hosts(map);
     if (map.hosts.len() + map.hosting.unborn.len()).saturating_add(more) > limit + 1 {
         return Err(format!(
@@ -43,17 +42,6 @@ pub fn check_room(map: &ClusterMap, more: usize) -> Result<(), String> {
         ));
     }
     Ok(())
-}
-
-/// Says that `what` needs a finalised upgrade, if the cluster has not had one.
-pub fn check_format(map: &ClusterMap, what: &str) -> Result<(), String> {
-    match map.formats.in_use >= Format::V0_3 {
-        true => Ok(()),
-        false => Err(format!(
-            "a cluster can have {what} only with release 0.3 on every node, and after `tessel \
-             upgrade finalise`"
-        )),
-    }
 }
 
 /// Gives the map of a cluster that is yet to be founded `count` hosts in all.
@@ -157,8 +145,7 @@ pub(crate) fn admit(
     silent: &[NodeId],
 ) -> (NodeId, Option<HostId>) {
     let node = NodeId(map.numbers().last_node.0 + 1);
-    let may_adopt = is_permanent && map.formats.in_use >= Format::V0_3;
-    let adopted = vacant(map, silent).filter(|_| may_adopt);
+    let adopted = vacant(map, silent).filter(|_| is_permanent);
     if adopted.is_none() && map.hosting.numbers.is_none() {
         return (node, Some(HostId(node.0)));
     }

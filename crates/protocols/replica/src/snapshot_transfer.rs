@@ -13,7 +13,7 @@ use tessel_io::disk::Snapshot;
 use tessel_state::{SpeculativeState, State};
 use tessel_wire::log::{Mutation, Point};
 use tessel_wire::replica::{Body, Chunk};
-use tessel_wire::{Format, NodeId, Term, frame};
+use tessel_wire::{NodeId, Term, frame};
 
 use super::consensus::Sending;
 use super::shelving::Shelf;
@@ -268,10 +268,10 @@ impl Replica {
         self.incoming.take_if(|incoming| incoming.id.0 < term && incoming.phase != Phase::Saving);
     }
 
-    /// Drops a leader's snapshot that there is no room for, if the leader will notice and send a later one.
+    /// Drops a leader's snapshot that there is no room for. The leader will notice, and send a later one.
     pub(super) fn give_up_snapshot(&mut self) {
-        let (me, will_notice) = (self.me, self.format() >= Format::V0_4);
-        self.incoming.take_if(|it| will_notice && it.leader != me && it.phase != Phase::Done);
+        let me = self.me;
+        self.incoming.take_if(|it| it.leader != me && it.phase != Phase::Done);
     }
 
     pub(super) fn is_receiving_snapshot(&self) -> bool {

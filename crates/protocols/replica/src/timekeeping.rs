@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_base::{MachineTime, Time};
 use tessel_wire::log::Record;
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{Estimate, Format, NodeId, Term, WallTime};
+use tessel_wire::{Estimate, NodeId, Term, WallTime};
 
 use super::Replica;
 use crate::{rules, timing};
@@ -156,7 +156,7 @@ impl Replica {
     }
 
     pub(super) fn offer_estimate(&mut self, asker: NodeId) {
-        if let Some(estimate) = self.timekeeper.estimate.filter(|_| self.format() >= Format::V0_4) {
+        if let Some(estimate) = self.timekeeper.estimate {
             self.send(asker, Message::Estimate(estimate));
         }
     }
@@ -165,7 +165,6 @@ impl Replica {
         self.timekeeper.new_offers.insert(from, estimate);
     }
 
-    /// Only a leader in format 0.3 gives a replica an estimate, so the candidate can read this.
     pub(super) fn send_estimate(&mut self, candidate: NodeId) {
         if let Some(estimate) = self.timekeeper.estimate {
             self.tell(candidate, Body::Estimate(estimate));

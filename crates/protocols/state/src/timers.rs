@@ -4,7 +4,6 @@
 //! rollbacks, snapshots and restores with no code of its own.
 
 use std::ops::Bound::{Excluded, Unbounded};
-use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use tessel_shapes::TimerClock;
@@ -20,8 +19,6 @@ pub struct Readings {
     pub delays_us: u64,
     /// See [`TimerClock::Leases`].
     pub leases_us: u64,
-    /// Whether the cluster's format lets the host log its clocks.
-    pub are_logged: bool,
 }
 
 impl Readings {
@@ -34,14 +31,9 @@ impl Readings {
         }
     }
 
-    /// Whether the timer is to be moved to one of the host's clocks.
-    pub fn needs_clock(self, deadline: Deadline) -> bool {
-        self.are_logged && deadline.clock == TimerClock::Unassigned
-    }
-
     /// Whether the timer is to deliver its item.
     pub fn is_due(self, deadline: Deadline) -> bool {
-        deadline.at_us <= self.of(deadline.clock) && !self.needs_clock(deadline)
+        deadline.at_us <= self.of(deadline.clock) && !deadline.needs_clock()
     }
 }
 
@@ -59,6 +51,11 @@ pub struct Deadline {
 }
 
 impl Deadline {
+    /// Whether the timer is to be moved to one of the host's clocks.
+    pub fn needs_clock(self) -> bool {
+        self.clock == TimerClock::Unassigned
+    }
+
     /// A bound that comes before every deadline on `clock`.
     pub fn earliest(clock: TimerClock) -> Self {
         Self { clock, at_us: 0, armed: Timestamp::NEVER, timer: VarId::root(HostId(0)) }
@@ -72,8 +69,6 @@ pub struct Armed {
     pub deadline: Deadline,
     /// The bag or queue that gets the timer's item.
     pub target: VarId,
-    /// The whole length of a delay or lease that is stored as format 0.2 has it.
-    pub old_length: Option<Duration>,
     /// See [`Schedule::listed_us`].
     listed_us: u64,
     holds: Holds,
@@ -176,17 +171,13 @@ impl ArmedTimers {
         if let Some(schedule) = Schedule::of(cell) {
             let (clock, at_us) = TimerClock::of(schedule);
             let deadline = Deadline { clock, at_us, armed: version, timer };
-            let old_length = match schedule {
-                Schedule::ByWallClock { length, .. } => Some(length),
-                _ => None,
-            };
             let holds = match cell.bytes().last_chunk() {
                 _ if schedule.is_lease() => Holds::Leased,
                 Some(tries) if [[0; TRIES_BYTES], HAS_PRIORITY].contains(tries) => Holds::Untried,
                 _ => Holds::Tried,
             };
             let (target, listed_us) = (cell.refs()[0], schedule.listed_us());
-            let armed = Armed { deadline, target, old_length, listed_us, holds };
+            let armed = Armed { deadline, target, listed_us, holds };
             self.by_timer.insert(timer, armed);
             self.list(armed, true);
         }

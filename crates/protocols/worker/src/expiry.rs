@@ -5,11 +5,6 @@ use tessel_wire::{Due, Key, Schedule, expiry};
 use super::{Error, Stop, Tx};
 
 impl Tx {
-    /// Fails unless the cluster's hosts remove the entries that expire.
-    pub async fn require_expiry(&self) -> Result<(), Stop> {
-        Ok(self.worker().require_format_0_3(expiry::OLD_FORMAT).await?)
-    }
-
     /// When the entry in `cell`, which the attempt has read, expires. A new expiry then wakes the call if it parks.
     pub fn expiry(&self, cell: Key) -> Result<Option<Schedule>, Stop> {
         self.with(|state| {
@@ -19,8 +14,7 @@ impl Tx {
         Ok(expiry::of(&self.reread(cell)?))
     }
 
-    /// Has the entry in `cell`, which the attempt has read, removed when it is due. Call
-    /// [`Self::require_expiry`] first.
+    /// Has the entry in `cell`, which the attempt has read, removed when it is due.
     pub fn expire(&self, cell: Key, due: Due) -> Result<(), Stop> {
         let is_shared = || Error::Invalid("a key that has another key's hash cannot expire".into());
         self.write(cell, expiry::with(&self.reread(cell)?, Some(due.into())).ok_or_else(is_shared)?)

@@ -10,11 +10,10 @@
 use tessel_wire::fields::Expected;
 pub use tessel_wire::pointers::field_count;
 use tessel_wire::pointers::pointers_in;
-use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, Ask, Bounds, Format, Found, Key, Lock, Query, Seen, Shape, Value, Want};
+use tessel_wire::{Answer, Ask, Bounds, Found, Key, Lock, Query, Seen, Value, Want};
 
 use super::attempt::{Attempt, Halt, each};
-use super::{Error, Stop, Tx, Worker, rules};
+use super::{Error, Stop, Tx, rules};
 
 /// A change to a counter field, with its amount. Each is as the [`Tx`] method of that name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,17 +187,6 @@ fn without_asking<T>(result: Result<T, Halt>) -> Result<T, Stop> {
         Halt::Stop(stop) => stop,
         Halt::Ask(_) => Error::Invalid("the record has not been read".into()).into(),
     })
-}
-
-impl Worker {
-    /// Fails unless the cluster has record tables. An older node could not even decode a commit that
-    /// creates one, and so could not say why it refused it.
-    pub(super) async fn require_record_tables(&self) -> Result<(), Error> {
-        match self.request(Request::Map).await? {
-            Response::Map(map) if map.formats.in_use >= Format::V0_3 => Ok(()),
-            _ => Err(Error::Invalid(Shape::NO_RECORD_TABLES.into())),
-        }
-    }
 }
 
 impl Attempt {

@@ -59,8 +59,6 @@ impl Drop for Lease {
 impl Reader {
     /// Waits for a cut that has every commit which returned before this call.
     pub async fn open(worker: &Worker, scope: Scope, life: Duration) -> Result<Self, Error> {
-        // A node that does not know format 0.3 would hang up at a reader's request.
-        worker.require_format_0_3(Failure::OldFormat).await?;
         let id = worker.drive(|session, now| session.names.priority(now));
         let lease = Lease { worker: worker.clone(), id };
         let connections_lost = worker.session().connections_lost.into();
@@ -202,20 +200,6 @@ impl Reader {
 }
 
 impl Worker {
-    /// Fails with this complaint unless the cluster uses format 0.3 or a later one.
-    pub(super) async fn require_format_0_3(&self, complaint: impl ToString) -> Result<(), Error> {
-        if !self.session().has_snapshots {
-            let Response::Map(map) = self.request(worker::Request::Map).await? else {
-                return Err(inapt());
-            };
-            if map.formats.in_use < Format::V0_3 {
-                return Err(Error::Invalid(complaint.to_string()));
-            }
-            self.session().has_snapshots = true;
-        }
-        Ok(())
-    }
-
     /// The format that the cluster uses, as its node last heard.
     pub async fn format_in_use(&self) -> Result<Format, Error> {
         let Response::Map(map) = self.request(worker::Request::Map).await? else {

@@ -21,7 +21,7 @@ use tessel_base::{ConnId, Time};
 use tessel_io::Input;
 use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{Format, Refusal, RequestId, Timestamp, frame, limits};
+use tessel_wire::{RequestId, Timestamp, frame, limits};
 
 use super::bulk;
 use super::shm_channels::ShmChannels;
@@ -40,17 +40,6 @@ const PAUSE_BYTES: usize = 1 << 20;
 const SPARE_BYTES: usize = limits::TRANSACTION_BYTES;
 /// With this much unsent, a worker's connection is closed.
 const DROP_BYTES: usize = 16 * limits::TRANSACTION_BYTES;
-
-/// What to tell a worker in place of a response that its `format` lacks. Both give the same outcome.
-fn in_format(message: &ToWorker, format: Format) -> Option<ToWorker> {
-    let response = match &message.response {
-        Response::Refused(Refusal::Full(shortage)) => Response::Invalid(shortage.to_string()),
-        // An older worker may resolve a newer one's commit.
-        Response::Returned(returns) => Response::Committed(returns.timestamp),
-        _ => return None,
-    };
-    (format < Format::V0_3).then_some(ToWorker { response, ..*message })
-}
 
 struct Worker {
     connection: Connection,
@@ -244,17 +233,11 @@ impl Workers {
             tracing::warn!("dropped a worker that does not read its responses");
             return self.remove(id, &Broken::Closed, inputs);
         }
-        if matches!(message.response, Response::Due { .. })
-            && worker.connection.format() < Format::V0_4
-        {
-            return;
-        }
         #[cfg(next_format)]
         let message = &*pack(message, worker.connection.format());
         let is_behind = worker.unsent() >= SPARE_BYTES;
         let lighter = is_behind.then(|| bulk::spare(message)).flatten();
-        let instead = lighter.or_else(|| in_format(message, worker.connection.format()));
-        worker.queue(instead.as_ref().unwrap_or(message));
+        worker.queue(lighter.as_ref().unwrap_or(message));
         self.round_robin.enter(id, worker);
     }
 
@@ -329,14 +312,4 @@ fn receive(
     worker.connection.receive(buffer, REQUEST_BYTES, deliver)?;
     acknowledged.into_iter().for_each(|bytes| worker.note_received(bytes));
     Ok(())
-}
-
-#[test]
-fn an_older_worker_is_told_of_a_commit_without_its_results() {
-    let (timestamp, results) = (Timestamp(7), Vec::new());
-    let response = Response::Returned(tessel_wire::deferred::Returns { timestamp, results }.into());
-    let message = ToWorker { id: RequestId(1), clock: timestamp, credits: 1, response };
-    let told = |format| in_format(&message, format).map(|it| it.response);
-    assert_eq!(told(Format::V0_2), Some(Response::Committed(timestamp)));
-    assert_eq!(told(Format::V0_3), None);
 }

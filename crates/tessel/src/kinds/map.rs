@@ -214,7 +214,6 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     ) -> impl Future<Output = Attempt<bool>> {
         let due = due.into();
         tx.operation("`TMap::expire`", async move {
-            tx.core.require_expiry().await?;
             let slot = self.slot(tx, &key).await?;
             if slot.value.is_some() {
                 tx.core.expire(slot.cell, due)?;

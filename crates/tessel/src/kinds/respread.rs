@@ -1,7 +1,7 @@
 //! Planning how a spread collection gets new parts. [`tessel_worker::respread`] carries the plan out.
 
 use serde::de::IgnoredAny;
-use tessel_wire::{Content, Format, HostId, Key, Shape, Value};
+use tessel_wire::{Content, HostId, Key, Shape, Value};
 pub use tessel_worker::respread::Respread;
 use tessel_worker::respread::{Cells, Parts, Plan};
 
@@ -23,10 +23,6 @@ pub async fn respread(
     collection: &AnyHandle,
     hosts: &[HostId],
 ) -> Result<Respread> {
-    if tessel.map().await?.formats.in_use < Format::V0_4 {
-        let why = "a collection can be spread anew only with release 0.4 on every node";
-        return Err(Error::Invalid(format!("{why}, and after `tessel upgrade finalise`")));
-    }
     // A commit on one host is shown before it is durable, and workers would remember what they saw.
     if hosts.iter().all(|&host| host == collection.id().var.host) {
         return Err(Error::Invalid("a collection is spread anew over at least two hosts".into()));

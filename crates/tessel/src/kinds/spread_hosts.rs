@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessel_wire::placement::Wish;
-use tessel_wire::{Format, HostId, limits};
+use tessel_wire::{HostId, limits};
 
 use crate::tx::Notes;
 use crate::{Attempt, Error, Result, Tessel, Tx};
@@ -30,11 +30,9 @@ impl Tessel {
     /// hosts, after it has made any spare ones that it lacks. It makes none during an outage that
     /// would leave them short of replicas. Of over 1,000 hosts, it gives 1,000.
     pub async fn spread_hosts(&self) -> Result<Vec<HostId>> {
-        if self.map().await?.formats.in_use >= Format::V0_3 {
-            match self.await_hosts(Wish::Spares).await {
-                Ok(_) | Err(Error::Unreachable(_)) => {}
-                Err(error) => return Err(error),
-            }
+        match self.await_hosts(Wish::Spares).await {
+            Ok(_) | Err(Error::Unreachable(_)) => {}
+            Err(error) => return Err(error),
         }
         Ok(thin_out(self.hosts().await?))
     }

@@ -12,8 +12,8 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
+use tessel_wire::RequestId;
 use tessel_wire::worker::{Response, ToWorker};
-use tessel_wire::{Format, RequestId};
 use tokio::task::coop::unconstrained;
 
 use super::socket::Connection;
@@ -103,7 +103,6 @@ fn deliver(Inbox { link, routes, .. }: &Inbox, connection: &mut Connection) -> i
             }
             // Nothing waits long in shared memory, so it needs no pieces.
             if connection.shm().is_none()
-                && connection.format >= Format::V0_4
                 && let Some(bytes) = connection.pieces.take_acknowledgement()
             {
                 link.worker.acknowledge_pieces(bytes);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessel_node::{Origin, add_predecessors, confirmed_claim};
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::worker::Request;
-use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId, WallTime};
+use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId, WallTime};
 
 use super::World;
 
@@ -144,8 +144,7 @@ impl World {
 
     /// Whether a replica with this `role` can show that it has kept running.
     fn is_current(&self, role: &Role) -> bool {
-        *role == Role::Leader
-            || (*role == Role::Follower && self.map.formats.in_use >= Format::V0_4)
+        matches!(role, Role::Leader | Role::Follower)
     }
 
     /// Whether neither member of the host's latest pair can show that it has kept running. A member that was

@@ -1,10 +1,10 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::Standing;
 use tessel_wire::placement::Wish;
 use tessel_wire::replica::Message;
 use tessel_wire::worker::Request;
-use tessel_wire::{Format, Standing};
 
 use super::*;
 
@@ -108,7 +108,7 @@ fn a_host_that_has_lost_one_disk_needs_no_operator_to_move_to_another_that_is_be
         for node in both {
             let ReplicaStatus { role, term, .. } = replica(world, node);
             assert_eq!(role, Role::Follower, "it takes no part");
-            assert!(term.0 < 1000 || world.map().formats.in_use == Format::V0_3, "it leapt");
+            assert!(term.0 < 1000, "it leapt");
         }
         // The hosts that were on both nodes have lost two disks.
         both.into_iter().for_each(|node| world.consent(node));
@@ -116,8 +116,6 @@ fn a_host_that_has_lost_one_disk_needs_no_operator_to_move_to_another_that_is_be
     };
     let hardware = Hardware::plain(4, 1);
     holds(&hardware, story);
-    // In format 0.3 neither can say that it is being rebuilt, so they do not wait for each other, and may leap.
-    holds(&Hardware { format: Format::V0_3, ..hardware.clone() }, story);
     let verdict = rules::SteadyLeaderAdmitsLostLogs.broken_in(|| tell(&hardware, 0, story));
     assert!(verdict.is_err_and(|it| it.evidence.contains("it takes no part")));
 }

@@ -119,8 +119,8 @@ fn members_that_are_back_take_the_place_of_one_of_those_three() {
 }
 
 #[test]
-fn nodes_restart_in_turn_beside_a_dead_one_before_an_upgrade_is_finalised() {
-    holds(&Hardware { format: Format::V0_3, ..five() }, |world| {
+fn nodes_restart_in_turn_beside_a_dead_one_in_the_oldest_format() {
+    holds(&Hardware { format: Format::OLDEST, ..five() }, |world| {
         happen(world, [Fault::PowerOff(E)], 1000);
         for node in [A, B, C, D] {
             happen(world, restart(node, Comeback::Intact), SKIP_MS);
@@ -217,7 +217,7 @@ fn a_restarted_replica_does_not_skip_two() {
 /// The disks of B and C go back.
 #[test]
 fn nor_one_if_another_of_the_four_has_restarted_too() {
-    for (layout, format) in [("abcde", Format::NEWEST), ("abcde", Format::V0_3)] {
+    for (layout, format) in [("abcde", Format::NEWEST), ("abcde", Format::OLDEST)] {
         needs(rules::SkipNeedsSoundDisks, &Hardware { layout, format, ..five() }, |world| {
             write_on_three(world)?;
             regroup(world, &[A]);

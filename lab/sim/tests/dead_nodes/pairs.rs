@@ -1,9 +1,9 @@
 //! Three nodes, of which C is logged out.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::Standing;
 use tessel_wire::replica::Body;
 use tessel_wire::worker::Request;
-use tessel_wire::{Format, Standing};
 
 use super::*;
 
@@ -80,18 +80,6 @@ fn beside_a_partner_that_has_kept_running_an_empty_folder_needs_no_loss_accepted
         world.stop_predecessors(B);
         write(world, B)
     });
-}
-
-/// In format 0.3, only a leader can show that it has kept running.
-#[test]
-#[should_panic(expected = "it asks for a loss to be accepted")]
-fn known_issue_nor_does_it_before_finalising() {
-    let world = &mut World::ready_on(Hardware { format: Format::V0_3, ..three() }, 0).unwrap();
-    pair_up(world).unwrap();
-    happen(world, [Fault::Kill(B)], 1000);
-    happen(world, [Fault::Restart(B, Comeback::Empty)], 1000);
-    assert!(world.needs_word(B));
-    assert!(!world.needs_consent(B), "it asks for a loss to be accepted");
 }
 
 #[test]

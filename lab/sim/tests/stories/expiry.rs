@@ -1,8 +1,7 @@
 //! Entries that expire: when they go, and what may hold them up.
 
 use tessel_sim::Hardware;
-use tessel_wire::{Due, Format, Value, expiry};
-use tessel_worker::Error;
+use tessel_wire::{Due, Value};
 
 use super::jobs::transact;
 use super::*;
@@ -11,11 +10,7 @@ const DELAY: Duration = ms(5000);
 
 /// A table on host 2, with this many entries that expire together.
 fn expiring(count: u64) -> (World, Vec<Key>) {
-    expiring_in(Format::NEWEST, count)
-}
-
-fn expiring_in(format: Format, count: u64) -> (World, Vec<Key>) {
-    let mut world = World::ready_on(Hardware { format, ..Hardware::plain(3, 1) }, 1).unwrap();
+    let mut world = World::ready_on(Hardware::plain(3, 1), 1).unwrap();
     let cells = transact(&mut world, async move |tx| {
         let table = tx.create(B.host(), Shape::Table)?;
         let cells = Vec::from_iter((0..count).map(|nth| table.at(Shape::TABLE_COUNTERS + nth)));
@@ -64,17 +59,9 @@ fn an_entry_that_an_undecided_commit_has_read_waits_for_it_and_holds_up_no_other
     assert_eq!(left(&world, &cells), []);
 }
 
-#[test]
-fn expiry_is_refused_until_the_upgrade_is_finalised() {
-    let hardware = Hardware { format: Format::V0_2, ..Hardware::plain(3, 1) };
-    let mut world = World::ready_on(hardware, 1).unwrap();
-    let refusal = transact(&mut world, async |tx| Ok(tx.require_expiry().await));
-    assert_eq!(refusal, Err(Error::Invalid(expiry::OLD_FORMAT.into()).into()));
-}
-
 /// One call has read an entry's value, and another its expiry too. Returns how often each has run after each step.
-fn runs_of_parked_calls(format: Format) -> Vec<[u32; 2]> {
-    let (mut world, cells) = expiring_in(format, 1);
+fn runs_of_parked_calls() -> Vec<[u32; 2]> {
+    let (mut world, cells) = expiring(1);
     let (cell, runs) = (cells[0], [(); 2].map(|()| std::rc::Rc::new(std::cell::Cell::new(0))));
     for (runs, reads_expiry) in runs.clone().into_iter().zip([false, true]) {
         world.spawn(0, async move |context| {
@@ -111,15 +98,9 @@ fn runs_of_parked_calls(format: Format) -> Vec<[u32; 2]> {
 
 #[test]
 fn a_new_expiry_wakes_only_the_calls_that_have_seen_the_old_one() {
-    let runs = || runs_of_parked_calls(Format::NEWEST);
+    let runs = runs_of_parked_calls;
     assert_eq!(runs(), [[1, 1], [1, 2], [1, 3], [1, 3], [1, 4], [2, 5]]);
     assert_eq!(tessel_sim::rules::RenewalsAreTold.broken_in(runs)[1], [2, 2]);
-}
-
-#[test]
-#[should_panic(expected = "it was woken to find the same value")]
-fn known_issue_nor_does_it_wake_others_before_finalising() {
-    assert_eq!(runs_of_parked_calls(Format::V0_3)[1][0], 1, "it was woken to find the same value");
 }
 
 #[test]

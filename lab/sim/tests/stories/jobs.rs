@@ -1,4 +1,4 @@
-//! Work queues: the leases that a call presumes, and the jobs and clients of format 0.2.
+//! Work queues: the leases that a call presumes, and the jobs and leases that format 0.2 stored.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -57,7 +57,7 @@ fn counts(world: &mut World, queue: WorkQueue) -> [u64; 4] {
     [it.ready, it.delayed, it.leased, it.dead]
 }
 
-/// Claims a job as a client of format 0.2 does. Its lease ends in the dead letters if it `is_last_try`.
+/// Claims a job as a client of format 0.2 did. Its lease ends in the dead letters if it `is_last_try`.
 fn claim_as_0_2(world: &mut World, queue: WorkQueue, is_last_try: bool) -> (u8, Lease) {
     transact(world, async move |tx| {
         let number = tx.pop(Items::Bag(queue.ready())).await?.bytes()[0];
@@ -202,28 +202,11 @@ fn a_rerun_extends_the_leases_of_more_jobs_than_a_transaction_can_hold() {
 }
 
 #[test]
-fn a_timers_job_is_given_no_priority_until_format_0_4_is_in_use() {
-    let (mut world, queue) = queue_in(Format::V0_3);
-    let timer = transact(&mut world, async move |tx| queue.put_later(tx, &job(1), HOUR.into()));
-    let id = Listed::Timer(timer).id();
-    let changed = transact(&mut world, async move |tx| Ok(queue.set_priority(tx, &id, 1).await));
-    assert!(matches!(changed, Err(Stop::Error(tessel_worker::Error::Invalid(_)))), "{changed:?}");
-}
-
-#[test]
-fn a_client_of_0_2_claims_jobs_that_have_options_and_its_leases_gain_the_new_steps() {
+fn a_lease_that_format_0_2_stored_has_the_steps_of_a_new_one() {
     let (mut world, queue) = queue_in(Format::NEWEST);
-    for priority in 1..=3 {
-        transact(&mut world, async move |tx| {
-            queue
-                .submit(
-                    tx,
-                    &job(priority),
-                    &JobOptions { priority: priority.into(), ..Default::default() },
-                )
-                .await
-        });
-    }
+    transact(&mut world, async move |tx| {
+        [3, 2, 1].iter().try_for_each(|&it| queue.put(tx, &job(it)))
+    });
     let ((first, put_off), (second, failed)) =
         (claim_as_0_2(&mut world, queue, false), claim_as_0_2(&mut world, queue, true));
     let [ready, delayed, leased, dead] = counts(&mut world, queue);
@@ -313,18 +296,6 @@ fn a_job_keeps_its_id_however_it_leaves_its_timer() {
     });
     world.run_for(ms(1000));
     assert_eq!((counts(&mut world, queue), transact(&mut world, ids)), ([2, 1, 0, 3], before));
-}
-
-#[test]
-fn a_client_of_0_2_gets_a_delayed_job_from_a_queue_that_is_never_empty() {
-    let (mut world, queue) = queue_in(Format::NEWEST);
-    transact(&mut world, async move |tx| queue.put_later(tx, &job(1), ms(1).into()));
-    world.run_for(ms(100));
-    let claims = [(); 3].map(|()| {
-        transact(&mut world, async move |tx| queue.put(tx, &job(0)));
-        claim_as_0_2(&mut world, queue, false).0
-    });
-    assert_eq!(claims, [0, 1, 0]);
 }
 
 /// A question for each claim would carry all the claims before it.

@@ -1,9 +1,9 @@
 //! Deferred takes that no host will run, so that their workers run them in place.
 
 use tessel_base::timing::MAX_WAKE_DELAY;
+use tessel_gateway::with_operations_refused;
 use tessel_sim::deferred::Deferred;
-use tessel_sim::{Hardware, rules};
-use tessel_wire::Format;
+use tessel_sim::rules;
 use tessel_worker::Store;
 
 use super::*;
@@ -53,12 +53,11 @@ fn a_take_that_was_set_aside_ends_soon_after_the_outage() {
     }
 }
 
-/// No host of format 0.2 runs an addition. An older call has the lock on a cell that the body also writes.
+/// The gateway hands the addition back. An older call has the lock on a cell that the body also writes.
 #[test]
 fn an_addition_whose_own_commit_is_refused_reruns_before_it_waits_for_locks() {
     let reruns_in_time = || {
-        let hardware = Hardware { format: Format::V0_2, ..Hardware::plain(3, 3) };
-        let world = &mut World::ready_on(hardware, 0).unwrap();
+        let world = &mut World::ready(3, 3, 0).unwrap();
         let add = addition(world);
         occupy(world, 0, C, ms(3000)).unwrap();
         let call = world.call(1, [Read(A), Set(C), add]);
@@ -66,16 +65,16 @@ fn an_addition_whose_own_commit_is_refused_reruns_before_it_waits_for_locks() {
         let has_rerun = the_call(world, call).attempts.len() > 1;
         has_rerun && world.judge(Fences::MayStay).map(|()| true).unwrap()
     };
-    let results = [reruns_in_time(), rules::RefusedStepsAreUrgent.broken_in(reruns_in_time)];
+    let story = || with_operations_refused(reruns_in_time);
+    let results = [story(), rules::RefusedStepsAreUrgent.broken_in(story)];
     assert_eq!(results, [true, false]);
 }
 
-/// No host of format 0.2 runs a take. Slow consumers are in line at its queue.
+/// The gateway hands the take back. Slow consumers are in line at its queue.
 #[test]
 fn a_take_waits_behind_other_consumers_only_once_it_has_rerun() {
     let reruns_in_time = || {
-        let hardware = Hardware { format: Format::V0_2, ..Hardware::plain(3, 3) };
-        let world = &mut World::ready_on(hardware, 0).unwrap();
+        let world = &mut World::ready(3, 3, 0).unwrap();
         let (jobs, take) = take_into(world, C);
         world.complete(0, vec![Put(jobs); 5]).unwrap();
         (0..3).for_each(|_| _ = world.call(0, [Read(A), Pop(jobs), Sleep(ms(600))]));
@@ -87,7 +86,8 @@ fn a_take_waits_behind_other_consumers_only_once_it_has_rerun() {
         let has_rerun = the_call(world, call).attempts.len() > 1;
         has_rerun && world.judge(Fences::MayStay).map(|()| true).unwrap()
     };
-    let results = [reruns_in_time(), rules::TakesQueueUpInReruns.broken_in(reruns_in_time)];
+    let story = || with_operations_refused(reruns_in_time);
+    let results = [story(), rules::TakesQueueUpInReruns.broken_in(story)];
     assert_eq!(results, [true, false]);
 }
 

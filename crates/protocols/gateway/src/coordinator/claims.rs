@@ -13,7 +13,7 @@ use tessel_base::Time;
 use tessel_wire::deferred::{Returns, Unmet};
 use tessel_wire::host::{Decision, Request};
 use tessel_wire::worker::Response;
-use tessel_wire::{Format, Refusal, TxId};
+use tessel_wire::{Refusal, TxId};
 
 use super::Coordinator;
 use super::round::{Phase, Round, Stand};
@@ -22,12 +22,34 @@ use crate::transport::{Purpose, Transport};
 
 const UNFIT: Response = Response::Refused(Refusal::Unmet(Unmet::Unfit));
 
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static REFUSES_OPERATIONS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Runs `test` with gateways that hand every deferred operation back to its worker, as they do while one of its
+/// hosts is electing a leader. It acts on this thread only.
+#[cfg(feature = "sabotage")]
+pub fn with_operations_refused<T>(test: impl FnOnce() -> T) -> T {
+    REFUSES_OPERATIONS.set(true);
+    let result = test();
+    REFUSES_OPERATIONS.set(false);
+    result
+}
+
+fn are_operations_refused() -> bool {
+    #[cfg(feature = "sabotage")]
+    return REFUSES_OPERATIONS.get();
+    #[cfg(not(feature = "sabotage"))]
+    false
+}
+
 impl Coordinator {
     /// Takes the next step with an unsent round that has operations.
     pub(super) fn send_operations(&mut self, id: TxId, transport: &mut Transport, now: Time) {
         let Some(round) = self.rounds.get_mut(&id) else { return };
         let Phase::Unsent { proposals, decider } = &round.phase else { return };
-        if transport.map.formats.in_use < Format::V0_3
+        if are_operations_refused()
             || !round.hosts.iter().all(|&host| transport.is_sound(host, now))
         {
             return self.fail(id, None, UNFIT, transport, now);

@@ -11,9 +11,7 @@
 
 use rustc_hash::FxHashSet;
 use tessel_wire::jobs::Job;
-use tessel_wire::{Access, Ask, Format, HostId, Part, Query, VarId, Want, Write};
-
-use crate::transport::Transport;
+use tessel_wire::{Access, Ask, HostId, Part, Query, VarId, Want, Write};
 
 /// With this many queues, the gateway forgets them all and learns afresh.
 const MAX_QUEUES: usize = 1 << 16;
@@ -33,10 +31,10 @@ impl ContendedQueues {
 
     /// Learns from a rerun's locks. If its pushes are all at one host, which will therefore decide,
     /// this weakens their locks to match.
-    pub fn adapt_locks(&mut self, queries: &mut [(HostId, Query)], transport: &Transport) {
+    pub fn adapt_locks(&mut self, queries: &mut [(HostId, Query)]) {
         let pushes = |(_, query): &&(_, Query)| query.asks().iter().any(is_push);
         let hosts = queries.iter().filter(pushes).count();
-        if hosts == 0 || transport.map.formats.in_use < Format::V0_3 {
+        if hosts == 0 {
             return;
         }
         for (_, query) in queries {
@@ -72,21 +70,17 @@ fn is_push(ask: &Ask) -> bool {
 }
 
 #[test]
-fn no_host_decides_until_the_upgrade_is_finalised() {
-    use tessel_wire::{ClusterMap, Lock, NodeId, Timestamp, Value};
+fn a_rerun_that_pushes_at_one_host_makes_that_host_decide() {
+    use tessel_wire::{Lock, Timestamp, Value};
 
     let queue = VarId { host: HostId(2), maker: 1, serial: 1 };
     let push = Part { writes: vec![Write::Put(queue, Value::default())], ..Part::default() };
     let parts = [(HostId(1), Part::default()), (queue.host, push)];
-    let after_a_rerun = |format: Format| {
-        let map = ClusterMap { formats: format.into(), ..ClusterMap::default() };
-        let asks =
-            vec![Ask { key: queue.head(), want: Want::Lock(Access::PUSH), lock: Lock::Shared }];
-        let mut queries = [(queue.host, Query::Read { asks, at: Timestamp::NEVER })];
-        let mut queues = ContendedQueues::default();
-        queues.adapt_locks(&mut queries, &Transport::new(NodeId(1), map.into(), 0));
-        (queries[0].1.asks()[0].want.clone(), queues.decider(&parts))
-    };
-    assert_eq!(after_a_rerun(Format::V0_2), (Want::Lock(Access::PUSH), None));
-    assert_eq!(after_a_rerun(Format::V0_3), (Want::Lock(Access::APPEND), Some(1)));
+    let asks = vec![Ask { key: queue.head(), want: Want::Lock(Access::PUSH), lock: Lock::Shared }];
+    let mut queries = [(queue.host, Query::Read { asks, at: Timestamp::NEVER })];
+    let mut queues = ContendedQueues::default();
+    assert_eq!(queues.decider(&parts), None);
+    queues.adapt_locks(&mut queries);
+    assert_eq!(queries[0].1.asks()[0].want, Want::Lock(Access::APPEND));
+    assert_eq!(queues.decider(&parts), Some(1));
 }

@@ -21,7 +21,7 @@
 //! The coordinator passes priorities on to the hosts, but no decision here depends on one.
 
 mod batch;
-mod claims;
+pub mod claims;
 mod commit_wait;
 mod decider;
 mod forgetting;

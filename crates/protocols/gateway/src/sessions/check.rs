@@ -42,9 +42,8 @@ impl Sessions {
         self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
 
         check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
-        check_format(&message.request, transport.map.formats.in_use).map_err(Response::Invalid)?;
         // The worker has learnt that the upgrade is finalised from another node, which heard of it first.
-        if Some(transport.map.formats.in_use) < format_for_jobs(&message.request) {
+        if transport.map.formats.in_use < format_of(&message.request) {
             return Err(Response::Again);
         }
 
@@ -122,37 +121,19 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
 }
 
-/// No host may log a record of the feed that one of its replicas might not know. And the last release's
-/// mover, which can lose data, freezes nothing once the upgrade is finalised.
-fn check_format(request: &Request, format: Format) -> Verdict {
-    if let Request::Query { queries, .. } | Request::Park(Park { prefetch: queries, .. }) = request
-    {
-        let is_early = |(_, query): &(HostId, Query)| matches!(query, Query::Feed(it) if it.want.format() > format);
-        return require(!queries.iter().any(is_early), feed::OLD_FORMAT);
-    }
-    let Request::Commit { parts, .. } = request else { return Ok(()) };
-    let is_old_freeze =
-        |write: &Write| matches!(write, Write::Set(key, value) if Freeze::is_of_0_3(*key, value));
-    let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
-    let complaint = "the upgrade to release 0.4 is finalised; use that release's `tessel spread`";
-    require(format < Format::V0_4 || !writes.any(is_old_freeze), complaint)
-}
-
-/// The format that a request's use of work queues needs.
-fn format_for_jobs(request: &Request) -> Option<Format> {
+/// The format that every node must know before a request is carried out.
+fn format_of(request: &Request) -> Format {
     let queries = match request {
-        Request::Query { queries, .. } => &queries[..],
-        Request::Park(park) => &park.prefetch,
+        Request::Query { queries, .. } | Request::Park(Park { prefetch: queries, .. }) => {
+            &queries[..]
+        }
         _ => &[],
     };
-    let asks = queries.iter().flat_map(|(_, query)| query.asks()).map(|ask| match &ask.want {
-        Want::Jobs(it) if matches!(it.about, jobs::About::First(_)) => Some(Format::V0_4),
-        Want::Jobs(_) => Some(Format::V0_3),
-        _ => None,
+    let needs = queries.iter().map(|(_, query)| match query {
+        Query::Feed(it) => it.want.format(),
+        _ => Format::OLDEST,
     });
-    let mut writes = request.parts().flat_map(|part| &part.writes);
-    let has_job = writes.any(|it| matches!(it, Write::Job(..)));
-    asks.fold(has_job.then_some(Format::V0_3), Option::max)
+    needs.fold(Format::OLDEST, Format::max)
 }
 
 /// Every node reads the cluster's map from the directory, so a commit may write nothing else there.
@@ -167,19 +148,4 @@ fn check_directory(request: &Request, cluster: ClusterId) -> Verdict {
         parts.all(|(_, part)| part.creates.is_empty() && part.writes.iter().all(is_map)),
         "host 0 holds only the cluster's map, which commands such as `tessel drain` change",
     )
-}
-
-#[test]
-fn the_last_release_spreads_nothing_once_the_upgrade_is_finalised() {
-    let (var, priority) = (VarId { host: HostId(1), maker: 1, serial: 1 }, Priority::default());
-    let id = TxId { born: Timestamp(1), session: priority.session, seal: 0 };
-    let is_taken = |forward, format| {
-        let record = Freeze { frozen: vec![var], forward, ..Freeze::default() }.to_value();
-        let part =
-            Part { writes: vec![Write::Set(Freeze::key(var.host), record)], ..Part::default() };
-        check_format(&Request::Commit { id, priority, parts: vec![(var.host, part)] }, format)
-            .is_ok()
-    };
-    assert!(is_taken(None, Format::V0_3) && is_taken(Some(Value::default()), Format::V0_4));
-    assert!(!is_taken(None, Format::V0_4));
 }

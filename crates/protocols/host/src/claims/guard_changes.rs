@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tessel_base::Time;
 use tessel_wire::deferred::Look;
 use tessel_wire::host::Reply;
-use tessel_wire::{Format, NodeId, VarId};
+use tessel_wire::{NodeId, VarId};
 
 use super::lines::Ticket;
 use crate::request::Asker;
@@ -72,7 +72,7 @@ impl Leader {
         }
         changes.asked_at = step.now;
         let guards = std::mem::take(&mut changes.due).into_iter();
-        if self.participant.timer_clocks.format() < Format::V0_4 || !rules::GuardsWake.kept() {
+        if !rules::GuardsWake.kept() {
             return;
         }
         let (term, number) = (self.participant.term(), self.claims.lines.arrivals());

@@ -12,9 +12,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tessel_base::Time;
 use tessel_state::{Position, TimerClock, Variable};
-use tessel_wire::{Access, Ask, Key, Part, Priority, Query, RequestId, Taken, VarId, Want, Write};
+use tessel_wire::{Access, Key, Part, Priority, RequestId, VarId, Write};
 
-use crate::jobs::writes::as_plain_item;
 use crate::participant::Obstacle;
 use crate::request::{Asker, Firing, Wait, Work};
 use crate::{Leader, Step, timing, wake_dormant};
@@ -165,40 +164,6 @@ impl Leader {
         let write = self.participant.lapse(key, self.participant.view(step));
         let write = write.map_err(|busy| Obstacle::Wait(Wait::Queued(busy, Access::WRITE)))?;
         write.map_or(Ok(()), |write| self.commit_for_jobs(vec![write], priority, step))
-    }
-
-    /// A client of format 0.2 claims a job by asking for a plain item. This makes sure that there is one,
-    /// if the queue has any job for it.
-    pub(crate) fn stock_for_old_claims(
-        &mut self,
-        priority: Priority,
-        query: &Query,
-        step: &mut Step,
-    ) {
-        for Ask { key: Key { var, .. }, want, .. } in query.asks() {
-            let Want::Item { taken } = want else { continue };
-            if let Some(writes) = self.job_for_old_claim(*var, taken, step) {
-                // If this fails the client finds the queue's length at odds with its items, and reruns.
-                _ = self.commit_for_jobs(writes, priority, step);
-            }
-        }
-    }
-
-    fn job_for_old_claim(&self, var: VarId, taken: &Taken, step: &Step) -> Option<Vec<Write>> {
-        let view = self.participant.view(step);
-        let bag = view.state.variable(var)?.items().filter(|it| it.len() > it.items.len())?;
-        let is_free = |&index: &u64| {
-            let key = var.at(index);
-            !taken.has(index)
-                && !self.scheduler.is_reserved(key)
-                && !view.intents.conflict_with(key, Access::WRITE)
-        };
-        taken.window.is_none().then_some(())?;
-        let key = var.at(bag.candidates(&[]).map(|it| it.index).find(is_free)?);
-        // A job from `put_later` has a record only for the sake of its id, so it keeps its turn.
-        let job = bag.jobs().job(key.index)?;
-        let is_plain = job.id.starts_with('#') && job.priority == 0;
-        (is_plain || !bag.items.keys().any(is_free)).then(|| as_plain_item(key, view.state))?
     }
 
     fn commit_for_jobs(

@@ -16,7 +16,7 @@ use tessel_shapes::{Behaviour, Jobs};
 use tessel_state::{State, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Access, Content, Delivery, Format, Key, Timestamp, Value, VarId, Write};
+use tessel_wire::{Access, Content, Delivery, Key, Timestamp, Value, VarId, Write};
 
 use crate::jobs::access::Transition;
 use crate::participant::{Participant, View};
@@ -175,10 +175,8 @@ impl Participant {
         queue.changes_head |= transition.changes_head();
         let (key, leases, mut new) = (transition.key, transition.leases(), transition.new);
         let (version, letters) = (queue.version, dead_letters_of(var));
-        let is_0_4 = self.timer_clocks.format() >= Format::V0_4;
         let keeps_payload = |job: &Job| {
-            is_0_4
-                && transition.old.is_some_and(|old| (old.bytes, old.refs) == (job.bytes, job.refs))
+            transition.old.is_some_and(|old| (old.bytes, old.refs) == (job.bytes, job.refs))
         };
         let mut death = None;
         let items = step.state().variable(letters).and_then(Variable::items);
@@ -186,7 +184,7 @@ impl Participant {
         let is_taken = |index| items.is_some_and(|it| !it.items.contains_key(&index));
         new.take_if(|job| matches!(job.stage, Stage::Dead { letter: at @ 1.. } if is_taken(at)));
         if let Some(job) = &mut new {
-            job.ready_since = jobs.ready_since(key.index, job).filter(|_| is_0_4);
+            job.ready_since = jobs.ready_since(key.index, job);
             if job.place.0 == Timestamp::NEVER {
                 // A worker numbers only the records that it writes itself.
                 job.place.1 =
@@ -214,7 +212,7 @@ impl Participant {
             )
         };
         let record = match new {
-            Some(Job { stage: Stage::Dead { letter: 1.. }, .. }) if is_0_4 => {
+            Some(Job { stage: Stage::Dead { letter: 1.. }, .. }) => {
                 Mutation::Cell(key, cell(new.map(Job::without_payload)))
             }
             Some(job) if keeps_payload(&job) => {
@@ -338,8 +336,7 @@ impl Participant {
             return Err(busy);
         }
         let is_pushed_to = |group| intents.conflict_with(key.var.at(group), Access::APPEND);
-        let is_ready = !job.group_index().is_some_and(is_pushed_to)
-            && (is_over || self.timer_clocks.readings().are_logged);
+        let is_ready = !job.group_index().is_some_and(is_pushed_to);
         let new = if is_over { job.lapsed() } else { Some(job) };
         Ok(is_ready.then(|| Write::Job(key, new.map(Job::to_value).unwrap_or_default())))
     }
@@ -354,13 +351,6 @@ pub(crate) fn job_of_timer(timer: VarId, delivery: &Delivery, state: &State) -> 
     let id = Listed::Timer(timer).id();
     let job = Job { id: &id, ..Job::of_delivery(bag, delivery)?.lapsed()? };
     Some(Write::Job(free_slot(bag, &id, state)?, job.to_value()))
-}
-
-/// The writes that turn a ready job into a plain item, which is all that a client of format 0.2 can claim.
-pub fn as_plain_item(key: Key, state: &State) -> Option<Vec<Write>> {
-    let job = jobs_of(key.var, state)?.job(key.index)?;
-    let ended = job.ended().map(Job::to_value).unwrap_or_default();
-    Some(vec![Write::Job(key, ended), Write::Put(key.var, with_tries(&job.payload(), job.tries))])
 }
 
 /// The latest version that `key` may have had, if it is a generated id or a lease that has left nothing.

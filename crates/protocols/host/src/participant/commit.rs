@@ -115,7 +115,7 @@ impl Participant {
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         let mut jobs = JobWrites::new(timestamp, version);
-        if proposal.hosts.len() > 1 && self.timer_clocks.format() >= Format::V0_3 {
+        if proposal.hosts.len() > 1 {
             jobs.find_overtaken(&proposal.part.writes, step.state());
         }
         for (var, shape) in &proposal.part.creates {

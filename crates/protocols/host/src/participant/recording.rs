@@ -8,7 +8,7 @@
 use tessel_wire::feed::{Acceptance, Edit, Header};
 use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{Answer, Format, Key, Timestamp, TxId, Write, feed};
+use tessel_wire::{Answer, Key, Timestamp, TxId, Write, feed};
 
 use super::Participant;
 use crate::request::Asker;
@@ -65,7 +65,7 @@ impl Participant {
         if step.state().backlog().is_recording() {
             let applied = self.clock.next(Timestamp::NEVER, step.now);
             self.clock.raise(applied, step);
-            if matches!(mutation, Mutation::Free(_)) && self.timer_clocks.format() >= Format::V0_4 {
+            if matches!(mutation, Mutation::Free(_)) {
                 step.edit_backlog(Edit::DormantForms);
             }
             let (tie, accepted) = (self.host.0.into(), self.acceptance(applied));

@@ -312,18 +312,6 @@ fn jobs_that_are_only_put_off_stop_claims_until_one_is_finished() {
 }
 
 #[test]
-#[should_panic(expected = "the dead job is stored twice")]
-fn known_issue_a_last_lease_runs_out_on_a_short_host_before_finalising() {
-    let mut host = Host::new();
-    host.participant.timer_clocks.advance(MachineTime::default(), Format::V0_3);
-    host.store([Write::Put(JOBS, with_tries(&bytes(9000), 0))]);
-    assert!(!host.is_full_for(host.claim(1, 1).unwrap()));
-    let lapse = Ending::Fail { reason: "", delay: Duration::ZERO, doubles: false };
-    let growth = host.commit(firing::LEADER, writing([end(1, lapse)])).unwrap();
-    assert!(growth.bytes <= 200, "the dead job is stored twice");
-}
-
-#[test]
 #[should_panic(expected = "the new leader allows more growth")]
 fn known_issue_a_failover_does_not_renew_the_overdraft() {
     let mut host = Host::new();

@@ -72,10 +72,9 @@ fn cell(schedule: Schedule) -> Value {
     Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell()
 }
 
-/// A leader in this format that has just started a span, and when it did so.
-fn with_span(format: Format, span: Span, length_ms: u64) -> (Bench, Time) {
+/// A leader that has just started a span, and when it did so.
+fn with_span(span: Span, length_ms: u64) -> (Bench, Time) {
     let (mut b, _) = with_due_timers(Shape::Bag, 1);
-    b.format = format;
     b.wait_ms(20);
     b.prepare(2, Write::Set(TIMER.head(), cell(Schedule::Unstarted(span, ms(length_ms)))));
     let start = b.now;
@@ -106,7 +105,7 @@ fn fail_over(b: &mut Bench) {
 fn a_span_lasts_its_time_however_the_wall_clock_steps() {
     for span in [Span::Delay, Span::Lease] {
         for step_ms in [0, 3, 1000, 3000, HOUR_MS, -400] {
-            let (mut b, start) = with_span(Format::NEWEST, span, 10_000);
+            let (mut b, start) = with_span(span, 10_000);
             b.wait_ms(499);
             b.wall_ahead_ms = step_ms;
             assert_eq!(fires_after_ms(&mut b, start), 10_000, "a step of {step_ms} ms");
@@ -117,7 +116,7 @@ fn a_span_lasts_its_time_however_the_wall_clock_steps() {
 #[test]
 fn a_failover_adds_its_own_length_and_little_more_to_a_lease() {
     for after_ms in [0, 100, 249, 5000, 9999] {
-        let (mut b, start) = with_span(Format::NEWEST, Span::Lease, 10_000);
+        let (mut b, start) = with_span(Span::Lease, 10_000);
         b.wait_ms(after_ms.min(9998));
         (b.now, b.wall_ahead_ms) = (b.now + ms(4000), HOUR_MS);
         fail_over(&mut b);
@@ -130,7 +129,7 @@ fn a_failover_adds_its_own_length_and_little_more_to_a_lease() {
 #[test]
 fn a_delay_counts_the_time_for_which_its_machine_was_suspended_and_a_lease_does_not() {
     for (span, lasts_ms) in [(Span::Delay, 6000), (Span::Lease, 10_000)] {
-        let (mut b, start) = with_span(Format::NEWEST, span, 10_000);
+        let (mut b, start) = with_span(span, 10_000);
         b.wait_ms(499);
         b.poll();
         b.suspended = ms(4000);
@@ -141,7 +140,7 @@ fn a_delay_counts_the_time_for_which_its_machine_was_suspended_and_a_lease_does_
 #[test]
 fn new_leaders_log_time_often() {
     let has_fired = || {
-        let (mut b, _) = with_span(Format::NEWEST, Span::Lease, 1000);
+        let (mut b, _) = with_span(Span::Lease, 1000);
         for _ in 0..40 {
             fail_over(&mut b);
             b.wait_ms(50);
@@ -154,7 +153,7 @@ fn new_leaders_log_time_often() {
 
 #[test]
 fn a_timer_that_is_armed_after_a_long_rest_is_not_late_by_that_rest_after_a_failover() {
-    let (mut b, start) = with_span(Format::NEWEST, Span::Delay, 100);
+    let (mut b, start) = with_span(Span::Delay, 100);
     fires_after_ms(&mut b, start);
     let (logged, head) = (b.speculative.state().time(), b.speculative.head());
     b.wait_ms(30_000);
@@ -169,31 +168,13 @@ fn a_timer_that_is_armed_after_a_long_rest_is_not_late_by_that_rest_after_a_fail
 }
 
 #[test]
-fn format_0_2_logs_no_clock_and_its_delays_leave_the_wall_clock_once_it_is_finalised() {
-    let (mut b, start) = with_span(Format::V0_2, Span::Lease, 10_000);
-    b.wait_ms(3999);
-    assert_eq!(b.speculative.state().time(), HostTime::default());
-    assert_eq!(fires_after_ms(&mut b, start), 10_000);
-
-    for set_ms in [0, -4020, HOUR_MS] {
-        let (mut b, start) = with_span(Format::V0_2, Span::Lease, 10_000);
-        b.wait_ms(3999);
-        (b.format, b.wall_ahead_ms) = (Format::V0_3, set_ms);
-        b.poll();
-        b.wall_ahead_ms = HOUR_MS;
-        fail_over(&mut b);
-        assert_eq!(fires_after_ms(&mut b, start), 10_000);
-    }
-}
-
-#[test]
 fn a_backup_has_what_is_left_of_a_span_and_another_host_goes_on_from_there() {
     for span in [Span::Delay, Span::Lease] {
-        let (mut b, _) = with_span(Format::NEWEST, span, 10_000);
+        let (mut b, _) = with_span(span, 10_000);
         b.wait_ms(3999);
         b.poll();
         let stored = b.speculative.state().variable(TIMER).unwrap().timer().unwrap();
-        let saved = b.leader.clocks().stop(TIMER, stored);
+        let saved = b.leader.clocks().stop(stored);
         assert_eq!(Schedule::of(&saved), Some(Schedule::Unstarted(span, ms(6000))));
 
         let (mut b, _) = with_due_timers(Shape::Bag, 1);
@@ -207,90 +188,22 @@ fn a_backup_has_what_is_left_of_a_span_and_another_host_goes_on_from_there() {
     }
 }
 
-/// How long a lease of 10 s lasts in format 0.2, through these events. Each comes this many
-/// milliseconds after the start, and sets how far the wall clock is ahead, with or without a failover.
-fn old_lease_lasts_ms(events: &[(u64, i64, bool)]) -> u128 {
-    let (mut b, start) = with_span(Format::V0_2, Span::Lease, 10_000);
-    for &(after_ms, ahead_ms, fails_over) in events {
-        (b.now, b.wall_ahead_ms) = (start + ms(after_ms), ahead_ms);
-        if fails_over { fail_over(&mut b) } else { b.poll() }
-    }
-    fires_after_ms(&mut b, start)
-}
-
 #[test]
-fn a_span_ignores_steps_of_the_wall_clock_before_an_upgrade_is_finalised() {
-    for step_ms in [0, 3, 1000, 3000, HOUR_MS, -400, -4000] {
-        assert_eq!(old_lease_lasts_ms(&[(5000, step_ms, false)]), 10_000, "{step_ms} ms");
-    }
-    for step_ms in [3000, HOUR_MS] {
-        assert_eq!(old_lease_lasts_ms(&[(5000, 0, true), (6000, step_ms, false)]), 11_000);
-    }
-    assert_eq!(old_lease_lasts_ms(&[(5000, 3000, true), (6000, 0, false)]), 11_000);
-}
-
-#[test]
-fn an_old_span_lasts_its_time_though_the_next_leaders_clock_is_a_second_ahead() {
-    assert_eq!(old_lease_lasts_ms(&[(0, 3, true)]), 10_000);
-    assert_eq!(old_lease_lasts_ms(&[(300, 3, true)]), 10_300);
-    assert_eq!(old_lease_lasts_ms(&[(5000, 1000, true)]), 10_000);
-}
-
-#[test]
-fn an_old_span_is_at_most_a_second_late_however_often_the_leader_changes() {
-    assert_eq!(old_lease_lasts_ms(&[(30_000, 0, true)]), 30_000);
-    assert_eq!(old_lease_lasts_ms(&Vec::from_iter((1..55).map(|n| (200 * n, 0, true)))), 11_000);
-}
-
-#[test]
-fn an_old_span_that_a_clock_far_ahead_started_is_started_again_only_once() {
-    let (mut b, _) = with_due_timers(Shape::Bag, 1);
-    b.format = Format::V0_2;
-    b.wait_ms(20);
-    b.wall_ahead_ms = HOUR_MS;
-    b.prepare(2, Write::Set(TIMER.head(), cell(Due::After(ms(10_000)).into())));
-    b.decide(2);
-    let start = b.now;
-    b.wall_ahead_ms = 0;
-    for after_ms in [1000, 5000, 9000] {
-        b.now = start + ms(after_ms);
-        fail_over(&mut b);
-    }
-    assert_eq!(fires_after_ms(&mut b, start), 12_000);
-}
-
-#[test]
-fn an_old_span_that_is_held_can_be_armed_again() {
-    for delay_ms in [100, 5000] {
-        let (mut b, start) = with_span(Format::V0_2, Span::Delay, 10_000);
-        b.now = start + ms(10_200);
-        fail_over(&mut b);
-        b.prepare(3, Write::Set(TIMER.head(), cell(Due::After(ms(delay_ms)).into())));
-        let start = b.now;
-        b.decide(3);
-        assert_eq!(fires_after_ms(&mut b, start), delay_ms.into());
-    }
-}
-
-#[test]
-fn finalising_moves_a_crowd_of_old_spans_in_slices_and_none_is_early() {
+fn a_crowd_of_spans_that_format_0_2_stored_starts_again_in_slices_and_none_is_early() {
     let (mut b, _) = with_due_timers(Shape::Bag, 0);
     let old = cell(Schedule::ByWallClock { length: ms(3000), started: WallTime(2) });
     for serial in 100..5100 {
         let (timer, shape) = (VarId { serial, ..TIMER }, Shape::Timer(old.clone()));
         b.speculative.mutation(Mutation::Create(timer, shape, Timestamp(1)));
     }
-    b.format = Format::V0_2;
-    fail_over(&mut b);
-    b.wait_ms(1000);
     let old_ones = |b: &Bench| {
         let all = b.speculative.state().timers().of_target(BAG.var, None);
         all.filter(|it| it.clock == tessel_state::TimerClock::Unassigned).count()
     };
-    (b.format, b.wall_ahead_ms) = (Format::V0_3, HOUR_MS);
-    b.poll();
+    b.wall_ahead_ms = HOUR_MS;
+    fail_over(&mut b);
     assert!((4000..5000).contains(&old_ones(&b)));
-    b.wait_ms(1900);
+    b.wait_ms(2900);
     assert_eq!((old_ones(&b), items_in_bag(&b)), (0, 0));
     b.wait_ms(200);
     assert_eq!(items_in_bag(&b), 5000);

@@ -13,21 +13,15 @@
 //! - A failover loses at most the time since the last logged reading. A leader logs often at first,
 //!   so even leaders that keep failing make the clocks advance.
 //! - A host logs no reading unless some delay or lease ends after the last one.
-//!
-//! Format 0.2 cannot log a reading. Until a later one is in use, each leader times delays and leases
-//! [for itself](crate::timers::old_spans).
 
 use std::time::Duration;
 
 use tessel_base::{MachineTime, Time};
-use tessel_state::{Armed, Deadline, Position, Readings, State, TimerClock};
+use tessel_state::{Deadline, Position, Readings, State, TimerClock};
 use tessel_wire::jobs::Stage;
 use tessel_wire::log::Mutation;
-use tessel_wire::{
-    Delivery, Format, HostTime, Schedule, Span, Term, Value, VarId, WallTime, expiry,
-};
+use tessel_wire::{Delivery, Format, HostTime, Schedule, Span, Term, Value, expiry};
 
-use crate::timers::old_spans::OldSpans;
 use crate::{Step, rules, timing};
 
 /// See the [module](self). Its times are by the boot clock.
@@ -42,8 +36,8 @@ pub struct TimerClocks {
     has_leases: bool,
     /// Whether the transaction that is being applied has started either.
     has_started_span: bool,
-    /// It is set once this leader has started the clocks.
-    old_spans: Option<OldSpans>,
+    /// When this leader started the clocks.
+    began: Option<Time>,
     /// When this leader last logged the clocks.
     logged_at: Option<Time>,
     /// Where the last reading is in the log, until it is durable.
@@ -61,7 +55,7 @@ impl TimerClocks {
             has_delays: false,
             has_leases: false,
             has_started_span: false,
-            old_spans: None,
+            began: None,
             logged_at: None,
             unflushed: None,
             leases_run_until: Time(0),
@@ -76,11 +70,11 @@ impl TimerClocks {
     /// Moves the clocks on to a new reading of the machine's. `format` is the one in use.
     pub fn advance(&mut self, machine: MachineTime, format: Format) {
         let passed = match rules::SpansIgnoreWallClock.kept() {
-            _ if self.old_spans.is_none() => 0,
+            _ if self.began.is_none() => 0,
             true => machine.boot.0.saturating_sub(self.machine.boot.0),
             false => machine.wall.0.saturating_sub(self.machine.wall.0),
         };
-        self.old_spans.get_or_insert_with(|| OldSpans::new(machine));
+        self.began.get_or_insert(machine.boot);
         (self.machine, self.format) = (machine, format);
         self.time.delays_us = self.time.delays_us.saturating_add(passed);
         if !self.has_leases {
@@ -93,38 +87,12 @@ impl TimerClocks {
     /// What the clocks showed at the start of this turn.
     pub fn readings(&self) -> Readings {
         let HostTime { delays_us, leases_us, .. } = self.time;
-        Readings { wall: self.machine.wall, delays_us, leases_us, are_logged: self.are_logged() }
+        Readings { wall: self.machine.wall, delays_us, leases_us }
     }
 
     /// The clock for delays, while the replicas need to follow it.
     pub fn delays_us(&self) -> Option<u64> {
         self.has_delays.then_some(self.time.delays_us)
-    }
-
-    /// Notes that this leader has just written a timer's cell.
-    pub(crate) fn on_changed(&mut self, timer: VarId, armed: Option<Armed>) {
-        self.old_spans.iter_mut().for_each(|it| it.on_changed(timer, armed, self.machine));
-    }
-
-    /// Whether the timer's next firing is only to write its cell again.
-    pub(crate) fn restarts(&self, Armed { deadline, old_length, .. }: Armed) -> bool {
-        let is_ahead = |(old, length): (&OldSpans, _)| {
-            old.is_ahead(deadline.timer, length, WallTime(deadline.at_us))
-        };
-        self.readings().needs_clock(deadline)
-            || self.old_spans.as_ref().zip(old_length).is_some_and(is_ahead)
-    }
-
-    /// When the timer is due. For a span of format 0.2, that is by this leader's clock for delays.
-    pub(crate) fn deadline(&self, Armed { deadline, old_length, .. }: Armed) -> Deadline {
-        let Some(length) = old_length else { return deadline };
-        let left = self.left_of_old(deadline.timer, length, WallTime(deadline.at_us));
-        let at_us = (Time(self.time.delays_us) + left).0;
-        Deadline { clock: TimerClock::Delays, at_us, ..deadline }
-    }
-
-    fn left_of_old(&self, timer: VarId, length: Duration, end: WallTime) -> Duration {
-        self.old_spans.as_ref().map_or(length, |it| it.left(timer, length, end, self.machine))
     }
 
     /// When a timer will need the leader, by the monotonic clock, if its own clock keeps running.
@@ -167,7 +135,7 @@ impl TimerClocks {
         let Some(delivery) = Delivery::of(cell) else { return cell.clone() };
         let schedule = match delivery.schedule {
             Schedule::Unstarted(span, length) => self.start_span(span, length),
-            // No library starts these two. They are taken as format 0.2 took the same bytes.
+            // No library starts these two.
             Schedule::ByWallClock { length, .. } => self.start_span(Span::Delay, length),
             Schedule::At(time) | Schedule::Running { expected: time, .. } => Schedule::At(time),
         };
@@ -195,14 +163,13 @@ impl TimerClocks {
     }
 
     /// A timer's cell with what is left of its delay or lease, for [`Self::start`] to go on from.
-    pub fn stop(&self, timer: VarId, cell: &Value) -> Value {
-        let Some(delivery) = Delivery::of(cell).filter(|_| self.are_logged()) else {
+    pub fn stop(&self, cell: &Value) -> Value {
+        let Some(delivery) = Delivery::of(cell) else {
             return cell.clone();
         };
         let schedule = match delivery.schedule {
-            Schedule::ByWallClock { length, started } => {
-                Schedule::Unstarted(Span::Delay, self.left_of_old(timer, length, started + length))
-            }
+            // Leaders put these on their clocks once 0.3 was finalised. One that they missed starts again, and is only late.
+            Schedule::ByWallClock { length, .. } => Schedule::Unstarted(Span::Delay, length),
             Schedule::Running { span: Span::Delay, ends_us, .. }
                 if let Some(overdue_us) = self.time.delays_us.checked_sub(ends_us) =>
             {
@@ -232,7 +199,7 @@ impl TimerClocks {
     /// What to store when `cell` is written to a table, if its entry expires after a delay.
     #[inline]
     pub(crate) fn start_expiry(&mut self, cell: &Value) -> Option<Value> {
-        let schedule = match expiry::of(cell).filter(|_| self.are_logged())? {
+        let schedule = match expiry::of(cell)? {
             Schedule::At(_) => return None,
             Schedule::Unstarted(_, length) | Schedule::ByWallClock { length, .. } => {
                 self.start_span(Span::Delay, length)
@@ -254,9 +221,6 @@ impl TimerClocks {
     }
 
     fn start_span(&mut self, span: Span, length: Duration) -> Schedule {
-        if !self.are_logged() {
-            return Schedule::ByWallClock { length, started: self.machine.wall };
-        }
         self.has_started_span = true;
         let start = if rules::DelaysStartAtCommit.kept() { self.reading(span) } else { 0 };
         let ends_us = (Time(start) + length).0;
@@ -266,10 +230,6 @@ impl TimerClocks {
     /// The format that was in use at the start of this turn.
     pub(crate) fn format(&self) -> Format {
         self.format
-    }
-
-    fn are_logged(&self) -> bool {
-        self.format >= Format::V0_3
     }
 
     fn reading(&self, span: Span) -> u64 {
@@ -290,8 +250,7 @@ impl TimerClocks {
             (false, true) => timing::DELAY_READING_INTERVAL,
             (false, false) => return Time::NEVER,
         };
-        let began = self.old_spans.as_ref().map(|it| it.took_over.boot);
-        let Some((began, last)) = began.zip(self.logged_at) else { return Time(0) };
+        let Some((began, last)) = self.began.zip(self.logged_at) else { return Time(0) };
         match rules::NewLeadersLogTimeOften.kept() {
             true => last + (last - began).clamp(timing::SWEEP_INTERVAL, longest),
             false => last + longest,

@@ -48,9 +48,7 @@ impl Leader {
             return;
         }
         let priority = self.participant.draw_priority(step.now);
-        let (clocks, armed) =
-            (&mut self.participant.timer_clocks, step.state().timers().get(key.var));
-        clocks.on_changed(key.var, armed);
+        let (clocks, armed) = (&self.participant.timer_clocks, step.state().timers().get(key.var));
         if let Some(void) = self.timers.on_changed(key.var, armed, priority, clocks) {
             self.scheduler.cancel(void);
         }

@@ -18,7 +18,7 @@ impl Leader {
         step: &mut Step,
     ) -> bool {
         let (view, now) = (self.participant.view(step), self.participant.timer_clocks.readings());
-        let Some(entries) = view.state.table(table).filter(|_| now.are_logged) else {
+        let Some(entries) = view.state.table(table) else {
             return false;
         };
         let count = |index| match view.state.cell(table.at(index)).map(|cell| &cell.content) {

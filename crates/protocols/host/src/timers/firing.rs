@@ -60,8 +60,8 @@ impl Participant {
         let Firing { timer, target, .. } = firing;
         let clocks = &self.timer_clocks;
         let armed = step.state().timers().get(timer).ok_or(Unfired::NotDue)?;
-        let restarts = clocks.restarts(armed);
-        if !restarts && !clocks.readings().is_due(clocks.deadline(armed)) {
+        let restarts = armed.deadline.needs_clock();
+        if !restarts && !clocks.readings().is_due(armed.deadline) {
             return Err(Unfired::NotDue);
         }
         if !wake_dormant([timer, target, jobs::root_of(target)].into_iter(), step) {
@@ -106,7 +106,7 @@ impl Participant {
         let empty = Write::Set(cell, Value::default());
         let writes = match state.variable(timer).and_then(Variable::timer).and_then(Delivery::of) {
             Some(delivery) if restarts => {
-                vec![Write::Set(cell, self.timer_clocks.stop(timer, &delivery.to_cell()))]
+                vec![Write::Set(cell, self.timer_clocks.stop(&delivery.to_cell()))]
             }
             Some(delivery)
                 if state.variable(delivery.target).and_then(Variable::items).is_some() =>

@@ -8,5 +8,4 @@ mod due;
 mod due_expiries;
 mod expiry;
 pub mod firing;
-mod old_spans;
 pub mod schedule;

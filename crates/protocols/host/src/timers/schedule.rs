@@ -10,9 +10,6 @@
 //! The timers that are only to be put on a clock, as after a restore, share a backlog of their own. So they
 //! start soonest first even if the host is busy for a while, and come due in the order that they had.
 //!
-//! The index cannot say when a span of format 0.2 is due, so those are all taken at once, and are held
-//! until their ends or until the upgrade is finalised.
-//!
 //! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
 //! share of each turn of the event loop, and of each flush.
 
@@ -40,12 +37,9 @@ const RESTARTS: VarId = VarId::root(HostId::DIRECTORY);
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Timers {
-    /// For each clock, a deadline before which every armed timer is in `due` or `held`. With `None`,
+    /// For each clock, a deadline before which every armed timer is in `due`. With `None`,
     /// they all are.
     cursors: [Option<Deadline>; TimerClock::ALL.len()],
-    /// The spans of format 0.2 that are not yet due, in order and by timer.
-    held: BTreeSet<Deadline>,
-    held_until: FxHashMap<VarId, Deadline>,
     /// The timers that have come due, and have not fired.
     due: FxHashMap<VarId, DueTimer>,
     backlogs: FxHashMap<VarId, Backlog>,
@@ -114,15 +108,10 @@ impl Timers {
     /// When there is next a slice to start.
     pub fn next_timer(&self, clocks: &TimerClocks) -> Time {
         let can_fire = !self.runnable.is_empty() && self.unflushed.len() < MAX_UNFLUSHED_SLICES;
-        if can_fire || (clocks.readings().are_logged && !self.held.is_empty()) {
+        if can_fire {
             return Time(0);
         }
-        let due = self
-            .cursors
-            .iter()
-            .flatten()
-            .chain(self.held.first())
-            .map(|&deadline| clocks.reaches(deadline));
+        let due = self.cursors.iter().flatten().map(|&deadline| clocks.reaches(deadline));
         due.chain(self.postponed.front().map(|it| it.0)).fold(Time::NEVER, Time::min)
     }
 
@@ -138,14 +127,6 @@ impl Timers {
             self.update(target, |backlog| backlog.stalled -= 1);
         }
         let (state, readings) = (speculative.state(), clocks.readings());
-        for _ in 0..MAX_TAKEN {
-            let is_over = |it: &&Deadline| readings.are_logged || readings.is_due(**it);
-            let Some(&Deadline { timer, .. }) = self.held.first().filter(is_over) else { break };
-            self.unhold(timer);
-            if let Some(armed) = state.timers().get(timer) {
-                self.take(armed, priority, clocks);
-            }
-        }
         for clock in 0..self.cursors.len() {
             for _ in 0..MAX_TAKEN {
                 let Some(next) = self.cursors[clock].filter(|&it| is_ready(it, readings)) else {
@@ -244,7 +225,6 @@ impl Timers {
         clocks: &TimerClocks,
     ) -> Option<Asker> {
         let void = self.forget(timer);
-        self.unhold(timer);
         match armed {
             // Take this timer directly. Moving the cursor back to it would read the whole backlog
             // again.
@@ -288,25 +268,13 @@ impl Timers {
         *cursor = Some(cursor.map_or(deadline, |cursor| cursor.min(deadline)));
     }
 
-    fn unhold(&mut self, timer: VarId) {
-        if let Some(end) = self.held_until.remove(&timer) {
-            self.held.remove(&end);
-        }
-    }
-
-    /// Adds a timer to its target's backlog or holds it, if it is ready and is not in the backlog already.
+    /// Adds a timer to its target's backlog, if it is ready and is not in the backlog already.
     fn take(&mut self, armed: Armed, priority: Priority, clocks: &TimerClocks) {
         let Armed { deadline: deadline @ Deadline { timer, .. }, target, .. } = armed;
         if !is_ready(deadline, clocks.readings()) || self.due.contains_key(&timer) {
             return;
         }
-        self.unhold(timer);
-        let (restarts, end) = (clocks.restarts(armed), clocks.deadline(armed));
-        if !restarts && !clocks.readings().is_due(end) {
-            self.held.insert(end);
-            self.held_until.insert(timer, end);
-            return;
-        }
+        let restarts = deadline.needs_clock();
         // Putting a timer on a clock delivers nothing, so it does not wait behind a full target.
         let (target, backlog) = if restarts { (timer, RESTARTS) } else { (target, target) };
         self.last_id += 1;
@@ -339,5 +307,5 @@ impl Timers {
 }
 
 fn is_ready(deadline: Deadline, now: Readings) -> bool {
-    now.is_due(deadline) || deadline.clock == TimerClock::Unassigned
+    now.is_due(deadline) || deadline.needs_clock()
 }

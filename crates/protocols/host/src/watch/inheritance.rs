@@ -14,7 +14,7 @@ use tessel_base::Time;
 use tessel_state::State;
 use tessel_wire::host::Inherited;
 use tessel_wire::log::{InheritedChange, Mutation};
-use tessel_wire::{Content, Format, Key, Part, Timestamp, Write};
+use tessel_wire::{Content, Key, Part, Timestamp, Write};
 
 use crate::Step;
 use crate::participant::{Intents, Prepared};
@@ -137,7 +137,7 @@ impl Inheritance {
 
     /// Takes in a transaction that has just been carried out or aborted. Returns the keys that now have no
     /// inherited transaction left.
-    pub fn on_decided(&mut self, prepared: &Prepared, format: Format, step: &mut Step) -> Vec<Key> {
+    pub fn on_decided(&mut self, prepared: &Prepared, step: &mut Step) -> Vec<Key> {
         let mut settled = Vec::new();
         for key in keys_to_change(prepared).take_while(|_| prepared.since.is_none()) {
             let Some(it) = self.undecided.get_mut(&key) else { continue };
@@ -145,7 +145,7 @@ impl Inheritance {
                 && std::mem::replace(&mut it.version, version) != version
             {
                 self.committed.insert(key, (version, committed(key, it.before, step.state())));
-                if format >= Format::V0_3 && rules::InheritanceIsLogged.kept() {
+                if rules::InheritanceIsLogged.kept() {
                     let change = InheritedChange {
                         before: it.before,
                         made: version,

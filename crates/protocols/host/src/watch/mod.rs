@@ -27,7 +27,7 @@ use tessel_base::detector::Detector;
 use tessel_state::{Items, Position};
 use tessel_wire::host::{Change, Inherited, News, Reply};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Format, Freeze, HostId, Key, NodeId, RequestId, Timestamp, limits};
+use tessel_wire::{Freeze, HostId, Key, NodeId, RequestId, Timestamp, limits};
 
 use self::inheritance::Inheritance;
 pub use self::inheritance::drop_outdated as drop_outdated_inheritance;
@@ -71,8 +71,6 @@ struct Unacked {
 
 #[derive(Clone, Debug, Default)]
 pub struct Watches {
-    /// Whether every gateway can read [`Inherited::Renewed`].
-    tells_of_renewals: bool,
     /// Each key's watches, oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
@@ -123,8 +121,6 @@ impl Watches {
         step: &mut Step,
         participant: &mut Participant,
     ) {
-        self.tells_of_renewals =
-            participant.timer_clocks.format() >= Format::V0_4 && rules::RenewalsAreTold.kept();
         self.add_subscriber(asker.node, step);
         let mut is_new = false;
         for &key in &keys {
@@ -222,8 +218,8 @@ impl Watches {
 
     /// Notes that a transaction has been decided. If it was inherited, the watchers of its keys may be
     /// waiting to hear of that, even if it has changed nothing.
-    pub fn on_decided(&mut self, prepared: &Prepared, format: Format, step: &mut Step) {
-        for key in self.inheritance.on_decided(prepared, format, step) {
+    pub fn on_decided(&mut self, prepared: &Prepared, step: &mut Step) {
+        for key in self.inheritance.on_decided(prepared, step) {
             if rules::InheritedDecisionsAreTold.kept() {
                 self.end_watches(key, None, step);
             }
@@ -488,7 +484,7 @@ impl Watches {
             version = frozen.possible_deletion_of(key.var).unwrap_or(version);
         }
         let renewed = || {
-            let table = step.state().table(key.var).filter(|_| self.tells_of_renewals)?;
+            let table = step.state().table(key.var).filter(|_| rules::RenewalsAreTold.kept())?;
             Some(Inherited::Renewed { since: table.renewed_since(key.index)? })
         };
         Change {

@@ -182,7 +182,7 @@ fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + 
             Mutation::Cell(key, Cell { version, content: Content::Value(stopped) })
         }
         Mutation::Create(var, Shape::Timer(cell), version) => {
-            Mutation::Create(var, Shape::Timer(taken.stop(var, &cell)), version)
+            Mutation::Create(var, Shape::Timer(taken.stop(&cell)), version)
         }
         other => other,
     })

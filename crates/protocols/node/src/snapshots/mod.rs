@@ -27,7 +27,7 @@ use tessel_wire::backup::Order;
 use tessel_wire::host::{self, FromHost, ToHost};
 use tessel_wire::snapshot::{CutId, Failure, Message, Read, Reply, Request};
 use tessel_wire::worker::{self, FromWorker};
-use tessel_wire::{Format, HostId, NodeId};
+use tessel_wire::{HostId, NodeId};
 
 use self::covers::Covers;
 use self::cutter::Cutter;
@@ -130,10 +130,9 @@ impl Node {
             return;
         }
         let worker::Request::Snapshot(reader, request) = message.request else { return };
-        let (caller, format) = (Caller { conn, id: message.id }, self.map().formats.in_use);
+        let caller = Caller { conn, id: message.id };
         let (Parts { readers, reads, .. }, mut post) = self.snapshot_parts(now);
         match *request {
-            _ if format < Format::V0_3 => post.respond(caller, Reply::Failed(Failure::OldFormat)),
             Request::Open { scope, life_ms } => {
                 readers.open(caller, reader, (scope, life_ms), &mut post)
             }
@@ -141,9 +140,6 @@ impl Node {
                 readers.resume((conn, reader), (cut, life_ms), &mut post)
             }
             Request::Close => readers.close((conn, reader), &mut post),
-            Request::Read(_, at, Read::DelayClock) if format < Format::V0_4 => {
-                post.respond(caller, lost(at.host))
-            }
             Request::Read(cut, at, read) => {
                 reads.add(caller, at, Message::Read(cut, reader, read), &mut post)
             }

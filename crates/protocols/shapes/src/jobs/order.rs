@@ -25,7 +25,7 @@ pub enum TimerClock {
     /// The host's clock for leases.
     Leases,
     /// None as yet, since the timer was restored or was stored by format 0.2. A leader moves such a
-    /// timer to one of the host's clocks. Until format 0.3 is in use, each leader times it for itself.
+    /// timer to one of the host's clocks.
     Unassigned,
 }
 

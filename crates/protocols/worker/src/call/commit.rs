@@ -53,9 +53,6 @@ impl Call {
         mut parts: Parts,
     ) -> Result<Sent, Error> {
         let operations = attempt.changes.deferred.operations().count();
-        if parts.values().any(Part::creates_record_table) {
-            Box::pin(self.worker.require_record_tables()).await?;
-        }
         for &key in attempt.view.guessed().iter().filter(|_| rules::GuessesAreConditions.kept()) {
             let version = attempt.view.known(key).expect("a guess is in the view").version;
             let condition = ReadCondition::Version(key, version);

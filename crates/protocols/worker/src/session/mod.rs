@@ -81,8 +81,6 @@ pub struct Session {
     pub urgent: BTreeSet<Priority>,
     /// A format that the cluster is known to have reached.
     pub format: Option<tessel_wire::Format>,
-    /// Whether the cluster is known to use a format that has snapshots.
-    pub has_snapshots: bool,
     closed: bool,
     /// Whether calls fail. They do once the session is closed, and may while it goes on holding.
     refuses_calls: bool,
@@ -145,7 +143,6 @@ impl Session {
             stocked_guard: None,
             urgent: BTreeSet::new(),
             format: None,
-            has_snapshots: false,
             closed: false,
             refuses_calls: false,
             link: Link::Down,

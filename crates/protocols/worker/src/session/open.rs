@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::task::Waker;
 use std::time::Duration;
 
-use tessel_wire::deferred::Unmet;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, Format, HostId, Part, Priority, Query, Refusal, RequestId, TxId};
+use tessel_wire::{Answer, HostId, Part, Priority, Query, Refusal, RequestId, TxId};
 
 use super::holds::Holds;
 use super::room::Need;
@@ -100,11 +99,8 @@ impl Open {
     }
 
     /// The response to give locally, if the request must not be sent because the connection is not
-    /// enrolled, or because its node's `format` is too old.
-    pub fn unsendable(&self, holds: &Holds, format: Format) -> Option<Response> {
-        if format < Format::V0_3 && self.request.parts().any(Part::has_operations) {
-            return Some(Response::Refused(Refusal::Unmet(Unmet::Unfit)));
-        }
+    /// enrolled.
+    pub fn unsendable(&self, holds: &Holds) -> Option<Response> {
         let parts =
             if let Request::Commit { parts, .. } = &self.request { &parts[..] } else { &[] };
         let is_enrolled = self.enrolled_at.iter().all(|&host| {

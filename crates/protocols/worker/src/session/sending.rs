@@ -120,7 +120,7 @@ impl Session {
             && let Some(id) = self.next_to_send()
         {
             let open = self.open.get_mut(&id).expect("an unsent request is open");
-            if let Some(conflict) = open.unsendable(&self.holds, self.node_format) {
+            if let Some(conflict) = open.unsendable(&self.holds) {
                 // The request was made for an earlier connection. Its rerun enrols this one.
                 self.advance(id, Stage::Ended(Ok(conflict)), now);
                 continue;

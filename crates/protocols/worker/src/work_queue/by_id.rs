@@ -11,7 +11,7 @@
 //! for as long as that is delayed, so that the timer can still cancel or reschedule it.
 
 use tessel_wire::jobs::*;
-use tessel_wire::{Delivery, Due, Format, Key, Value};
+use tessel_wire::{Delivery, Due, Key, Value};
 
 use super::{JobInfo, WorkQueue};
 use crate::attempt::{Attempt, Halt, each};
@@ -176,10 +176,6 @@ impl WorkQueue {
             let stage = Job::of(&found.record).map(|job| job.stage);
             if !matches!(stage, Some(Stage::Delayed { dies: false, .. })) {
                 return Ok(false);
-            } else if !tx.worker().has_format(Format::V0_4).await? {
-                let why = "a job from `put_later` can be given a priority only in format 0.4; upgrade \
-                           every node, and run `tessel upgrade finalise`";
-                return Err(Error::Invalid(why.into()).into());
             }
         }
         self.change(tx, id, |job| {

@@ -227,7 +227,6 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     ) -> impl Future<Output = Attempt<bool>> {
         let due = due.into();
         tx.operation("`TRecordMap::expire`", async move {
-            tx.core.require_expiry().await?;
             let cell = Slot::of(tx, &self.any, &key).await?.occupied_cell().await?;
             Ok(cell.map(|cell| tx.core.expire(cell, due)).transpose()?.is_some())
         })
