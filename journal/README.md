@@ -100,7 +100,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [cold start](cold-start.md) | slow handshakes, storms of probes, congestion and bare acknowledgements | partly: see [overload](overload.md) and [acknowledgements](acknowledgements.md) |
 | [scale](scale.md) | tens of machines and a thousand nodes: packets, stragglers and a collapse | history: its collapses led to [overload](overload.md) |
 | [quiet nodes](quiet-nodes.md) | when to spin, idle work that grew with the cluster, and several nodes on a large machine | current |
-| [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC | current |
+| [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC | both are deleted |
 | [fleet-of-0.3](fleet-of-0.3.md) | 29 runs on 10 to 80 machines: admission on a starved machine, and the loop's settings | current |
 | [thousand-nodes](thousand-nodes.md) | 1,000 nodes on one machine and on 167: what grows, and two collapses | current |
 | [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines and on 32 cores | current |

@@ -80,4 +80,4 @@ later, together. It was removed in 0e7818b.
 | 20 nodes, 1,500 a second, 2 pairs | 4,500 | 2,300 | 3.2 and 3.9 | 4.8 and 5.1 |
 
 That is 9 to 15% fewer packets for each write. But loopback's packets are nearly free, so no CPU was saved, and the median was worse in more pairs than
-not. No segment was ever held back by its sender, so that may be noise. It needs a trial on real machines. It has since been [brought back](acknowledgements.md).
+not. No segment was ever held back by its sender, so that may be noise. It needs a trial on real machines. It has since been [brought back, and deleted again](acknowledgements.md).

@@ -25,7 +25,6 @@ use tessel_tls::{Session, TlsError};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::{Format, Role, handshake};
 
-use crate::delayed_acks::DelayedAcks;
 use crate::reactor::{Owner, Registry};
 
 /// The most memory that an empty send buffer keeps.
@@ -84,7 +83,8 @@ pub struct Connection {
     shm: Option<NodeEnd>,
     /// Whether the other end of the shared-memory channel needs to be woken.
     alert: bool,
-    acks: Option<DelayedAcks>,
+    /// The most memory that its empty send buffer keeps.
+    spare_bytes: usize,
     keeps_packets_small: bool,
 }
 
@@ -113,7 +113,7 @@ impl Connection {
             unsealed: Vec::new(),
             shm: None,
             alert: false,
-            acks: None,
+            spare_bytes: SPARE_BYTES,
             keeps_packets_small: false,
         })
     }
@@ -125,9 +125,9 @@ impl Connection {
         self.session = session.map(Box::new);
     }
 
-    /// Has TCP's acknowledgements wait for the next write. Call it once the opening has been read.
-    pub fn delay_acks(&mut self) {
-        self.acks = Some(DelayedAcks::default());
+    /// Keeps a larger send buffer, as suits a link between nodes.
+    pub fn keep_large_buffer(&mut self) {
+        self.spare_bytes = LINK_SPARE_BYTES;
     }
 
     /// Chooses whether to send only packets that any path carries. Each then costs a system call.
@@ -221,10 +221,8 @@ impl Connection {
         limit: usize,
         mut deliver: impl FnMut(&[u8]) -> Result<(), FrameError>,
     ) -> Result<(), Broken> {
-        let mut frames = 0;
         let mut take_all = |mut input: &[u8]| {
             while let Some(body) = frame::take_raw(&mut input, limit)? {
-                frames += 1;
                 deliver(body)?;
             }
             Ok::<_, FrameError>(input.len())
@@ -239,9 +237,6 @@ impl Connection {
             if left < self.partial.len() {
                 self.partial = self.partial.split_off(self.partial.len() - left);
             }
-        }
-        if let Some(acks) = &mut self.acks {
-            acks.finish_read(&self.socket, frames, buffer)?;
         }
         Ok(())
     }
@@ -316,9 +311,6 @@ impl Connection {
 
     /// Returns where in `buffer` the new bytes are.
     fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        if let Some(acks) = &mut self.acks {
-            return acks.read(&self.socket, buffer);
-        }
         let Some(shm) = &mut self.shm else { return Ok(0..(&self.socket).read(buffer)?) };
         let Moved { bytes, alert } = shm.requests.read(buffer);
         self.alert |= alert;
@@ -328,12 +320,10 @@ impl Connection {
     fn write_raw(&mut self) -> io::Result<usize> {
         let unsent = &self.outbox[self.sent..];
         let Some(shm) = &mut self.shm else {
-            let sent = match self.keeps_packets_small {
-                true => send_in_small_packets(&self.socket, unsent)?,
-                false => send(&self.socket, unsent, SendFlags::empty())?,
+            return match self.keeps_packets_small {
+                true => send_in_small_packets(&self.socket, unsent),
+                false => send(&self.socket, unsent, SendFlags::empty()),
             };
-            self.acks.iter_mut().try_for_each(|acks| acks.finish_write(&self.socket))?;
-            return Ok(sent);
         };
         let Moved { bytes, alert } = shm.responses.write(unsent);
         self.alert |= alert;
@@ -360,7 +350,7 @@ impl Connection {
         if !self.can_flush() {
             return Ok(());
         }
-        let spare_bytes = if self.acks.is_some() { LINK_SPARE_BYTES } else { SPARE_BYTES };
+        let spare_bytes = self.spare_bytes;
         if let Some(session) = &mut self.session {
             session.seal(&self.unsealed, &mut self.outbox);
             self.unsealed.clear();
@@ -411,7 +401,6 @@ fn send_in_small_packets(socket: &Socket, bytes: &[u8]) -> io::Result<usize> {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.acks.iter_mut().for_each(|acks| _ = acks.empty(&self.socket));
         self.registry.remove(&self.socket);
     }
 }

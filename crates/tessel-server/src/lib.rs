@@ -15,7 +15,6 @@ mod acceptor;
 mod call;
 mod capacity;
 mod connection;
-mod delayed_acks;
 mod driver;
 mod error;
 mod founding;

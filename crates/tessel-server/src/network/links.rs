@@ -92,7 +92,7 @@ struct Link {
 
 impl Link {
     fn new(mut connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
-        connection.delay_acks();
+        connection.keep_large_buffer();
         Self {
             connection,
             framing: Framing::new(),
