@@ -18,3 +18,5 @@ misses the loss of any other host.
 `other_variables_and_a_position_that_was_never_given_are_refused_and_lose_nothing`.
 
 **What is left.** Before finalising, a continuous backup still goes on from a lost history. An expected failure in `python/tests/mixed_releases.py` shows that.
+
+**Since 0.5** no node or client runs in format 0.3, so the cases that needed it are gone. Commit 3eb9b55d last had their tests.

@@ -12,3 +12,5 @@
 `python/tests/mixed_releases.py` has an expected failure for that, which stores the position as that `seek` does. It also takes a copy's consumer back to the command of 0.3.
 
 **The test** is `a_consumer_of_a_copied_variable_has_the_digest_that_release_0_3_expects`.
+
+**Since 0.5** no node or client runs in format 0.3, so the cases that needed it are gone. Commit 3eb9b55d last had their tests.

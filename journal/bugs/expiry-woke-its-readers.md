@@ -17,3 +17,5 @@ expiry. So a value that is changed and changed back still wakes the call, which 
 
 **The tests.** `a_new_expiry_wakes_only_the_calls_that_have_seen_the_old_one`, `test_a_length_is_not_woken_by_a_key_that_comes_and_goes_in_one_commit`,
 `a_job_that_is_given_the_priority_that_it_has_is_not_written`, and the expected failure `known_issue_nor_does_it_wake_others_before_finalising`.
+
+**Since 0.5** no node or client runs in format 0.3, so the cases that needed it are gone. Commit 3eb9b55d last had their tests.

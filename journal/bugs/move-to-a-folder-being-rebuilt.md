@@ -25,3 +25,5 @@ Patience can keep a leader in office for longer than that with no quorum. So one
 
 In format 0.3 only a leader can show that it has kept running, and a pair that loses a disk has none. A poll for votes would show it, if the partner ran this release.
 But one that runs 0.3 polls on a retired folder too, and nothing says which it is. So the host asks, and `known_issue_nor_does_it_before_finalising` is an expected failure.
+
+**Since 0.5** no node or client runs in format 0.3, so the cases that needed it are gone. Commit 3eb9b55d last had their tests.

@@ -16,3 +16,5 @@ At first a dump with such a timer could not be restored. `test_every_route_gives
 
 **What is left.** A client of 0.3 reads the mark of a priority as a count of tries, and so takes the job for leased. An expected failure in
 `python/tests/mixed_releases.py` shows that with `tessel jobs show` of that release.
+
+**Since 0.5** no node or client runs in format 0.3, so the cases that needed it are gone. Commit 3eb9b55d last had their tests.

@@ -15,3 +15,5 @@ shows the clock to be behind that, the restore treats it as in a folder with no 
 An expected failure in `python/tests/mixed_releases.py` loses all 10 s of such an outage. It passes if 0.4 ends the outage.
 
 **The tests.** `a_reading_does_not_count_for_a_later_span_that_belies_it`.
+
+**Since 0.5** no node or client runs in format 0.3, so the cases that needed it are gone. Commit 3eb9b55d last had their tests.

@@ -1,21 +1,19 @@
-"""Tests that need a node or a command of the last release. Most are of open bugs.
+"""Clients of this build on nodes of the last release, and that release's clients on this build's nodes.
 
 Pytest collects this file only by name. `scripts/test` runs it once it has built that release.
 """
 
 import json
 import os
-import shutil
-import signal
 import subprocess
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from conftest import BUILD, PATIENCE, ROOT, Cluster, cluster_of, eventually
-from machines import StillBroken, known_issue, random_host
+import pytest
+from conftest import BUILD, PATIENCE, ROOT, eventually
+from machines import random_host
 
 import tessel
 
@@ -23,163 +21,119 @@ NEW = BUILD / "tessel"
 OLD = Path(os.environ.get("TESSEL_RELEASED", ROOT / "target/released/debug/tessel"))
 
 
-def run(program: Path, *words: Any) -> str:
-    return subprocess.check_output([program, *words, "--timeout", str(PATIENCE)], text=True)
+def run(program: Path, address: str, *words: Any) -> list[Any]:
+    """The lines of JSON that a command prints."""
+    flags = ["--json", "--address", address, "--timeout", str(PATIENCE)]
+    said = subprocess.check_output([program, *map(str, words), *flags], text=True)
+    return [json.loads(line) for line in said.splitlines()]
 
 
 @contextmanager
-def node(program: Path, folder: Path, address: str) -> Iterator[None]:
-    with subprocess.Popen([program, "node", "--dir", folder, "--listen", address]) as process:
-        try:
-            yield
-        finally:
-            process.kill()
-
-
-@contextmanager
-def serving(program: Path, folder: Path, address: str) -> Iterator[None]:
-    """Runs a lone node. The last release founds its cluster, so the upgrade is not finalised."""
-    if not folder.exists():
-        with node(OLD, folder, address):
-            run(OLD, "init", address)
-    with node(program, folder, address):
-        check = [NEW, "set", "ready", "1", "--address", address]
-        eventually(lambda: subprocess.run(check, capture_output=True).returncode == 0)
+def nodes(program: Path, folder: Path, addresses: list[str]) -> Iterator[None]:
+    processes = [
+        subprocess.Popen([program, "node", "--dir", folder / str(index), "--listen", address])
+        for index, address in enumerate(addresses)
+    ]
+    try:
         yield
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
 
 
-def catch_up(folder: Path, address: str) -> None:
-    """Runs a continuous backup until it has all that has been committed."""
-    words = [NEW, "backup", "--follow", folder, "--address", address, "--timeout", str(PATIENCE)]
-
-    def reach() -> str:
-        check = [NEW, "restore", folder, "--check", "--json"]
-        report = subprocess.run(check, capture_output=True)
-        return "" if report.returncode else json.loads(report.stdout).get("at", "")
-
-    before = reach()
-    with subprocess.Popen(words) as follower:
-        try:
-            eventually(lambda: reach() > before)
-        finally:
-            follower.send_signal(signal.SIGTERM)
-    assert follower.returncode == 0
-
-
-def dump(address: str) -> list[dict[str, Any]]:
-    return [json.loads(line) for line in run(NEW, "dump", "--address", address).splitlines()]
+@pytest.fixture(params=["old nodes", "new nodes", "finalised"])
+def address(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
+    """Three nodes that the last release has founded, at one stage of their upgrade."""
+    host = random_host()
+    addresses = [f"{host}:{port}" for port in (7400, 7401, 7402)]
+    with nodes(OLD, tmp_path, addresses):
+        subprocess.check_call([OLD, "init", *addresses, "--timeout", str(PATIENCE)])
+        run(OLD, addresses[0], "upgrade", "wait")
+        if request.param == "old nodes":
+            yield addresses[0]
+            return
+    with nodes(NEW, tmp_path, addresses):
+        run(NEW, addresses[0], "upgrade", "wait")
+        if request.param == "finalised":
+            run(NEW, addresses[0], "upgrade", "finalise")
+        yield addresses[0]
 
 
-def restored(source: Path, folder: Path) -> list[dict[str, Any]]:
-    address = f"{random_host()}:7400"
-    with node(NEW, folder, address):
-        run(NEW, "restore", source, address)
-        return dump(address)
+def test_each_kind_of_variable_works(address: str) -> None:
+    with tessel.connect(address) as t:
+        far = t.on(t.hosts()[-1])
+        cell, count, queue, bag = t.var(1), far.counter(5), far.queue(), t.bag()
+        rate, table, spread = t.copied(t.hosts(), 1), t.map(), t.spread_map(t.hosts())
+        records, ordered = t.record_map(["count"]), t.ordered_map(indexes={"size": ["size"]})
+
+        def write(tx: tessel.Tx) -> None:
+            cell.write(tx, 2)
+            count.take(tx, 3)
+            queue.push(tx, "first")
+            bag.put(tx, cell)
+            rate.write(tx, 2)
+            for key, size in [("a", 2), ("b", 1)]:
+                for each in (table, spread, records, ordered):
+                    each.insert(tx, key, {"count": 1, "size": size})
+            table.expire(tx, "a", 0.05)
+
+        t.atomically(write)
+        assert t.atomically(lambda tx: [it.read(tx) for it in (cell, count, rate)]) == [2, 2, 2]
+        assert t.atomically(queue.pop) == "first"
+        assert t.atomically(lambda tx: tx.take_later(bag)).get() == cell
+        assert t.atomically(records.get, "b") == {"count": 1, "size": 1}
+        assert [key for key, _ in t.atomically(ordered.range, index="size")] == ["b", "a"]
+        eventually(lambda: t.atomically(table.get, "a") is None)
+        with t.snapshot() as snapshot:
+            assert sorted(key for key, _ in snapshot.scan(spread)) == ["a", "b"]
 
 
-@known_issue
-def test_known_issue_a_backup_does_not_go_on_from_a_lost_history_before_finalising(
-    tmp_path: Path,
-) -> None:
-    address = f"{random_host()}:7400"
-    data, copy, folder = (tmp_path / it for it in ("data", "copy", "followed"))
-    with serving(NEW, data, address):
-        catch_up(folder, address)
-    shutil.copytree(data / "store", copy)
-    with serving(NEW, data, address):
-        run(NEW, "set", "lost", "1", "--address", address)
-        catch_up(folder, address)
-        with tessel.connect(address) as t, t.snapshot() as s:
-            lost_until = s.position()
-    shutil.rmtree(data / "store")
-    copy.rename(data / "store")
-
-    with serving(NEW, data, address), tessel.connect(address) as t:
-        busy = t.counter(0)
-
-        def has_passed_it() -> bool:
-            t.atomically(busy.add, 1)
-            with t.snapshot() as s:
-                return s.position() > lost_until
-
-        eventually(has_passed_it)
-        catch_up(folder, address)
-        assert "lost" not in [it.get("name") for it in dump(address)]
-    if "lost" in [it.get("name") for it in restored(folder, tmp_path / "restored")]:
-        raise StillBroken("the backup has a name that the cluster has lost")
-
-
-@known_issue
-def test_known_issue_a_restored_lease_is_not_charged_for_an_outage_that_the_last_release_ends(
-    tmp_path: Path,
-) -> None:
-    def left(lines: list[dict[str, Any]]) -> float:
-        [seconds] = [it["lease_us"] / 1e6 for it in lines if "lease_us" in it]
-        return seconds
-
-    address, data, folder = f"{random_host()}:7400", tmp_path / "data", tmp_path / "followed"
-    with serving(NEW, data, address), tessel.connect(address) as t:
-        catch_up(folder, address)
-        t.register("jobs", jobs := t.work_queue(1))
-        t.atomically(jobs.put, 1)
-        t.atomically(jobs.claim, 1000)
-        time.sleep(1)
-    time.sleep(10)
-    with serving(OLD, data, address):
-        began, live = time.monotonic(), left(dump(address))
-        catch_up(folder, address)
-        live -= time.monotonic() - began
-    charged = live - left(restored(folder, tmp_path / "restored"))
-    if charged > 3:
-        raise StillBroken(f"the lease has lost {charged} s")
-
-
-@known_issue
-def test_known_issue_the_last_release_shows_a_delayed_job_with_a_priority_as_delayed(
-    lone: Cluster,
-) -> None:
-    with tessel.connect(lone.address) as t:
+def test_both_releases_page_through_delayed_jobs(address: str) -> None:
+    with tessel.connect(address) as t:
         t.register("jobs", jobs := t.work_queue(2))
-        t.atomically(jobs.put_later, 1, 3600)
-        [job], _ = t.atomically(jobs.page, "delayed")
-        show = ["jobs", "show", "jobs", job.id, "--address", lone.address]
-        assert json.loads(run(OLD, *show))["state"] == "delayed"
-        assert t.atomically(jobs.set_priority, job.id, 5)
-    if json.loads(run(OLD, *show))["state"] == "leased":
-        raise StillBroken("it takes the job for leased")
+        # A host keeps these two sorts of delayed job apart, and a listing has to merge them.
+        for number in range(25):
+            if number % 2:
+                t.atomically(jobs.put_later, number, 3600 + 10 * number)
+            else:
+                t.atomically(jobs.submit, number, due=3600 + 10 * number)
+        listed, cursor = t.atomically(jobs.page, "delayed", None, 4)
+        while cursor:
+            page, cursor = t.atomically(jobs.page, "delayed", cursor, 4)
+            listed += page
+    assert sorted(it.job for it in listed) == list(range(25))
+
+    for program in (OLD, NEW):
+        command = ["jobs", "list", "jobs", "--state=delayed", "--limit=4"]
+        [last] = pages = run(program, address, *command)
+        while cursor := last["more"].get("delayed"):
+            [last] = run(program, address, *command, f"--from={cursor}")
+            pages.append(last)
+        ids = [job["id"] for page in pages for job in page["jobs"]]
+        assert sorted(ids) == sorted(it.id for it in listed)
 
 
-def test_a_consumer_of_a_copied_variable_can_go_back_to_the_last_release(tmp_path: Path) -> None:
-    with cluster_of(2, tmp_path) as cluster, tessel.connect(cluster.addresses[1]) as t:
-        t.register("rate", rate := t.copied(t.hosts(), 0))
-        read = ["feed", "rate", "--consumer", "report", "--once", "--address", cluster.address]
-        run(NEW, *read)
-        t.atomically(rate.write, 1)
-        assert json.loads(run(OLD, *read))["changes"][0]["value"] == 1
+def test_a_job_is_claimed_and_finished_and_the_last_release_counts_it(address: str) -> None:
+    with tessel.connect(address) as t:
+        t.register("jobs", jobs := t.work_queue(2))
+        t.atomically(jobs.put, "plain")
+        t.atomically(jobs.submit, "urgent", priority=1)
+        first = t.atomically(lambda tx: tx.claim_later(jobs, seconds=3600)).get()
+        second = t.atomically(jobs.claim, 3600)
+        assert [first.job, second.job] == ["urgent", "plain"]
+        t.atomically(first.lease.finish)
+    [counts] = run(OLD, address, "jobs", "count", "jobs")
+    assert (counts["ready"], counts["leased"]) == (0, 1)
 
 
-@known_issue
-def test_known_issue_a_consumer_goes_on_from_a_seek_of_the_last_release(lone: Cluster) -> None:
-    """That release's `seek` only stores the position. Its command would then read too."""
-
-    def old(*words: str) -> str:
-        return run(OLD, *words, "--address", lone.address)
-
-    old("set", "dock", "1")
-    began = time.monotonic()
-    old("feed", "dock", "--consumer", "report", "--once")
-    later = time.monotonic() - began + 1
-    saved = json.loads(old("get", "tessel/feed/report"))
-    # A snapshot that was taken after that read would have had this position.
-    cluster, stamp, rest = saved["tessel_feed_position"].split("-", 2)
-    position = f"{cluster}-{int(stamp, 16) + int(later * 1e6):016x}-{rest}"
-    time.sleep(later + 1)
-    old("set", "tessel/feed/report", json.dumps(saved | {"tessel_feed_position": position}))
-    old("set", "dock", "2")
-    with tessel.connect(lone.address) as t:
-        try:
-            [change] = t.feed("report", t.lookup("dock")).next(timeout=PATIENCE)[0].changes
-        except tessel.FeedLost as error:
-            assert "has not given it this position" in str(error)
-            raise StillBroken(error) from None
-    assert change.value == 2
+def test_each_release_reads_what_the_other_writes_and_goes_on_from_its_place_in_the_feed(
+    address: str,
+) -> None:
+    read = ["feed", "dock", "--consumer", "report", "--once"]
+    run(OLD, address, "set", "dock", 0)
+    run(OLD, address, *read)
+    for value, (writer, reader) in enumerate([(OLD, NEW), (NEW, OLD)] * 2, 1):
+        run(writer, address, "set", "dock", value)
+        assert run(reader, address, "get", "dock")[0]["value"] == value
+        assert [it["changes"][0]["value"] for it in run(reader, address, *read)] == [value]

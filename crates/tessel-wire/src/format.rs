@@ -111,9 +111,10 @@ pub enum Unsupported {
     )]
     TooNew(Format),
     #[error(
-        "format {0}, and this build needs {oldest} or later; upgrade one release at a time, and \
-         end each step with `tessel upgrade finalise`",
-        oldest = Format::OLDEST
+        "format {0}, and this build needs {oldest} or later; upgrade one release at a time: run \
+         release {next} on every node, and then its `tessel upgrade finalise`",
+        oldest = Format::OLDEST,
+        next = Format(.0.0 + 1)
     )]
     TooOld(Format),
     #[error(

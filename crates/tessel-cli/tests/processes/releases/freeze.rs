@@ -13,7 +13,7 @@ use super::{
 use crate::rig::{Process, tessel, text};
 
 /// Whether the changelog's heading for a release has a date, such as `## 0.2.0 (2027-01-31)`.
-fn is_dated(changelog: &str, (major, minor): (u8, u8)) -> bool {
+pub fn is_dated(changelog: &str, (major, minor): (u8, u8)) -> bool {
     let mut headings =
         changelog.lines().filter_map(|it| it.strip_prefix(&format!("## {major}.{minor}")));
     headings.any(|rest| {
@@ -33,12 +33,16 @@ fn a_release_with_a_date_is_frozen() {
 #[ignore = "it writes to the repository"]
 async fn write_this_release() {
     let (release, _claim) = (Release::this(), claim_addresses());
-    let changelog = fs::read_to_string(Release::root().join("../../../../CHANGELOG.md")).unwrap();
     assert!(
-        !is_dated(&changelog, release.number),
+        !release.is_dated(),
         "CHANGELOG.md gives this release a date, so its formats are frozen and nothing was changed. \
          To begin the next release, raise the version in Cargo.toml."
     );
+    write(&release).await;
+}
+
+/// Writes the files of `release` with this build. The caller has claimed the addresses.
+pub async fn write(release: &Release) {
     let dir = tempfile::tempdir().unwrap();
     let nodes = [0, 1, 2].map(|index| start_node(dir.path(), index));
     tessel(&["init", &ADDRESSES.join(",")]).ok();
@@ -83,7 +87,7 @@ async fn write_this_release() {
         ".",
     ];
     Process::start(Command::new("tar").args(tar).current_dir(&dir)).ok();
-    let fingerprint = serde_json::to_value(Fingerprint::take(&release)).unwrap();
+    let fingerprint = serde_json::to_value(Fingerprint::take(release)).unwrap();
     fs::write(release.path.join("formats.json"), one_type_a_line(&fingerprint)).unwrap();
 }
 

@@ -13,7 +13,10 @@
 //! `0.2/4bc972f` has the data that this commit wrote, which is an early build of 0.2.
 //!
 //! Folders that are too old for this build are there again as `upgraded.tar.gz`. To make that, the
-//! last release's nodes ran on them, and were killed after `tessel upgrade finalise`.
+//! last release's nodes ran on them, and were killed after `tessel upgrade finalise` (`scripts/upgrade-samples`).
+//!
+//! A release counts only once the changelog gives it a date. Until then its formats may still grow, so the
+//! tests use a sample that they write afresh.
 
 mod fingerprint;
 mod freeze;
@@ -60,12 +63,23 @@ impl Release {
         Self::named(env!("CARGO_PKG_VERSION"))
     }
 
-    /// Oldest first.
+    /// Those that the changelog has dated, and all older ones. The oldest is first.
     fn all() -> Vec<Self> {
         let names = fs::read_dir(Self::root()).unwrap().map(|entry| entry.unwrap().file_name());
         let mut all: Vec<_> = names.map(|name| Self::named(name.to_str().unwrap())).collect();
+        all.retain(|it| it.number < Self::this().number || it.is_dated());
         all.sort_by_key(|release| release.number);
         all
+    }
+
+    fn is_dated(&self) -> bool {
+        let changelog = fs::read_to_string(Self::root().join("../../../../CHANGELOG.md")).unwrap();
+        freeze::is_dated(&changelog, self.number)
+    }
+
+    /// The release from which this one is an upgrade.
+    fn last() -> Self {
+        Self::all().into_iter().rfind(|it| it.number < Self::this().number).unwrap()
     }
 
     /// Every release, after the early build whose data must open too.
@@ -130,15 +144,32 @@ fn operate(args: &[&str]) -> Process {
     tessel(&[args, &["--address", &ADDRESSES.join(","), "--timeout", "50"]].concat())
 }
 
-fn files_of(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let paths = fs::read_dir(folder.join("store")).unwrap().map(|entry| entry.unwrap().path());
-    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+/// Every file in a node's folder. The lock only says which process opened it last.
+fn files_of(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files_of(&entry.unwrap().path())).collect(),
+        Err(_) if path.ends_with("lock") => BTreeMap::new(),
+        Err(_) => BTreeMap::from([(path.into(), fs::read(path).unwrap())]),
+    }
 }
 
 #[test]
-fn this_release_is_stored() {
-    let last = Release::all().pop().unwrap();
-    assert_eq!(last.number, Release::this().number, "run scripts/freeze-release");
+fn this_release_is_stored_once_it_has_a_date() {
+    let this = Release::this();
+    assert!(
+        !this.is_dated() || this.path.exists(),
+        "take the date away, and run scripts/freeze-release"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_this_build_writes_is_served_and_restored() {
+    let (dir, _claim) = (tempfile::tempdir().unwrap(), claim_addresses());
+    let release = Release { path: dir.path().join("sample"), ..Release::this() };
+    freeze::write(&release).await;
+    serve_and_audit(&release, "folders.tar.gz").await;
+    restore_and_audit(&release, &release.path.join("backup"), 3).await;
+    restore_and_audit(&release, &release.path.join("dump.jsonl"), 2).await;
 }
 
 #[test]
@@ -148,8 +179,7 @@ fn no_released_format_has_changed_without_a_new_one() {
         let violations = frozen.violations(&release);
         assert!(
             violations.is_empty(),
-            "This build does not keep to the format of release {:?}:\n  {}\nIf CHANGELOG.md gives \
-             that release no date yet, run scripts/freeze-release. Otherwise see CONTRIBUTING.md.",
+            "This build does not keep to the format of release {:?}:\n  {}\nSee CONTRIBUTING.md.",
             release.number,
             violations.join("\n  ")
         );
@@ -159,16 +189,18 @@ fn no_released_format_has_changed_without_a_new_one() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_folders_of_each_release_are_served_or_else_refused_unchanged() {
     let (releases, _claim) = (Release::all_with_data(), claim_addresses());
-    let mut last_two = releases.iter().rev().take(2);
-    assert!(last_two.all(|it| it.is_recent() || it.number < (0, 2)), "one step must be possible");
+    assert!(Release::last().is_recent(), "one step must be possible");
     for release in releases {
         let dir = release.unpack_folders();
         if release.is_recent() {
             serve_and_audit(&release, "folders.tar.gz").await;
         } else {
             let before = files_of(&folder_of(dir.path(), 0));
-            let way_in = if release.number < (0, 2) { "tessel backup" } else { "one release at a" };
-            start_node(dir.path(), 0).fails_with(way_in);
+            let way_in = match release.number {
+                (0, 1) => "run `tessel backup` with the build that wrote it".into(),
+                (major, minor) => format!("run release {major}.{} on every node", minor + 1),
+            };
+            start_node(dir.path(), 0).fails_with(&way_in);
             assert!(files_of(&folder_of(dir.path(), 0)) == before);
             if release.number >= (0, 2) {
                 serve_and_audit(&release, "upgraded.tar.gz").await;
@@ -192,8 +224,7 @@ async fn serve_and_audit(release: &Release, archive: &str) {
 
 #[test]
 fn the_last_release_can_read_only_what_a_continuous_backup_got_before_finalising() {
-    let (_claim, dir) =
-        (claim_addresses(), Release::all().iter().nth_back(1).unwrap().unpack_folders());
+    let (_claim, dir) = (claim_addresses(), Release::last().unpack_folders());
     let _nodes = [0, 1, 2].map(|index| start_node(dir.path(), index));
     operate(&["upgrade", "wait"]).ok();
     let folder = tessel_store::changes::ChangeFolder(dir.path().join("followed"));
