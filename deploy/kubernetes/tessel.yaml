@@ -6,6 +6,8 @@
 #   kubectl apply -f tessel.yaml
 #   kubectl create -f init.yaml      # once
 #
+# A change to the pods, such as a new image, takes effect only when you run ./restart.sh.
+#
 # A program mounts the secret tessel-worker, names it in $TESSEL_TLS, and connects to
 # tessel-0.tessel:7400,tessel-1.tessel:7400,tessel-2.tessel:7400. docs/operating.md says how to grow.
 # Give its pod the volume `zero` and $TESSEL_MACHINE_ID as below, so that a node on its machine can tell
@@ -41,10 +43,9 @@ metadata:
 spec:
   serviceName: tessel
   replicas: 3
-  # The nodes must start together. An update still restarts one at a time, and waits until it is ready.
+  # The nodes must start together. Under that policy, a rolling update would stop a node while another is down.
   podManagementPolicy: Parallel
-  updateStrategy: { type: RollingUpdate }
-  minReadySeconds: 5
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app.kubernetes.io/name: tessel }
   template:

@@ -7,6 +7,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="tessel",instance="a"}', values: 0x90 }
+      - { series: 'up{job="tessel",instance="b"}', values: 1x90 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 80m
@@ -18,6 +19,40 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 80m }
 
+  - name: TesselClusterDown fires
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tessel",instance="a"}', values: 1x9 0x80 }
+      - { series: 'up{job="tessel",instance="b"}', values: 1x9 0x80 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselClusterDown"}', value: 1 }]
+  - name: TesselClusterDown fires once the targets have vanished
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tessel",instance="a"}', values: 1x9 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselClusterDown"}', value: 1 }]
+  - name: TesselClusterDown is quiet
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tessel",instance="a"}', values: 1x9 stale }
+      - { series: 'up{job="tessel",instance="b"}', values: 1x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselHostNotServed fires once all its replicas are down
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_leads{job="tessel",instance="a",host="2"}', values: 1x9 stale }
+      - { series: 'up{job="tessel",instance="d"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselHostNotServed"}', value: 1 }]
   - name: TesselHostNotServed fires
     interval: 1m
     input_series:
@@ -45,6 +80,30 @@ tests:
     interval: 1m
     input_series:
       - { series: 'tessel_copy_takes_part{job="tessel",instance="a",host="2"}', values: 3x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselHostDownToThreeOfFive fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_takes_part{job="tessel",instance="a",host="2"}', values: 3x90 }
+      - { series: 'tessel_copy_wanted{job="tessel",instance="a",host="2"}', values: 5x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselHostDownToThreeOfFive"}', value: 1 }]
+  - name: TesselHostDownToThreeOfFive is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_takes_part{job="tessel",instance="a",host="2"}', values: 4x90 }
+      - { series: 'tessel_copy_wanted{job="tessel",instance="a",host="2"}', values: 5x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+  - name: TesselHostDownToThreeOfFive is quiet at three of three
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_takes_part{job="tessel",instance="a",host="2"}', values: 3x90 }
+      - { series: 'tessel_copy_wanted{job="tessel",instance="a",host="2"}', values: 3x90 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 80m }
 

@@ -11,8 +11,18 @@ groups:
           summary: 'Node {{ $labels.instance }} does not answer'
           description: 'Start it again. Its hosts are one more failure from stopping.'
 
+      # A node that is down exports nothing, and its target may vanish too. So this rule and the next look for
+      # what was there in the last day. Silence them for that long after you have deleted a cluster.
+      - alert: TesselClusterDown
+        expr: count by (job) (last_over_time(up{job=~"tessel.*"}[1d])) unless count by (job) (up == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: 'No node of {{ $labels.job }} answers'
+          description: 'Nothing is served. Start the nodes again, and then see `tessel status`.'
+
       - alert: TesselHostNotServed
-        expr: sum by (job, host) (tessel_copy_leads) < 1
+        expr: count by (job, host) (last_over_time(tessel_copy_leads[1d])) unless count by (job, host) (tessel_copy_leads == 1)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -26,6 +36,14 @@ groups:
         annotations:
           summary: 'Host {{ $labels.host }} has fewer than three working replicas'
           description: 'One more failure stops it. Remove this rule for a cluster of one or two nodes.'
+
+      - alert: TesselHostDownToThreeOfFive
+        expr: sum by (job, host) (tessel_copy_takes_part) <= 3 and max by (job, host) (tessel_copy_wanted) == 5
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: 'Host {{ $labels.host }} has lost two of its five replicas'
+          description: 'One more failure may stop it. Start or replace the nodes that `tessel status` names.'
 
       - alert: TesselReplicasDiverged
         expr: max by (job, host) (tessel_copy_divergent) > 0

@@ -12,6 +12,7 @@ import re
 import shlex
 import shutil
 import subprocess
+import threading
 import time
 import urllib.request
 from pathlib import Path
@@ -105,7 +106,7 @@ def test_the_compose_file_makes_a_cluster_and_can_be_run_again(machines):
 
 
 def test_the_kubernetes_files_fit_their_schemas():
-    run("kubernetes-validate", "--strict", *(DEPLOY / "kubernetes").iterdir())
+    run("kubernetes-validate", "--strict", *(DEPLOY / "kubernetes").glob("*.yaml"))
 
 
 def start_stateful_set(machines):
@@ -146,6 +147,7 @@ def test_the_stateful_set_makes_a_cluster_that_has_every_metric_in_use(machines)
     offered = set(re.findall(r"^(?:# TYPE )?(\w+)", "".join(map(scrape, envs)), re.MULTILINE))
     queries = " ".join(dashboard_queries() + alert_queries())
     assert set(re.findall(r"\b(?:tessel|process)_\w+", queries)) <= offered
+    assert 'tessel_copy_wanted{host="1"} 3' in scrape(envs[0])
 
 
 def test_the_stateful_set_grows_as_the_documentation_says(machines):
@@ -162,6 +164,78 @@ def test_the_stateful_set_grows_as_the_documentation_says(machines):
         eventually(lambda env=env: run("tessel", "health", "--ready", env=env))
     status = run("tessel", "status", "--json", "--address", fourth["TESSEL_ADVERTISE"], env=fourth)
     assert len(json.loads(status)["nodes"]) == 4
+
+
+KUBECTL = """#!/bin/sh
+pod=${2#pod/}
+case $1 in
+get) printf 'pod/tessel-%s\\n' 0 1 2 ;;
+exec) shift 3 && . "$PODS/$pod.env" && exec "$@" ;;
+delete) touch "$PODS/$pod.deleted" && until [ -e "$PODS/$pod.gone" ]; do sleep 0.05; done ;;
+esac
+"""
+
+
+class Kubernetes:
+    """Stands in for `kubectl` and the StatefulSet's controller, which is slow to replace a pod."""
+
+    def __init__(self, machines):
+        self.machines, self.envs = machines, start_stateful_set(machines)
+        self.pods, self.most_down = list(machines.processes), 0
+        (machines.home / "kubectl").write_text(KUBECTL)
+        (machines.home / "kubectl").chmod(0o755)
+        for place, env in enumerate(self.envs):
+            # In a pod, the default address is that of its own node.
+            env = {**env, "TESSEL_ADDRESS": env["TESSEL_LISTEN"]}
+            lines = [f"export {key}={shlex.quote(it)}\n" for key, it in env.items()]
+            self.file(place, "env").write_text("".join(lines))
+
+    def file(self, place, sort):
+        return self.machines.home / f"tessel-{place}.{sort}"
+
+    def stop(self, place):
+        self.pods[place].terminate()
+        self.pods[place].wait()
+        self.most_down = max(self.most_down, sum(it.poll() is not None for it in self.pods))
+
+    def start(self, place):
+        self.machines.start(["tessel", "node"], self.envs[place])
+        self.pods[place] = self.machines.processes[-1]
+
+    def restart(self, seconds):
+        """Runs the script. Returns whether it succeeded, and the pods that it deleted."""
+        home, deleted, starts = self.machines.home, [], []
+        env = {"PATH": f"{home}:{ENVIRONMENT['PATH']}", "PODS": home}
+        script = subprocess.Popen([DEPLOY / "kubernetes/restart.sh", str(seconds)], env=env)
+        while script.poll() is None:
+            for place in {it for it in range(3) if self.file(it, "deleted").exists()} - {*deleted}:
+                self.stop(place)
+                deleted.append(place)
+                self.file(place, "gone").touch()
+                starts.append(threading.Timer(1, self.start, [place]))
+                starts[-1].start()
+            time.sleep(0.05)
+        for start in starts:
+            start.join()
+        return script.returncode == 0, deleted
+
+
+def test_kubernetes_restarts_no_pod_for_an_update_by_itself():
+    *_, stateful_set = yaml.safe_load_all((DEPLOY / "kubernetes/tessel.yaml").read_text())
+    assert stateful_set["spec"]["updateStrategy"] == {"type": "OnDelete"}
+
+
+def test_an_update_restarts_every_pod_and_never_has_two_down(machines):
+    kubernetes = Kubernetes(machines)
+    assert kubernetes.restart(120) == (True, [0, 1, 2])
+    assert kubernetes.most_down == 1
+
+
+@pytest.mark.parametrize("down", [0, 2])
+def test_an_update_stops_no_pod_while_another_is_down(machines, down):
+    kubernetes = Kubernetes(machines)
+    kubernetes.stop(down)
+    assert kubernetes.restart(2) == (False, [])
 
 
 def test_the_systemd_unit_passes_systemd_analyze(tmp_path):

@@ -166,3 +166,11 @@ pub fn backlogs(probe: Probe, status: &NodeStatus) -> Vec<Backlog> {
     }
     backlogs
 }
+
+/// How many replicas each host that has one here should have, if the cluster has enough nodes.
+pub fn wanted_replicas(probe: Probe, status: &NodeStatus) -> Vec<(HostId, usize)> {
+    let Ok(Response::Map(map)) = probe.open().and_then(|mut line| line.ask(Request::Map)) else {
+        return Vec::new();
+    };
+    status.copies.iter().map(|it| (it.host, map.wanted_count(it.host))).collect()
+}

@@ -6,6 +6,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use tessel_wire::HostId;
 use tessel_wire::activity::Histogram;
 use tessel_wire::capacity::Headroom;
 use tessel_wire::jobs::{Counts, State};
@@ -74,6 +75,7 @@ const FEED_GAUGES: [Metric<Backlog>; 3] = [
 #[derive(Debug)]
 pub struct Report {
     pub status: NodeStatus,
+    pub wanted: Vec<(HostId, usize)>,
     pub queues: Vec<Queue>,
     pub jobs: Vec<(String, Counts)>,
     pub backlogs: Vec<Backlog>,
@@ -185,6 +187,8 @@ impl Collector for Report {
             let replicas = status.copies.iter().map(|it| ([("host", it.host.0)], value(it)));
             family(&mut out, name, help, replicas)?;
         }
+        let wanted = self.wanted.iter().map(|&(host, count)| ([("host", host.0)], count as u64));
+        family(&mut out, "tessel_copy_wanted", "How many replicas its host should have", wanted)?;
         for (name, help, value) in HEADROOM_GAUGES {
             let series = |it: &Headroom| ([("resource", it.resource.to_string())], value(it));
             family(&mut out, name, help, status.headroom.iter().map(series))?;
