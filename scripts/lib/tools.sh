@@ -28,9 +28,9 @@ install_python_tools() {
     make_venv venv python/tests/requirements.txt clients/conformance/requirements.txt
 }
 
-# The same install as a user's, but in the profile that is quicker to build.
+# The same install as a user's, but in the profile that is quicker to build, and without the programs.
 install_python_package() {
-    CARGO_TARGET_DIR="$target/python" MATURIN_PEP517_ARGS="--locked --profile dev" \
+    CARGO_TARGET_DIR="$target/python" MATURIN_PEP517_ARGS="--locked --profile dev" TESSEL_PROGRAMS= \
         "$target/venv/bin/pip" install --quiet --disable-pip-version-check ./python
 }
 
