@@ -1,7 +1,7 @@
 """The package's build backend. It is Maturin's, and adds `tessel` and `tessel-lab` to the wheel.
 
-The programs are built from these sources. If $TESSEL_PROGRAMS names a folder they are taken from there
-instead, and if it is empty they are left out.
+The programs are built from these sources. If $TESSEL_PROGRAMS names a folder they are taken
+from there instead, and if it is empty they are left out.
 """
 
 import base64

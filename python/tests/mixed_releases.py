@@ -1,4 +1,4 @@
-"""Clients of this build on nodes of the last release, and that release's clients on this build's nodes.
+"""This build's clients on the last release's nodes, and the reverse.
 
 Pytest collects this file only by name. `scripts/test` runs it once it has built that release.
 """
