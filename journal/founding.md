@@ -53,6 +53,12 @@ which stopped when either did.
 A new worker that is pointed at such an old folder is served by it, as by any other cluster at that address. A node of the same machine that knows the grown
 cluster may be answered in the moment before the two compare maps. The upgrade therefore says to delete such folders.
 
+## Whether an address is this machine's
+
+Binding to it was the test, but `ip_nonlocal_bind` lets any address be bound. The first replacement connected an unbound datagram socket, and compared
+its source with the address. That called a second IPv4 address of one interface foreign, since the kernel prefers the first as the source. So IPv4 binds and then connects, which fails for
+a foreign source. IPv6 accepts one, but does prefer the destination, so it keeps the first way.
+
 ## Restores keep the hosts
 
 A restore made one host for each node, so three nodes with nine hosts came back with three, and an ordered map could never be spread again.

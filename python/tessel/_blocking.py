@@ -79,8 +79,8 @@ def open(
 
     A new folder becomes a cluster of one, or else `join`s that of the given nodes. Other processes
     can connect if it is told a `host:port` to `listen` on; they dial `advertise` if that differs. A
-    `permanent` node may hold replicas of other hosts, except for hosts on the same `machine`. A
-    founder's variables get more replicas only once it is opened with other members to `join`. It
+    `permanent` node may hold replicas of other hosts. A cluster that a program founds has one
+    replica of each host, and takes nodes only from the same `machine`. It
     listens beyond loopback only with TLS (see `use_identity`), or if it is `insecure`.
     """
     node = _native.Connection.open(

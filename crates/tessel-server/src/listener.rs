@@ -1,7 +1,7 @@
 //! The sockets that a node listens on.
 
 use std::io;
-use std::net::{IpAddr, Shutdown, SocketAddr, TcpStream, UdpSocket};
+use std::net::{IpAddr, Ipv6Addr, Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::num::NonZeroU16;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -196,17 +196,20 @@ fn ip_of(host: &str) -> Option<IpAddr> {
     host.trim_matches(['[', ']']).parse().ok().map(|ip: IpAddr| ip.to_canonical())
 }
 
-/// Whether the host in `address` shares this process's loopback. The kernel then routes to it from that same
-/// address. Binding would prove nothing, since `ip_nonlocal_bind` lets a socket be bound to any address.
+/// Whether the host in `address` shares this process's loopback. The kernel then has a route to it from that same
+/// address. Binding alone would prove nothing, since `ip_nonlocal_bind` lets a socket be bound to any address.
 pub(crate) fn is_local(address: &str) -> bool {
-    // Connecting a datagram socket only looks its route up, and sends nothing.
+    // IPv4 refuses a route from an address that is not the machine's. IPv6 does not, but chooses the
+    // destination as the source if it can. Connecting a datagram socket sends nothing.
     let source = |place: SocketAddr| {
-        let socket = UdpSocket::bind(if place.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+        let own = if place.is_ipv4() { place.ip() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let socket = UdpSocket::bind((own, 0))?;
         socket.connect(place).and_then(|()| socket.local_addr())
     };
     system::resolve(address).into_iter().flatten().any(|place| {
-        place.ip().to_canonical().is_loopback()
-            || place.ip().is_unspecified()
+        let ip = place.ip().to_canonical();
+        ip.is_loopback()
+            || ip.is_unspecified()
             || source(place).is_ok_and(|from| from.ip() == place.ip())
     })
 }

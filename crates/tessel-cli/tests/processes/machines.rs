@@ -1,13 +1,16 @@
 //! A cluster is founded on one machine or on at least three, and stays so.
 
 use std::fs;
+use std::io::Write;
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
-use tessel_launch::Plan;
+use tessel::{NodeId, TSpreadMap, Tessel};
+use tessel_launch::{Claim, Plan};
 
 use crate::replacements::{override_until_served, replace};
-use crate::rig::{BINARY, Rig, eventually, tessel, text};
+use crate::rig::{BINARY, Process, Rig, eventually, tessel, text};
 
 fn three_machines() -> Rig {
     Rig::on_machines(&["a", "b", "c"])
@@ -162,6 +165,33 @@ fn a_node_that_moves_beside_another_takes_no_part_until_it_moves_away() {
     succeed(&rig, &["set", "stock", "9"]);
 }
 
+/// The node runs in a network namespace of its own, whose only link leads back into it.
+#[test]
+fn an_address_that_can_be_bound_is_not_therefore_this_machines() {
+    let network = "ip link set lo up && ip link add out type veth peer name back && ip link set out up \
+        && ip link set back up && echo 1 | tee /proc/sys/net/ipv[46]/ip_nonlocal_bind >/dev/null \
+        && for own in 192.0.2.1/24 192.0.2.2/24 '2001:db8::1/64 nodad'; do ip addr add $own dev out; done";
+    let unshare = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net", "sh", "-c", script]);
+        command
+    };
+    if !unshare(network).status().is_ok_and(|status| status.success()) {
+        let notice = "SKIPPED: this system lets no one set up a network namespace.";
+        return writeln!(std::io::stderr(), "{notice}").unwrap();
+    }
+    let mut rig = Rig::new(1);
+    rig.node_mut(0).stop();
+    let (dir, address) = (text(rig.node(0).dir()), rig.node(0).address());
+    // The node names the first of its peers that it refuses.
+    for other in ["192.0.2.9:7400", "[2001:db8::9]:7400"] {
+        let peers = format!("192.0.2.1:7400,192.0.2.2:7400,[2001:db8::1]:7400,{other}");
+        let node = format!("{BINARY} node --dir {dir} --listen {address} --peers '{peers}'");
+        Process::start(&mut unshare(&format!("{network} && exec {node}")))
+            .fails_with(&format!("but {other} is neither"));
+    }
+}
+
 /// Follows "Move from one machine to three" in `docs/operating.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_moves_a_cluster_to_three_machines_with_all_its_hosts() {
@@ -195,8 +225,8 @@ async fn a_backup_moves_a_cluster_to_three_machines_with_all_its_hosts() {
         assert!(new.hosts.values().all(|it| new.machines(it.iter().copied()).len() == 3));
 
         nodes.node_mut(0).kill();
-        let worker = tessel::Tessel::connect(nodes.node(1).address()).await.unwrap();
-        let map: tessel::TSpreadMap<u32, u32> = worker.lookup("numbers").await.unwrap();
+        let worker = Tessel::connect(nodes.node(1).address()).await.unwrap();
+        let map: TSpreadMap<u32, u32> = worker.lookup("numbers").await.unwrap();
         for key in 0..100 {
             let taken = worker.atomically(async |tx| map.remove(tx, &key).await).await;
             assert_eq!(taken.unwrap(), Some(key));
@@ -209,11 +239,16 @@ async fn a_backup_moves_a_cluster_to_three_machines_with_all_its_hosts() {
 fn the_last_of_three_machines_goes_on_as_a_cluster_of_one() {
     let mut rig = three_machines();
     rig.tessel(&["set", "stock", "7"]).ok();
-    // Time for the spare replica to be sent it too.
-    std::thread::sleep(Duration::from_secs(1));
+    eventually("node 1 has it", || {
+        let survey = rig.survey().ok()?;
+        let end = |host, node| Some(survey.replica(host, node)?.replica.last_index);
+        let is_level =
+            |&host: &_| end(host, NodeId(1)) >= end(host, NodeId(2)).max(end(host, NodeId(3)));
+        survey.map.hosts.keys().all(is_level).then_some(())
+    });
     (1..3).for_each(|index| rig.node_mut(index).kill());
     let (first, dir) = (rig.addresses().remove(0), rig.dir.path().join("stand-in"));
-    let port = tessel_launch::Claim::any(1).unwrap().remove(0);
+    let port = Claim::any(1).unwrap().remove(0);
     let flags = ["node", "--dir", text(&dir), "--listen", &port.address(), "--peers", &first];
     let stand_in = |more: &[&str]| tessel(&[&flags[..], &["--machine", "b"], more].concat());
     let enrolling = stand_in(&["--advertise", rig.node(1).address()]);
@@ -222,8 +257,14 @@ fn the_last_of_three_machines_goes_on_as_a_cluster_of_one() {
     });
     drop(enrolling);
     let _stand_in = stand_in(&[]);
-    eventually("node 2 answers", || rig.survey().ok()?.report(tessel::NodeId(2)).map(drop));
-    override_until_served(&rig, &["--gone", "3"]);
+    eventually("every host is served", || {
+        let order = ["override", "--gone", "3", "--accept-data-loss"];
+        let refusal = String::from_utf8(rig.tessel(&order).output().stderr).unwrap();
+        if let Some((_, processes)) = refusal.trim_end().rsplit_once("--stopped ") {
+            rig.tessel(&[&order[..], &["--stopped", processes]].concat()).output();
+        }
+        (rig.tessel(&["status", "--json"]).json()["served"] == true).then_some(())
+    });
 
     let file = rig.dir.path().join("backup");
     rig.tessel(&["backup", text(&file)]).ok();

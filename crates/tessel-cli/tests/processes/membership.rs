@@ -5,12 +5,11 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use tessel::status::Role;
 use tessel::{HostId, NodeId};
 
 use crate::ledger::Ledger;
 use crate::replacements::override_after_replacing;
-use crate::rig::{PATIENCE, Process, Rig, command, eventually, in_time, read};
+use crate::rig::{PATIENCE, Process, Rig, command, eventually};
 use crate::{built, verdict};
 
 fn add(rig: &mut Rig, flags: &[&str]) {
@@ -25,19 +24,6 @@ fn rest(rig: &mut Rig) {
         thread::sleep(Duration::from_millis(300));
         (rig.settle().map.epoch == before).then_some(())
     });
-}
-
-/// Does as `tessel status` says, once a lone node has been joined by two more.
-fn give_peers(rig: &mut Rig) {
-    let peers = rig.addresses()[1..].join(",");
-    let advice = format!("until it is restarted with `--peers {peers}`");
-    eventually("it asks for peers", || {
-        rig.tessel(&["status"]).ok().contains(&advice).then_some(())
-    });
-    assert_eq!(rig.survey().unwrap().map.hosts[&HostId(1)], [NodeId(1)]);
-    rig.node_mut(0).add_flags(&["--peers", &peers]);
-    roll(rig, 0);
-    rest(rig);
 }
 
 fn roll(rig: &mut Rig, index: usize) {
@@ -99,14 +85,13 @@ fn commits(rig: &Rig) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_node_grows_to_three_and_is_then_done_without() {
-    let mut rig = Rig::new(1);
-    let ledger = Ledger::start(&rig.addresses()).await;
-    add(&mut rig, &["--zone", "north"]);
-    rig.tessel(&["remove", "2", "--gone"]).fails_with("host 2 would not be served");
-    rig.add_node(&["--zone", "south"]).unwrap();
-    give_peers(&mut rig);
-    assert!(rig.settle().map.hosts.values().all(|replicas| replicas.len() == 3));
+async fn a_node_with_nowhere_to_send_its_replicas_is_drained_and_then_done_without() {
+    let mut lone = Rig::new(1);
+    add(&mut lone, &[]);
+    lone.tessel(&["remove", "2", "--gone"]).fails_with("host 2 would not be served");
+
+    let mut rig = Rig::new(3);
+    let ledger = Ledger::start(&rig.addresses()[..1]).await;
     rig.tessel(&["remove", "1"]).fails_with("add one first");
     rig.tessel(&["drain", rig.node(0).address()]).fails_with("a node's number");
     ledger.expect_progress();
@@ -128,60 +113,6 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
     rig.node_mut(0).kill();
     let auditor = rig.worker(1).await;
     ledger.audit(&auditor).await;
-}
-
-/// Node 1 has no `--peers` yet, so its hosts are still waiting to grow when node 3 is lost.
-#[test]
-fn commands_end_while_a_growing_host_waits_for_a_lost_node() {
-    let mut rig = Rig::new(1);
-    add(&mut rig, &[]);
-    rig.add_node(&[]).unwrap();
-    eventually("only node 1's hosts have yet to grow", || {
-        let survey = rig.survey().ok()?;
-        let follows = |node| {
-            let hosted = survey.replica(HostId(3), NodeId(node));
-            hosted.is_some_and(|it| it.replica.role == Role::Follower)
-        };
-        (survey.map.hosts[&HostId(2)].len() == 3 && follows(1) && follows(2)).then_some(())
-    });
-    rig.node_mut(2).kill();
-    rig.wait_until_served(PATIENCE).unwrap();
-    assert!(rig.tessel(&["remove", "3", "--gone"]).ok().starts_with("Node 3 was declared gone."));
-    rig.tessel(&["drain", "1"]).fails_with("node 1 has not been drained");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_folder_from_when_its_node_was_alone_waits_for_its_peers() {
-    let mut rig = Rig::new(1);
-    let (folder, old) = (rig.node(0).dir().to_owned(), rig.dir.path().join("old"));
-    let worker = rig.worker(0).await;
-    let var = worker.var(1i64).await.unwrap();
-    worker.register("kept", &var).await.unwrap();
-    rig.node_mut(0).kill();
-    copy(&folder, &old);
-    rig.start().unwrap();
-    (0..2).for_each(|_| _ = rig.add_node(&[]).unwrap());
-    give_peers(&mut rig);
-    in_time(worker.atomically(async |tx| var.write(tx, 2))).await.unwrap();
-
-    let start_alone = |rig: &mut Rig| {
-        rig.kill_all();
-        copy(&old, &folder);
-        rig.node_mut(0).restart().unwrap();
-        eventually("it answers", || rig.survey().ok());
-        let said = rig.tessel(&["status"]).ok();
-        assert!(said.contains(&format!("waits for {}", rig.node(2).address())), "{said}");
-        assert!(said.contains("Host 1 is not served"), "{said}");
-    };
-    start_alone(&mut rig);
-    rig.start().unwrap();
-    assert_eq!(read(&worker, &var).await, 2);
-
-    start_alone(&mut rig);
-    override_after_replacing(&rig, rig.node(1).address());
-    rig.tessel(&["override", "--gone", rig.node(2).address(), "--accept-data-loss"]).ok();
-    let worker = rig.worker(0).await;
-    assert_eq!(read(&worker, &worker.lookup("kept").await.unwrap()).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

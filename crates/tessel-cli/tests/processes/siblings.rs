@@ -151,16 +151,12 @@ async fn a_node_that_dies_is_started_again_and_a_signal_stops_them_all() {
 
 #[test]
 fn a_machine_joins_with_all_its_nodes() {
-    let mut rig = Rig::new(3);
+    let rig = Rig::on_machines(&["a", "b", "c"]);
     let machine =
-        Machine::start(&rig.dir.path().join("more"), "b", &["--join", rig.node(0).address()]);
+        Machine::start(&rig.dir.path().join("more"), "d", &["--join", rig.node(0).address()]);
     eventually("its nodes have joined", || {
         rig.survey().ok().filter(|survey| survey.nodes.values().flatten().count() == 3 + NODES)
     });
-    for index in 0..3 {
-        rig.node_mut(index).set_flag("--peers", &machine.ports[1].address());
-        rig.node_mut(index).restart().unwrap();
-    }
     machine.settle(3 + NODES);
 }
 

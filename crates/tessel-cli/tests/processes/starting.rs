@@ -141,7 +141,12 @@ fn nodes_set_up_by_flags_the_environment_and_a_file_are_founded_once() {
     fs::write(&file, settings).unwrap();
     let nodes = [
         tessel(&["node", "--dir", text(&folder("a")), "--listen", &a]),
-        Process::start(command(&["node"]).env("TESSEL_DIR", folder("b")).env("TESSEL_LISTEN", &b)),
+        Process::start(
+            command(&["node"])
+                .env("TESSEL_DIR", folder("b"))
+                .env("TESSEL_LISTEN", &b)
+                .env("TESSEL_MACHINE", "rack-2"),
+        ),
         tessel(&["node", "--config", text(&file), "--machine", "rack-3"]),
     ];
     eventually("a node listens", || is_listening(&a).then_some(()));
