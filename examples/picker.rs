@@ -1,19 +1,24 @@
 //! A picker for `warehouse.py`, in Rust. It shares its jobs and bins with those in Python.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, Claim, Error, Lease, Result, TBag, TCounter, TVar, TWorkQueue, Tessel, Tx};
+use tessel::{
+    Attempt, Claim, Dynamic, Error, Lease, Result, TBag, TCounter, TVar, TWorkQueue, Tessel, Tx,
+};
 
 const LEASE: Duration = Duration::from_secs(2);
 
-/// Python's dataclasses of the same names.
+/// Python's dataclasses of the same names. Each `unknown` keeps the fields that a newer program adds.
 #[derive(Clone, Serialize, Deserialize)]
 struct Job {
     number: u64,
     source: TCounter,
     target: TCounter,
     count: i64,
+    #[serde(flatten)]
+    unknown: BTreeMap<String, Dynamic>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -21,6 +26,8 @@ struct Receipt {
     job: Job,
     picker: String,
     filled: bool,
+    #[serde(flatten)]
+    unknown: BTreeMap<String, Dynamic>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +36,8 @@ struct Dock {
     receipts: TBag<Receipt>,
     present: TCounter,
     open: TVar<bool>,
+    #[serde(flatten)]
+    unknown: BTreeMap<String, Dynamic>,
 }
 
 /// Parks while there is no job, unless the dock has closed.
@@ -46,7 +55,10 @@ async fn fill(tx: &Tx, job: &Job) -> Attempt<bool> {
 async fn pick(tx: &Tx, dock: &Dock, job: &Job, lease: &Lease) -> Attempt<()> {
     lease.finish(tx).await?;
     let filled = tx.or_else(async |tx| fill(tx, job).await, async |_| Ok(false)).await?;
-    dock.receipts.put(tx, Receipt { job: job.clone(), picker: "Rust".into(), filled })
+    dock.receipts.put(
+        tx,
+        Receipt { job: job.clone(), picker: "Rust".into(), filled, unknown: BTreeMap::new() },
+    )
 }
 
 #[tokio::main(flavor = "current_thread")]

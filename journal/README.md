@@ -68,7 +68,8 @@ figures are of the commit and the machine that it names. Older entries use older
 | [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | partly: [stored coroutines](bugs/stored-coroutine.md) are now searched for, and [keys](bugs/equal-keys-miss.md) have one encoding |
 | [python-values](python-values.md) | reading each Python write back, and keeping unknown and unchanged fields | current |
 | [python-holders](python-holders.md) | committing only when nothing holds `tx` | current |
-| [unknown-fields](unknown-fields.md) | finding what a read has lost, remembering it, and why Rust's reads need `Serialize` | current |
+| [unknown-fields](unknown-fields.md) | finding what a read has lost, and why Rust's reads need `Serialize` | partly: [lossy-types](lossy-types.md) has replaced its memory of records |
+| [lossy-types](lossy-types.md) | refusing every write of a type that has lost a field or rounded a float | current |
 | [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes | current |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite | current |
 | [client-speed](client-speed.md) | native plans for Python's types, and which thread does a client's I/O | current |

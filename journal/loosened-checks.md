@@ -115,3 +115,12 @@ A reader who wrote none of these changes compared each with what it replaced, fr
 | `304d7af1` | The excuse for a discarded log also asks that the blank voter's term has leapt. | **Stricter than `93d66d68`.** It now holds only in a host that has been recovered, and the voter of seed 2327 has such a term. It still asks for no discard, and a leapt term lasts. |
 | `6878488c` | The tests that a listed key finds its entry became expected failures in Python and Java, with one case each. Python had seven, and its test of two entries with equal keys is gone. | **Looser, because the fix was undone.** It could lose an entry, and new tests show that it no longer does. The bug is open again. Those tests' cases of UUIDs, decimals, times, and ordered and spread maps have no expected failure, nor has a listed key that reaches another entry. |
 | `ca2a2441` | The test of a first machine that grew under release 0.3 expects the refusal before finalising too. | **Stricter in refusals.** It also checks their words and the mark. The two starts that must succeed are now tried before finalising, and no longer after. |
+
+## Tests of rewrites that changed for 0.5
+
+| change | what changed | verdict |
+| --- | --- | --- |
+| `6f91e479` | An insert was allowed 30 allocations in place of 28, once writes were read back. | **Undone.** A cell with one entry is now encoded and read back without a list on the heap, and the limit is 28 again. |
+| `6f91e479` | The round trip of `get` and `set` lost its case of a repeated key. | **Right.** No write may store such a map now, so the set-up is refused. |
+| `fcdc482c` | The test that a write decodes nothing expects one decoding. | **Right.** That decoding is of the new value, and finds no unknown field. It refuses a write that its own type could not read, such as an address in a tagged enum or a field that is written under another name than it is read by. Nothing else can see those, since `serde` keeps the two halves of a type apart. The test still fails if a write decodes what the attempt has read, which is what it was for. |
+| [the rule for types](lossy-types.md) | Tests that a new record, another variant or an equal record may be written after a loss now expect a refusal, or are gone. So are the tests of Go's remembered forms. | **Stricter in refusals, on purpose.** Tests that a field cannot be dropped now store in a later transaction, or start from a process with no loss. |

@@ -16,6 +16,8 @@ integer. protobuf and SQLAlchemy keep the fields, since they own the record's cl
 
 ## What to refuse
 
+This was the design of release 0.4. [A plainer rule](lossy-types.md) has replaced it.
+
 | option | result |
 | --- | --- |
 | Refuse the read, unless the body has opted in | A prototype ended every case, and remembered nothing. But an older program could no longer even look at a newer record, so each rolling deploy would fail. |
@@ -103,4 +105,4 @@ before, and 5.7, 5.7 and 5.6 µs now. Those are the best batches of three altern
 
 ## Tests
 
-`unknown_fields.rs` and `unknown_fields_moved.rs` in the library's tests, and `cases/records.yaml` and `test_generated.py` in `clients/conformance`.
+`tests/losses` in the library's tests, and `cases/records.yaml` and `test_generated.py` in `clients/conformance`.

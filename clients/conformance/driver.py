@@ -10,6 +10,8 @@ from datetime import datetime, timezone
 from decimal import Decimal
 from uuid import UUID
 
+import pydantic
+
 import tessel
 import tessel.aio
 
@@ -64,8 +66,31 @@ async def older(tx, source, target):
             target.add(tx, stock.count)
 
 
+class Parcel(pydantic.BaseModel):
+    """The record that `take_parcel` reads."""
+
+    count: int
+    weight: float
+    tags: list[str]
+    seal: bytes
+    parts: list["Parcel"]
+
+
+class RoomyParcel(Parcel, extra="allow"):
+    parts: list["RoomyParcel"]  # type: ignore[assignment]
+
+
+async def take_parcel(tx, bag, has_place):
+    Driver.parcel = await bag.of(RoomyParcel if has_place else Parcel).take(tx)
+
+
+def put_parcel(tx, bag):
+    old = Driver.parcel
+    bag.of(type(old)).put(tx, type(old)(**dict(old) | {"count": old.count + 1}))
+
+
 class Driver:
-    t = kept_tx = None
+    t = kept_tx = parcel = None
     variables, notes, commands, feeds = {}, [], {}, {}
 
 
@@ -292,6 +317,8 @@ FUNCTIONS = {
     "wrap": lambda tx, var: var.modify(tx, lambda value: [value]),
     "older": older,
     "relist": relist,
+    "take_parcel": take_parcel,
+    "put_parcel": put_parcel,
     "scan": scan,
     "position": lambda tx: tx.position(),
     "feed.open": open_feed,

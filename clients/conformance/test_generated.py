@@ -12,7 +12,7 @@ from programs import LANGUAGES
 
 import tessel
 
-SEED, COUNT = 1, 200
+SEED, COUNT, ROUNDS = 1, 200, 3
 #: Where MessagePack, a float or JavaScript changes how it holds an integer.
 EDGES = [0, 5, 7, 8, 15, 16, 24, 31, 32, 53, 63, 64]
 FLOATS = [0.0, -0.0, 2.0, -7.0, 2.0**53, -(2.0**63), 1e300, 5e-324, math.inf, -math.inf, math.nan]
@@ -112,29 +112,76 @@ def test_a_value_is_the_same_after_each_language_has_rewritten_it(writer, everyo
         write_all(rewriter, COUNT, (["var.read", cell(i)] for i in range(COUNT)))
 
 
-def stock(draw, depth=2):
-    """A record for `older`, and the names of the fields in it which that type lacks."""
-    parts = [stock(draw, depth - 1) for _ in range(draw.randint(0, depth))]
-    unknown = {f"new{draw.randrange(9)}": generate(draw, 1)} if draw.random() < 0.3 else {}
-    fields = [("count", draw.randrange(2**40)), ("parts", [part for part, _ in parts])]
-    fields += unknown.items()
-    draw.shuffle(fields)
-    return dict(fields), set(unknown).union(*(names for _, names in parts))
+#: The ways in which a stored parcel may not fit the drivers' types, by the field that each is in.
+MISFITS = {
+    "added": lambda draw: generate(draw, 1),
+    "weight": lambda draw: draw.random(),
+    "tags": lambda _: None,
+    "seal": lambda draw: list(draw.randbytes(draw.randint(0, 3))),
+}
 
 
+def parcel(draw, misfit=None, depth=2):
+    """A record for `take_parcel`. That field of it, or of one of its parts, does not fit."""
+    count = draw.randint(0, depth)
+    where = draw.randint(0, count)
+    parts = [parcel(draw, misfit if at == where else None, depth - 1) for at in range(count)]
+    fields = {
+        "count": draw.randrange(2**40),
+        "weight": draw.randrange(2**16) + 0.25,
+        "tags": [text(draw) for _ in range(draw.randint(0, 2))],
+        "seal": draw.randbytes(draw.randint(0, 3)),
+        "parts": parts,
+    }
+    if misfit and where == count:
+        fields[misfit] = MISFITS[misfit](draw)
+    return dict(draw.sample(list(fields.items()), len(fields)))
+
+
+def sealed(record):
+    """Rust's `Bytes` reads a list of numbers as those bytes, as docs/values.md says."""
+    return record | {"seal": bytes(record["seal"]), "parts": list(map(sealed, record["parts"]))}
+
+
+@pytest.fixture
+def connected(tmp_path):
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.address) as t:
+        yield t, cluster.address
+
+
+@pytest.mark.parametrize("misfit", MISFITS)
 @pytest.mark.parametrize("language", LANGUAGES)
-def test_an_older_type_keeps_every_field_or_names_one_and_writes_nothing(language, everyone):
-    (t, drivers), draw = everyone, random.Random(SEED)
-    t.register(name := f"stock in {language}", var := t.var(None))
-    for stored, unknown in (stock(draw) for _ in range(COUNT // 4)):
-        t.atomically(var.write, stored)
-        older = ["older", ["name.lookup", name], ["name.lookup", name]]
-        reply = drivers[language].start(["atomically", older])[1].result(PATIENCE)
-        if unknown and language in ("rust", "go", "java"):
-            assert reply["error"] == "Misuse" and any(it in reply["message"] for it in unknown)
-        else:
-            stored["count"] += 1
-        assert exact(t.atomically(var.read)) == exact(stored), reply
+def test_a_later_transaction_keeps_every_field_or_is_refused(language, misfit, connected):
+    (t, address), draw = connected, random.Random(f"{SEED} {misfit}")
+    t.register(name := f"{misfit} in {language}", bag := t.bag())
+    found = ["name.lookup", name]
+
+    def move(stored, has_place):
+        """Gives the kind of error, if there is one."""
+        t.atomically(bag.put, stored)
+        reply = driver.start(["atomically", ["take_parcel", found, has_place]])[1].result(PATIENCE)
+        if "error" in reply:
+            assert reply["error"] == "WrongType" and misfit in ("tags", "seal"), reply
+            assert exact(t.atomically(bag.take)) == exact(stored)
+            return reply["error"]
+        reply = driver.start(["atomically", ["put_parcel", found]])[1].result(PATIENCE)
+        if "error" in reply:
+            assert reply["error"] == "Misuse" and misfit in reply["message"], reply
+            assert misfit == "weight" or not has_place, reply
+            assert t.atomically(bag.len) == 0
+            return reply["error"]
+        expected = sealed(stored) if language == "rust" else stored
+        assert exact(t.atomically(bag.take)) == exact(expected | {"count": stored["count"] + 1})
+        return None
+
+    # A type that has met a loss is refused from then on, so each round needs a new process.
+    for _ in range(ROUNDS):
+        with Driver(language) as driver:
+            driver.ask("connect", address)
+            for has_place in (False, True):
+                assert not any(move(parcel(draw), has_place) for _ in range(5))
+                for _ in range(10):
+                    move(parcel(draw, misfit), has_place)
 
 
 @pytest.mark.parametrize("language", ["python", "typescript"])

@@ -1,24 +1,31 @@
-"""A body that does not wait for work that has its `tx` applies nothing."""
+"""A transaction is what its body has done when it returns. A later use of `tx` is never silent."""
 
 import pytest
-from clusters import PATIENCE, cluster_of
+from clusters import PATIENCE, cluster_of, eventually
 from harness import Driver
 
-
-class HalfApplied(Exception):
-    """The body has committed without its take."""
+import tessel
 
 
-@pytest.mark.xfail(strict=True, raises=HalfApplied, reason="nothing shows who has the `tx`")
 @pytest.mark.parametrize("language", ["go", "java", "typescript"])
-def test_known_issue_work_that_was_not_waited_for_applies_nothing(language, tmp_path):
-    with cluster_of(1, tmp_path) as cluster, Driver(language) as driver:
+def test_work_that_was_not_waited_for_fails_and_applies_nothing(language, tmp_path, capfd):
+    with (
+        cluster_of(1, tmp_path) as cluster,
+        Driver(language) as driver,
+        tessel.connect(cluster.address) as t,
+    ):
         driver.ask("connect", cluster.address)
-        for name in "source", "target":
-            driver.ask("let", name, ["atomically", ["new.counter", 5]])
-        take = ["do", ["await_notes", 1], ["try", ["counter.take", ["get", "source"], 5]]]
+        counters = {name: t.counter(5) for name in ("source", "target")}
+        for name, counter in counters.items():
+            t.register(name, counter)
+            driver.ask("let", name, ["atomically", ["name.lookup", name]])
+        take = ["do", ["await_notes", 1], ["note", ["try", ["counter.take", ["get", "source"], 5]]]]
         body = ["do", ["in_background", take], ["counter.add", ["get", "target"], 5]]
-        reply = driver.start(["atomically", body])[1].result(PATIENCE)
-        if "error" not in reply:
-            raise HalfApplied
-        assert reply["error"] == "Misuse"
+        driver.ask("atomically", body)
+        driver.start(["note", "returned"])
+        if language == "go":
+            assert driver.process.wait(PATIENCE) == 2
+            assert "panic: tessel: misuse: a tx was used after its body" in capfd.readouterr().err
+        else:
+            eventually(lambda: driver.ask("notes") == ["returned", "Misuse"])
+        assert t.atomically(lambda tx: tx.read_many(list(counters.values()))) == [5, 10]

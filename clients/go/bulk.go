@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"reflect"
 	"slices"
 )
 
@@ -30,9 +29,6 @@ func (m Map[K, V]) GetMany(tx *Tx, keys []K) (values []V, found []bool, err erro
 // InsertMany inserts entries in order, in one round trip, and returns how many of their keys are new.
 // For more than fit in a transaction, use [Map.Load].
 func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
-	if err := m.readForms(tx, entries...); err != nil {
-		return 0, err
-	}
 	keys, values := keysAndValues(entries)
 	replaced, err := get[[]Entry[int, V]](tx, "map.insert_many", m.Handle, keys, values)
 	if err != nil {
@@ -62,7 +58,7 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 		}
 	}
 	for key, value := range entries {
-		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(homed{keyOf(m.Handle), key, value}).held()}
+		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(value).held()}
 		if err := cmp.Or(entry.Key.err, entry.Value.err); err != nil {
 			return loaded, err
 		}
@@ -90,14 +86,14 @@ func closeHandles(chunk []Entry[encoded, encoded]) {
 // store stores one chunk of a load, and returns how many entries the next should have.
 func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[encoded, encoded]) (next int, err error) {
 	var asked *int
-	var records []reflect.Value
+	var records []*layout
 	for _, entry := range chunk {
 		records = append(records, entry.Value.records...)
 	}
 	keys, values := keysAndValues(chunk)
 	if len(records) == 0 {
 		err = c.ask(ctx, &asked, "load", m.Handle, keys, values)
-	} else if !hasSuspect(records) {
+	} else if objectionTo(records) == nil {
 		err = c.ask(ctx, &asked, "load_new", m.Handle, keys, values)
 	}
 	if asked != nil {

@@ -114,7 +114,8 @@ func Import[V Variable](ctx context.Context, c *Client, text string) (v V, err e
 // Atomically runs body as one transaction, and returns once that is on disk.
 //
 // The body may run many times, so it should do nothing but use tx, and should return any error that
-// an operation gives it. If it returns an error or panics, nothing is applied.
+// an operation gives it. If it returns an error or panics, nothing is applied. It must first wait for
+// any goroutine that has its tx, since an operation panics once the body has returned.
 //
 // Every error means that nothing was applied, except an [InDoubtError]. That comes only if ctx
 // ends, or the client is closed, while a commit is on its way, or if an operator has declared this
@@ -137,19 +138,18 @@ func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, 
 	defer func() {
 		if err == nil && next.number != 0 { // The body has ended its goroutine.
 			next.client, next.call = c, call
-			_ = (&Tx{attempt: next, scope: next.scope}).do(nil, "end", "abandoned")
+			_ = (&Tx{attempt: next, scope: next.scope}).send(nil, "end", "abandoned")
 		}
 	}()
 	for err == nil {
 		next.client, next.call, next.ctx, next.mayRerun = c, call, ctx, verb == "begin"
-		next.forms.isSnapshot = !next.mayRerun
 		tx := &Tx{attempt: next, scope: next.scope, actions: &actions{}}
 		failure := tx.run(body, func(outcome string) bool {
 			if ctx.Err() != nil {
 				c.cancel(call) // The watcher that start set up may not have run yet.
 			}
 			next = &attempt{}
-			err = tx.do(next.fields(), "end", outcome)
+			err = tx.send(next.fields(), "end", outcome)
 			return err == nil && next.number != 0
 		})
 		// A snapshot's function may have made calls, so its error may be a doubt.

@@ -19,10 +19,5 @@ func (c Copied[T]) Read(tx *Tx) (T, error) {
 
 // Write sets every copy, if the transaction commits.
 func (c Copied[T]) Write(tx *Tx, value T) error {
-	if mayHaveLost(value) || mayBeHomeless[T]() {
-		if err := tx.readTarget("copied.read", c.Handle, value); err != nil {
-			return err
-		}
-	}
 	return tx.do(nil, "copied.write", c.Handle, value)
 }

@@ -27,15 +27,6 @@ func (e *exchange) decode(result any) error {
 	if it, ok := result.(listedKey); ok {
 		return e.decodeKey(it)
 	}
-	if it, ok := result.(entryValue); ok {
-		result = e.inEntry(it.key, it.value)
-	}
-	if it, ok := result.(homed); ok {
-		return e.decodeHomed(it)
-	}
-	if it, ok := result.(homeless); ok {
-		return e.decodeHomeless(it)
-	}
 	if maybe, ok := result.(ifItFits); ok {
 		reply, losses := e.reply, e.losses
 		if e.decode(maybe.pointer) == nil {
@@ -64,23 +55,16 @@ func (e *exchange) decode(result any) error {
 
 func (e *exchange) decodeValue(v reflect.Value) error {
 	code, err := e.decoder.PeekCode()
-	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8 && isArray(code) {
-		e.noteForm(v, asList)
-	} else if msgpcode.IsBin(code) {
-		e.noteForm(v, besideList)
-	}
-	if kind := v.Kind(); (kind == reflect.Slice || kind == reflect.Map) && code != msgpcode.Nil {
-		e.noteForm(v, besideNil)
-	}
 	switch kind := v.Kind(); {
 	case err != nil:
 		return err
 	case code == msgpcode.Nil:
+		if kind == reflect.Slice || kind == reflect.Map {
+			// It would be written back as an empty one.
+			return fmt.Errorf("found nil in place of a %v; declare it as a *%[1]v", v.Type())
+		}
 		if !isNilable(v.Type()) {
 			return fmt.Errorf("found nil in place of a %v", v.Type())
-		}
-		if kind == reflect.Slice || kind == reflect.Map {
-			e.noteForm(v, asNil)
 		}
 		v.SetZero()
 		return e.decoder.DecodeNil()
@@ -98,6 +82,9 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 		return err
 	case msgpcode.IsExt(code) && isHandle(v.Type()):
 		return e.decodeHandle(v)
+	case isArray(code) && isBytes(v.Type()):
+		// It would be written back as bytes.
+		return fmt.Errorf("found a list in place of a %v; declare it as a slice of a wider type, such as []uint16", v.Type())
 	case isArray(code) && (kind == reflect.Slice || kind == reflect.Array || kind == reflect.Struct):
 		return e.decodeItems(v)
 	case isMap(code) && kind == reflect.Map:
@@ -115,7 +102,11 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 	if err != nil {
 		return err
 	}
-	return assign(v, scalar)
+	err = assign(v, scalar)
+	if stored, ok := scalar.(float64); ok && err == nil && v.Kind() == reflect.Float32 && v.Float() != stored && !math.IsNaN(stored) {
+		e.losses = append(e.losses, loss{e.place, stored})
+	}
+	return err
 }
 
 // decodeScalar gives an integer as an int64, or as a uint64 if it is too large for that.
@@ -231,7 +222,7 @@ func (e *exchange) decodeItems(v reflect.Value) error {
 		return fmt.Errorf("found an array of %d in place of a %v", count, v.Type())
 	}
 	for i := 0; i < count && err == nil; i++ {
-		err = e.inItem(uint64(i), func() error { return e.decodeValue(v.Index(i)) })
+		err = e.decodeValue(v.Index(i))
 	}
 	return err
 }
@@ -244,7 +235,7 @@ func (e *exchange) decodeMap(v reflect.Value) error {
 		if err := e.decodeValue(key); err != nil {
 			return err
 		}
-		if err := e.inItem(stepTo(key), func() error { return e.decodeValue(value) }); err != nil {
+		if err := e.decodeValue(value); err != nil {
 			return err
 		}
 		if key.Kind() == reflect.Interface && !key.IsNil() {
@@ -279,7 +270,7 @@ func asKey(v reflect.Value) reflect.Value {
 	return array
 }
 
-// isNilable reports whether a type has a value that stands for nothing.
+// isNilable reports whether a field of this type may be missing from a stored record.
 func isNilable(t reflect.Type) bool {
 	kind := t.Kind()
 	return kind == reflect.Pointer || kind == reflect.Interface || kind == reflect.Slice || kind == reflect.Map || isHandle(t)
@@ -292,7 +283,7 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 		return layout.flaw
 	}
 	count, err := e.decoder.DecodeMapLen()
-	fields, sightings := layout.fields, e.count
+	fields, outer := layout.fields, e.place
 	found, hasLost := make([]bool, len(fields)), false
 	for left := count; left > 0 && err == nil; left-- {
 		var name string
@@ -300,8 +291,10 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 			break
 		}
 		if i := slices.IndexFunc(fields, func(f field) bool { return f.name == name }); i >= 0 && name != unknownTag {
-			found[i] = true
-			err = e.inField(v, fields[i], e.decodeValue)
+			found[i], e.place = true, place{layout, name}
+			if err = e.decodeValue(v.FieldByIndex(fields[i].index)); err != nil {
+				err = fmt.Errorf("in the field %q: %w", name, err)
+			}
 		} else if layout.unknown != nil {
 			unknown := v.FieldByIndex(layout.unknown)
 			if unknown.IsNil() {
@@ -310,36 +303,25 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 			unknown.Interface().(map[string]any)[name], err = decodeAs[any](e)
 		} else {
 			if !hasLost {
-				e.losses, hasLost = append(e.losses, loss{v, name}), true
+				e.losses, hasLost = append(e.losses, loss{place{layout, name}, 0}), true
 			}
 			err = e.decoder.Skip()
 		}
 	}
-	if err != nil {
+	if e.place = outer; err != nil {
 		return err
 	}
 	if layout.isOpaque || count > 0 && len(fields) > 0 && layout.unknown == nil && !slices.Contains(found, true) {
 		return fmt.Errorf("found a map with no field of a %v; give each its stored name in a `tessel` tag", v.Type())
 	}
-	if !hasLost && lossy.count.Load() > 0 {
-		e.whole = append(e.whole, v)
-	}
 	// A zero in place of a field that is not stored would pass for one that was.
 	for i, f := range fields {
-		if f.name == unknownTag && layout.unknown != nil {
+		if found[i] || f.name == unknownTag && layout.unknown != nil {
 			continue
 		}
-		switch mayBeNil := isNilable(v.FieldByIndex(f.index).Type()); {
-		case mayBeNil && found[i]:
-			e.noteField(v, f, asPresent)
-		case mayBeNil:
-			e.noteField(v, f, asMissing)
-		case !found[i]:
+		if !isNilable(v.FieldByIndex(f.index).Type()) {
 			return fmt.Errorf("found no field %s of a %v; give it its stored name in a `tessel` tag, or make it a pointer if it may be absent", f.name, v.Type())
 		}
-	}
-	if e.count > sightings {
-		e.records = append(e.records, v)
 	}
 	return nil
 }

@@ -39,22 +39,12 @@ type field struct {
 // A mapKey is encoded with marks on its times and decimals. See docs/abi.md.
 type mapKey struct{ key any }
 
-// A fieldOf is encoded as that field of the record.
-type fieldOf struct {
-	record reflect.Value
-	field  field
-}
-
-// A reflected is encoded as the value that it holds.
-type reflected struct{ value reflect.Value }
-
 // An encoded is a value as it was at one moment. Later changes to the value do not reach it.
 type encoded struct {
-	bytes    []byte
-	records  []reflect.Value
-	suspects []suspect // Those of its records that may have lost a field.
-	handles  []Handle
-	err      error
+	bytes   []byte
+	records []*layout
+	handles []Handle
+	err     error
 }
 
 func encodeNow(value any) encoded {
@@ -62,21 +52,15 @@ func encodeNow(value any) encoded {
 	defer e.release()
 	e.request.Reset()
 	err := e.encode(value)
-	return encoded{bytes.Clone(e.request.Bytes()), slices.Clone(e.written), nil, slices.Clone(e.handles), err}
+	return encoded{bytes.Clone(e.request.Bytes()), slices.Clone(e.written), slices.Clone(e.handles), err}
 }
 
 // held gives it handles of its own, which keep their variables even if the program closes the originals.
-// It also encodes its suspects, since the program may refill those records.
 func (it encoded) held() encoded {
 	for i := 0; i < len(it.handles) && it.err == nil; i++ {
 		original := it.handles[i]
 		it.handles[i], it.err = hold(original.ref.packed)
 		runtime.KeepAlive(original)
-	}
-	for i := 0; i < len(it.records) && lossy.count.Load() > 0; i++ {
-		for name, part := range suspects(it.records[i]) {
-			it.suspects = append(it.suspects, suspect{name, encodeNow(reflected{part})})
-		}
 	}
 	return it
 }
@@ -97,11 +81,14 @@ func spanOf(d time.Duration) span {
 
 // A layout is what there is to know of one type of struct. It is worked out once.
 type layout struct {
+	of          reflect.Type
 	fields      []field
+	embedded    []*layout
 	flaw        error // Why it cannot be stored by its fields.
 	unknown     []int // The index of the field that has the unknownTag, if there is one.
 	isOpaque    bool
 	isMarshaler bool
+	lost        objections
 }
 
 var layouts sync.Map
@@ -110,14 +97,14 @@ func layoutOf(t reflect.Type) *layout {
 	if known, ok := layouts.Load(t); ok {
 		return known.(*layout)
 	}
-	l := &layout{fields: fieldsOf(t), flaw: checkFields(t), isOpaque: isOpaque(t), isMarshaler: isMarshaler(t)}
+	l := &layout{of: t, fields: fieldsOf(t), embedded: embeddedLayouts(t), flaw: checkFields(t), isOpaque: isOpaque(t), isMarshaler: isMarshaler(t)}
 	for _, f := range l.fields {
 		if f.name == unknownTag && t.FieldByIndex(f.index).Type == reflect.TypeFor[map[string]any]() {
 			l.unknown = f.index
 		}
 	}
-	layouts.Store(t, l)
-	return l
+	known, _ := layouts.LoadOrStore(t, l)
+	return known.(*layout)
 }
 
 // fieldsOf lists a struct's fields. Those of an embedded struct count as its own.
@@ -249,8 +236,6 @@ func (e *exchange) encode(value any) error {
 		return e.encodeHandle(value)
 	case packed:
 		return e.encodePacked(&value)
-	case reflected:
-		return e.encodeValue(value.value, 0)
 	case mapKey:
 		e.isInKey = true
 		defer func() { e.isInKey = false }()
@@ -278,12 +263,6 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		return err
 	case kind == reflect.Pointer || kind == reflect.Interface:
 		return e.encodeValue(v.Elem(), depth+1)
-	case (kind == reflect.Slice || kind == reflect.Map) && v.IsNil() && e.wasRead(v, asNil):
-		return e.encoder.EncodeNil()
-	case v.Type() == reflect.TypeFor[fieldOf]():
-		return e.encodeField(v.Interface().(fieldOf), depth)
-	case v.Type() == reflect.TypeFor[homed]():
-		return e.encodeHomed(v.Interface().(homed), depth)
 	case kind == reflect.Bool:
 		return e.encoder.EncodeBool(v.Bool())
 	case v.Type() == reflect.TypeFor[time.Duration]():
@@ -293,29 +272,38 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 	case v.CanUint():
 		return e.encoder.EncodeUint(v.Uint())
 	case v.CanFloat():
+		if kind == reflect.Float32 && e.place.owner == nil {
+			e.noteWritten(looseFloats)
+		}
 		return e.encoder.EncodeFloat64(v.Float())
 	case kind == reflect.String:
 		return e.encodeText(v.String())
-	case kind == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8 && !e.wasRead(v, asList):
+	case kind == reflect.Slice && isBytes(v.Type()):
 		e.encoder.EncodeBytesLen(v.Len())
 		e.request.Write(v.Bytes())
 		return nil
-	case kind == reflect.Array && v.Type().Elem() == reflect.TypeFor[byte]() && !e.wasRead(v, asList):
+	case kind == reflect.Array && isBytes(v.Type()):
 		content := make([]byte, v.Len())
 		reflect.Copy(reflect.ValueOf(content), v)
 		return e.encodeValue(reflect.ValueOf(content), depth)
 	case kind == reflect.Slice || kind == reflect.Array:
 		err := e.encoder.EncodeArrayLen(v.Len())
 		for i := 0; i < v.Len() && err == nil; i++ {
-			err = e.inItem(uint64(i), func() error { return e.encodeValue(v.Index(i), depth+1) })
+			err = e.encodeValue(v.Index(i), depth+1)
 		}
 		return err
 	case kind == reflect.Map:
-		return e.encodeMap(v, depth+1, false)
+		return e.encodeMap(v, depth+1)
 	case kind == reflect.Struct:
 		return e.encodeStruct(v, depth+1)
 	}
 	return fmt.Errorf("%w: a %v cannot be stored", ErrBadValue, v.Type())
+}
+
+// isBytes reports whether t is stored as bytes, and not as a list.
+func isBytes(t reflect.Type) bool {
+	return t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8 ||
+		t.Kind() == reflect.Array && t.Elem() == reflect.TypeFor[byte]()
 }
 
 func (e *exchange) encodeText(text string) error {
@@ -326,21 +314,14 @@ func (e *exchange) encodeText(text string) error {
 }
 
 // encodeMap sorts the entries, so that the same map is always the same bytes and wakes no one.
-func (e *exchange) encodeMap(v reflect.Value, depth int, isRecord bool) error {
+func (e *exchange) encodeMap(v reflect.Value, depth int) error {
 	e.encoder.EncodeMapLen(v.Len())
 	start := e.request.Len()
 	entries := make([][]byte, 0, v.Len())
 	for key, value := range v.Seq2() {
 		from := e.request.Len()
 		for _, part := range []reflect.Value{key, value} {
-			code := func() error { return e.encodeValue(part, depth) }
-			var err error
-			if isRecord {
-				err = code()
-			} else {
-				err = e.inItem(stepTo(key), code)
-			}
-			if err != nil {
+			if err := e.encodeValue(part, depth); err != nil {
 				return err
 			}
 		}
@@ -359,26 +340,22 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		it := v.Interface().(encoded)
 		e.request.Write(it.bytes)
 		e.written = append(e.written, it.records...)
-		e.suspects = append(e.suspects, it.suspects...)
 		return nil
 	}
 	if isHandle(v.Type()) {
 		return e.encodeHandle(v.Interface().(Variable).Untyped())
 	}
-	if !e.isInKey {
-		e.written = append(e.written, v)
-	}
 	layout := layoutOf(v.Type())
+	e.noteWritten(layout)
 	if layout.isMarshaler {
 		return e.encodeMarshaled(v)
 	}
 	if layout.flaw != nil {
 		return fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)
 	}
-	outer, wasUnchanged := e.wanted, e.isUnchanged
-	defer func() { e.wanted, e.isUnchanged = outer, wasUnchanged }()
-	e.enterStruct(v)
-	fields := e.storedFields(v, layout.fields)
+	outer, fields := e.place, layout.fields
+	defer func() { e.place = outer }()
+	e.place.owner = layout
 	if layout.isOpaque {
 		return fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
 	}
@@ -387,23 +364,19 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		maps.Copy(all, v.FieldByIndex(layout.unknown).Interface().(map[string]any))
 		for _, f := range fields {
 			if f.name != unknownTag {
-				all[f.name] = fieldOf{v, f}
+				all[f.name] = v.FieldByIndex(f.index).Interface()
 			}
 		}
-		return e.encodeMap(reflect.ValueOf(all), depth, true)
+		return e.encodeMap(reflect.ValueOf(all), depth)
 	}
 	e.encoder.EncodeMapLen(len(fields))
 	for _, f := range fields {
 		e.encoder.EncodeString(f.name)
-		if err := e.encodeField(fieldOf{v, f}, depth); err != nil {
+		if err := e.encodeValue(v.FieldByIndex(f.index), depth); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (e *exchange) encodeField(it fieldOf, depth int) error {
-	return e.inField(it.record, it.field, func(v reflect.Value) error { return e.encodeValue(v, depth) })
 }
 
 // encodeMarshaled stores a TextMarshaler as its text.

@@ -1,10 +1,8 @@
 package tessel
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"reflect"
 	"sync/atomic"
 	"time"
 )
@@ -45,7 +43,6 @@ type Change struct {
 
 	field           *string
 	key, value, old []byte
-	position        Position
 }
 
 func (c *Change) fields() tuple {
@@ -55,7 +52,7 @@ func (c *Change) fields() tuple {
 // KeyOf returns a map's key, an array's index, or a number for an item of a bag or queue. It fails
 // with [ErrWrongType] if the key would miss its entry.
 func KeyOf[K any](c Change) (K, error) {
-	key, err := decodeChanged[K](c, c.key)
+	key, err := decodeChanged[K](c.key)
 	if err == nil && !hasNoType[K]() {
 		const replyHeader = 2
 		err = askProcess(nil, "check_listed", c.Variable, encoded{bytes: c.key[replyHeader:]}, mapKey{key})
@@ -67,23 +64,18 @@ func KeyOf[K any](c Change) (K, error) {
 }
 
 // ValueOf returns the new value or count, or the item that was put or taken. A handle inside it may
-// already have been reclaimed.
-func ValueOf[T any](c Change) (T, error) { return decodeChanged[T](c, c.value) }
+// already have been reclaimed. Use a pointer for T if there may be none.
+func ValueOf[T any](c Change) (T, error) { return decodeChanged[T](c.value) }
 
 // OldValueOf returns what was set over or removed. Use a pointer for T if there may have been nothing.
-func OldValueOf[T any](c Change) (T, error) { return decodeChanged[T](c, c.old) }
+func OldValueOf[T any](c Change) (T, error) { return decodeChanged[T](c.old) }
 
-func decodeChanged[T any](c Change, reply []byte) (value T, err error) {
+func decodeChanged[T any](reply []byte) (value T, err error) {
 	if len(reply) == 0 {
 		return value, ErrMisuse
 	}
-	e := exchanges.Get().(*exchange)
-	defer e.release()
-	var cluster int64
-	if err := cmp.Or(e.read(reply, homeless{&value, reflect.TypeFor[T]()}), askProcess(&cluster, "cluster_of", string(c.position))); err != nil {
-		return value, err
-	}
-	return value, report(e, tellerFor(cluster))
+	err = readReply(reply, &value)
+	return value, err
 }
 
 // Feed opens the consumer with this name, to follow the changes of some variables, or else of
@@ -126,7 +118,6 @@ func (f *Feed) Next(ctx context.Context) (transactions []Transaction, err error)
 	for i, t := range transactions {
 		transactions[i].Time = time.UnixMicro(int64(math.Round(t.seconds * 1e6)))
 		for j, change := range t.Changes {
-			t.Changes[j].position = t.Position
 			if change.field != nil {
 				t.Changes[j].Field = *change.field
 			}

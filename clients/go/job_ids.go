@@ -157,7 +157,7 @@ func describeJobs[T any](tx *Tx, found []listedJob) []JobInfo[T] {
 		job.ID, job.State, job.Priority, job.Tries = it.id, JobState(it.state), it.priority, it.tries
 		job.Group, job.Reason = orEmpty(it.group), orEmpty(it.reason)
 		job.Due, _ = timeIn(it.due)
-		job.err = tx.readReply(it.job, &job.job)
+		job.err = readReply(it.job, &job.job)
 	}
 	return jobs
 }

@@ -95,7 +95,7 @@ func (q WorkQueue[T]) Claim(tx *Tx, duration time.Duration) (claim Claim[T], err
 	var job []byte
 	err = tx.do(tuple{&claim.Lease, &claim.Tries, &job, &claim.ID}, "work-queue.claim", q.Handle, duration.Seconds())
 	if err == nil {
-		claim.err = tx.readReply(job, &claim.job)
+		claim.err = readReply(job, &claim.job)
 	}
 	return claim, err
 }

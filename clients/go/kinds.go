@@ -30,14 +30,7 @@ func (v Var[T]) Read(tx *Tx) (T, error) {
 
 // Write sets it, if the transaction commits.
 func (v Var[T]) Write(tx *Tx, value T) error {
-	return tx.locked(v.Handle, func() error {
-		if mayHaveLost(value) || mayBeHomeless[T]() {
-			if err := tx.readTarget("var.read", v.Handle, value); err != nil {
-				return err
-			}
-		}
-		return tx.do(nil, "var.write", v.Handle, value)
-	})
+	return tx.locked(v.Handle, func() error { return tx.do(nil, "var.write", v.Handle, value) })
 }
 
 // Modify writes what change makes of its value. Other goroutines' writes to it come before or after,
@@ -57,7 +50,7 @@ func (v Var[T]) Modify(tx *Tx, change func(T) T) error {
 func ReadVars[T any](tx *Tx, vars ...Var[T]) ([]T, error) {
 	handles, values, places := make([]any, len(vars)), make([]T, len(vars)), make(tuple, len(vars))
 	for i, v := range vars {
-		handles[i], places[i] = v.Handle, homed{keyOf(v.Handle), nil, &values[i]}
+		handles[i], places[i] = v.Handle, &values[i]
 	}
 	if err := tx.do(places, "read_many", handles...); err != nil {
 		return nil, err
@@ -319,9 +312,6 @@ func (m Map[K, V]) WaitFor(tx *Tx, key K) (V, error) {
 
 // Insert sets the value for key, and returns the value that it replaces, if there was one.
 func (m Map[K, V]) Insert(tx *Tx, key K, value V) (V, bool, error) {
-	if err := m.readForms(tx, Entry[K, V]{key, value}); err != nil {
-		return optional[V](nil, err)
-	}
 	return optional(get[[]V](tx, "map.insert", m.Handle, mapKey{key}, value))
 }
 
@@ -365,7 +355,7 @@ type Entry[K, V any] struct {
 	Value V
 }
 
-func (e *Entry[K, V]) fields() tuple { return tuple{&e.Key, entryValue{&e.Key, &e.Value}} }
+func (e *Entry[K, V]) fields() tuple { return tuple{&e.Key, &e.Value} }
 
 // A Cursor is where a page of a [Map] starts.
 type Cursor uint64
@@ -409,15 +399,6 @@ func (m MVar[T]) Read(tx *Tx) (T, error) {
 
 // Write fills it, in place of whatever it holds.
 func (m MVar[T]) Write(tx *Tx, value T) error {
-	if mayHaveLost(value) || mayBeHomeless[T]() {
-		isEmpty, err := m.IsEmpty(tx)
-		if err == nil && !isEmpty {
-			err = tx.readTarget("mvar.read", m.Handle, value)
-		}
-		if err != nil {
-			return err
-		}
-	}
 	return tx.do(nil, "mvar.write", m.Handle, value)
 }
 

@@ -5,7 +5,6 @@ import (
 	"embed"
 	"fmt"
 	"os"
-	"reflect"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -18,7 +17,7 @@ import (
 // This file calls the C ABI, which docs/abi.md in Tessel's repository specifies.
 
 const (
-	abiVersion = 1
+	abiVersion = 2
 	noClient   = -1
 	replyRoom  = 1024
 )
@@ -71,19 +70,16 @@ func openLibrary() (uintptr, error) {
 
 // An exchange has the buffers for one request and its reply.
 type exchange struct {
-	formCoder
 	request bytes.Buffer
 	encoder *msgpack.Encoder
 	isInKey bool
 	room    [replyRoom]byte
 	reply   bytes.Reader
 	decoder *msgpack.Decoder
-	// The structs that the request stores, and those of the reply, with or without all their fields.
-	written  []reflect.Value
-	whole    []reflect.Value
-	losses   []loss
-	suspects []suspect // Those of the request that were encoded earlier.
-	handles  []Handle  // Those of the request.
+	place   place
+	written []*layout // The types of struct that the request stores.
+	losses  []loss    // Those of the reply.
+	handles []Handle  // Those of the request.
 	// The pump sends the reply here if the request has to wait.
 	completed chan []byte
 }
@@ -95,12 +91,8 @@ var exchanges = sync.Pool{New: func() any {
 }}
 
 func (e *exchange) release() {
-	clear(e.written)
-	e.formCoder = formCoder{}
 	clear(e.handles)
-	e.suspects = nil
-	e.handles = e.handles[:0]
-	e.written, e.whole, e.losses = e.written[:0], nil, nil
+	e.handles, e.written, e.losses = e.handles[:0], e.written[:0], nil
 	exchanges.Put(e)
 }
 
@@ -146,20 +138,17 @@ func (e *exchange) read(reply []byte, result any) error {
 		return nil
 	}
 	err := e.decode(result)
-	if err != nil {
-		e.whole, e.losses = nil, nil // The program gets no struct that it could write back.
+	if err == nil { // Otherwise the program gets no struct that it could write back.
+		remember(e.losses)
 	}
 	return err
 }
 
 // readReply decodes a reply that came inside another.
-func (tx *Tx) readReply(reply []byte, result any) error {
+func readReply(reply []byte, result any) error {
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	if err := e.read(reply, result); err != nil {
-		return err
-	}
-	return report(e, tx.tell)
+	return e.read(reply, result)
 }
 
 // askProcess makes a request that needs no connection.

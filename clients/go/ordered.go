@@ -119,6 +119,9 @@ func (m OrderedMap[K, V]) Last(tx *Tx, r Range) (Entry[K, V], bool, error) {
 // RangePage returns the entries in r up to its limit, or else a thousand. Unless next is nil, set
 // r.Resume to it to go on. Each page may be read in a transaction of its own, or all in one snapshot.
 func (m OrderedMap[K, V]) RangePage(tx *Tx, r Range) (entries []Entry[K, V], next Bookmark, err error) {
-	entries, err = m.list(tx, &next, "map.range_page", r.options())
+	var end *Bookmark
+	if entries, err = m.list(tx, &end, "map.range_page", r.options()); end != nil {
+		next = *end
+	}
 	return entries, next, err
 }

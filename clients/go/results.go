@@ -17,7 +17,6 @@ type Result struct {
 	ID    string
 
 	number  uint64
-	cluster int64
 	item    []byte
 	handles []Handle // They keep the item's variables until it is decoded.
 }
@@ -27,13 +26,8 @@ func (r Result) Decode(pointer any) error {
 	if v := reflect.ValueOf(pointer); r.item == nil || v.Kind() != reflect.Pointer || v.IsNil() {
 		return fmt.Errorf("%w: Decode needs a transaction's result, and a pointer", ErrMisuse)
 	}
-	e := exchanges.Get().(*exchange)
-	defer e.release()
 	defer runtime.KeepAlive(r.handles)
-	if err := e.read(r.item, pointer); err != nil {
-		return err
-	}
-	return report(e, tellerFor(r.cluster))
+	return readReply(r.item, pointer)
 }
 
 // ResolveWithResults is like [Client.Resolve]. If the commit was applied, it also returns the results
@@ -62,10 +56,7 @@ func (r *results) decode(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	cluster, _ := e.decoder.DecodeInt64()
-	for i := range *r {
-		(*r)[i].cluster = cluster
-	}
+	_ = e.decoder.Skip() // The cluster.
 	hold, err := e.decoder.DecodeUint64()
 	if hold != 0 {
 		release(hold)

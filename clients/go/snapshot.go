@@ -3,7 +3,6 @@ package tessel
 import (
 	"context"
 	"iter"
-	"reflect"
 	"time"
 )
 
@@ -86,7 +85,7 @@ func scanPages[T, U any](s *Tx, collection Handle, convert func([]T, pagePlace) 
 			var items []T
 			var converted []U
 			var place pagePlace
-			err := s.do(tuple{homeless{&items, reflect.TypeFor[T]()}, &place}, "scan", collection, position)
+			err := s.do(tuple{&items, &place}, "scan", collection, position)
 			if err == nil {
 				converted, err = convert(items, place)
 			}

@@ -16,6 +16,8 @@ import (
 // All that is read through it comes from one state of the whole cluster. Writes are kept until the
 // commit. Any function that takes a Tx composes with any other. Goroutines may share a Tx, so that
 // their reads share a round trip, but they must finish before its body returns or starts a branch.
+//
+// The transaction is the operations that its body has made when it returns. A later one panics.
 type Tx struct {
 	*attempt
 	scope   uint64
@@ -33,7 +35,6 @@ type attempt struct {
 	reason string
 	ended  atomic.Bool
 	writes writeLocks
-	forms  attemptForms
 	// mayRerun is false for a snapshot, whose function may therefore run transactions.
 	mayRerun bool
 	slots    slots
@@ -229,18 +230,33 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	if tx == nil || tx.attempt == nil {
 		return fmt.Errorf("%w: an operation needs the tx of a transaction", ErrMisuse)
 	}
+	if tx.ended.Load() {
+		panic(errLate)
+	}
+	err := tx.send(result, verb, arguments...)
+	if errors.Is(err, ErrMisuse) && tx.ended.Load() {
+		panic(errLate) // The body has returned while this was on its way.
+	}
+	return err
+}
+
+// errLate is raised as a panic, because a goroutine that no one waits for has no one to return it to.
+var errLate = fmt.Errorf("%w: a tx was used after its body had returned, so this operation is no part of the "+
+	"transaction; wait for every goroutine that has the tx, even if the body fails", ErrMisuse)
+
+// send is do, but also serves once the body has returned.
+func (tx *Tx) send(result any, verb string, arguments ...any) error {
 	c := tx.client
 	e := exchanges.Get().(*exchange)
 	defer e.release()
 	token := c.tokens.Add(1)
-	result, arguments = e.withHomes(&tx.forms, verb, result, arguments)
 	err := c.exchange(e, token, nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
-	if err == nil {
-		e.endReply(verb)
-		return report(e, tx.tell)
-	}
 	if errors.Is(err, ErrWrongType) {
-		_ = tx.tell("give_back", token) // If this fails, the attempt cannot commit.
+		_ = tx.send(nil, "give_back", token) // If this fails, the attempt cannot commit.
+	}
+	// This follows the request because an insert reads the value that it replaces.
+	if why := objectionTo(e.written); why != nil && err == nil {
+		return tx.send(nil, "would_drop", *why)
 	}
 	return err
 }

@@ -2,6 +2,8 @@ package tessel
 
 import (
 	"maps"
+	"math"
+	"strings"
 	"testing"
 )
 
@@ -33,12 +35,69 @@ func TestARecordFromTheFeedKeepsUnknownFields(t *testing.T) {
 	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error { return must(As[Var[older]](v)).Write(tx, read) }), ErrMisuse)
 }
 
-// move reads a newer record as a T, and stores what change makes of it in a new variable.
+// move reads a newer record as a T, and a later transaction stores what change makes of it in a new variable.
 func move[T, U any](t *testing.T, c *Client, change func(T) U) error {
-	return c.Atomically(t.Context(), func(tx *Tx) error {
-		read := must(must(As[Var[T]](must(NewVar(tx, newer())))).Read(tx))
-		return errorOf(NewVar(tx, change(read)))
-	})
+	return store(t, c, change(must(readAs[T](t, c, newer()))))
+}
+
+func store[T any](t *testing.T, c *Client, value T) error {
+	return c.Atomically(t.Context(), func(tx *Tx) error { return errorOf(NewVar(tx, value)) })
+}
+
+func expectWords(t *testing.T, err, kind error, words ...string) {
+	t.Helper()
+	expectError(t, err, kind)
+	for _, it := range words {
+		if err != nil && !strings.Contains(err.Error(), it) {
+			t.Errorf("%q lacks %q", err, it)
+		}
+	}
+}
+
+func TestATypeThatHasLostAFieldIsNotWrittenAnywhere(t *testing.T) {
+	type older struct{ Count int }
+	type keeping struct {
+		Count   int
+		Unknown map[string]any `tessel:"*"`
+	}
+	c := connect(t)
+	expectError(t, store(t, c, older{1}), nil)
+	err := move(t, c, func(it older) []*older { return []*older{{it.Count + 1}} })
+	expectWords(t, err, ErrMisuse, "older", `"Note"`, "Unknown map[string]any `tessel:\"*\"`", "DropUnknownFields")
+	expectError(t, move(t, c, func(it keeping) keeping { return it }), nil)
+	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
+		tx.DropUnknownFields()
+		return errorOf(NewVar(tx, older{2}))
+	}), nil)
+	expectError(t, store(t, c, older{2}), ErrMisuse)
+}
+
+func TestAReadThatFailsLosesNothing(t *testing.T) {
+	type older struct{ Count int }
+	c := connect(t)
+	expectError(t, errorOf(readAs[[]older](t, c, []any{newer(), "text"})), ErrWrongType)
+	expectError(t, store(t, c, older{1}), nil)
+}
+
+func TestATypeThatHasRoundedAFloatIsNotWritten(t *testing.T) {
+	type label struct{ Size float32 }
+	type parcel struct {
+		Label   label
+		Weights []float32
+	}
+	c := connect(t)
+	read := func(weight any) parcel {
+		return must(readAs[parcel](t, c, map[string]any{"Label": label{0.1}, "Weights": []any{weight}}))
+	}
+	for _, exact := range []any{0.5, float32(0.1), math.NaN(), 7} {
+		expectError(t, store(t, c, read(exact)), nil)
+	}
+	expectWords(t, store(t, c, read(0.1)), ErrMisuse, "0.1", `"Weights"`, "float64")
+	expectError(t, store(t, c, []any{label{0.1}, float32(0.1)}), nil)
+
+	t.Cleanup(func() { looseFloats.lost.itself.Store(nil) })
+	expectWords(t, store(t, c, must(readAs[[]float32](t, c, []any{0.1}))), ErrMisuse, "outside any struct")
+	expectError(t, store(t, c, []any{label{0.1}, 0.1}), nil)
 }
 
 func TestAStructThatEntersOrLeavesAnEmbeddingKeepsUnknownFields(t *testing.T) {

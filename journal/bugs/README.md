@@ -158,7 +158,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A cancelled `gather` hides the doubt of a call in it](gather-hides-doubt.md).
 - [anyio hid the doubt of a call that it had cancelled](anyio-hides-doubt.md). Fixed for anyio 4. Version 3 is refused.
 - [Another package could undo the hiding of a stopped helper's rejection](emit-replaced.md).
-- [A body commits without the work of a thread that it did not wait for](late-thread.md). Fixed [in Python](../python-holders.md), and in part in Java and TypeScript. **Open.**
+- [A body commits without the work of a thread that it did not wait for](late-thread.md). Fixed [in Python](../python-holders.md), and in part in Java and TypeScript. The rest is now a stated limit.
 - [The wait for late work slowed, cancelled and hung correct bodies](wait-harms-correct-bodies.md).
 - [Go refused a change that wrote a variable which another goroutine was modifying](go-refuses-a-nested-write.md).
 - [Many goroutines that modified one variable took quadratic time](go-writers-wake-each-other.md).

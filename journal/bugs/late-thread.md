@@ -93,10 +93,16 @@ applied. If it refuses, it must refuse every body whose `tx` is still reachable,
 make usable. These three runtimes learn what is reachable only from a full collection, at 21 to 160 ms for each commit in the
 table above. Nor would that be exact: Java and JavaScript promise neither that a requested collection runs nor that it clears
 a dead reference, and V8's closures keep variables that they never use. So correct bodies would be refused at random. Rust has the
-compiler refuse the first program. A later use of `tx` is an error in all five languages, so the mistake is never silent.
+compiler refuse the first program. A later use of `tx` is an error in all five languages.
+
+**The limit is now a promise.** A transaction is the operations that its body has made when it returns, as in Go's `database/sql`.
+We had thought that the error made the mistake loud. But `go func() { source.Take(tx, 5) }()` drops it, and such a program turned 10 units
+into 15 and exited with 0. So in Go a later operation panics. It does so even if the attempt failed, which keeps the rule to one sentence.
+The price is that a body which returns at its goroutines' first error, without waiting for the rest, may now panic at a conflict.
+An operation that the native library has accepted before the body returns is still part of the transaction, or fails it.
 
 **Tests.** `test_a_thread_that_uses_a_tx_after_its_body_applies_nothing`, and
-`python/tests/test_lending.py`. There `test_known_issue_a_tx_that_is_shared_with_a_running_thread_applies_nothing`
-is expected to fail, as is `clients/conformance/test_late_work.py` for the other three languages. Their
+`python/tests/test_lending.py`.
+`clients/conformance/test_late_work.py` and `late_test.go` test the stated limit in the other three languages. Their
 waits are tested by "a helper that is not awaited applies nothing, though it first waits for a timer" in
 TypeScript, and by Java's `ThreadsTest`.

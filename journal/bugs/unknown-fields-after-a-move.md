@@ -22,4 +22,4 @@ constant `job{2}`, give the library the same calls with the same values, and onl
 **What it cost.** Rust may refuse an unrelated struct with the same run of names, in the attempt that lost a field. The filter
 takes 32 MiB once it is needed. With ten million records in it, it refuses one fresh record in 50,000, and more beyond that.
 
-**The tests.** `unknown_fields_moved.rs`, `unknown_test.go` and `every_record_is_remembered_in_bounded_room`.
+**The tests.** `losses/moved.rs` and `unknown_test.go`.

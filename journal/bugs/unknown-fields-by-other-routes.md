@@ -14,4 +14,4 @@ each field inside an omitted one.
 
 **What it cost.** A typed load over existing entries runs one transaction of 1,000 at a time.
 
-**The tests.** `unknown_fields_moved.rs`, `test_declared_types.py`, `unknown_test.go` and `ValuesTest.java`.
+**The tests.** `losses/moved.rs`, `test_declared_types.py`, `unknown_test.go` and `ValuesTest.java`.

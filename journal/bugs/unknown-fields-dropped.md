@@ -40,7 +40,7 @@ A way to allow each was built and run. Each let its write through, and also one 
 | Count a field as known if the struct tells the serializer that it has left it out | A record that is read by one struct, and written by another of the same name that has the field. Also a flattened record beside such a struct, if both were stored with the same fields. |
 
 The second could be made safe by knowing each struct's Rust type, and which stored entry it had skipped. That needs both the decoder and the
-serializer to track more, and it has not been tried. The three writes in the table are now tests in `unknown_fields.rs`.
+serializer to track more, and it has not been tried. The three writes in the table are now tests in `losses/fields.rs`.
 
 **What remains.** In Rust, Go and Java, a write by a transaction that has not read the record replaces it whole, even if an
 earlier one read it. Their records are plain values with no room for a mark, and a changed one is a new one. So a program
@@ -74,5 +74,5 @@ Three ways to close those gaps were built and run. Each refused the write that i
 
 The first two could only ever cover `modify`, since `read` does not require `Serialize`, and `write` does not require `Deserialize`.
 
-**The tests.** `clients/conformance/cases/records.yaml`, `unknown_fields.rs` in the library's tests, and
+**The tests.** `clients/conformance/cases/records.yaml`, `losses/fields.rs` in the library's tests, and
 `test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks`.

@@ -72,8 +72,8 @@ class Attempt(Variables):
         "_is_lent",
         "_laters",
         "_lent",
+        "_may_drop",
         "_native",
-        "_read_with_unknown",
         "_root",
         "_thread",
     )
@@ -93,8 +93,8 @@ class Attempt(Variables):
         self._lent: list[Callable[[], Attempt | None]] = twin._lent if twin else []
         self._is_lent = False
         self._thread: int = twin._thread if twin else threading.get_ident()
-        #: The classes of pydantic records that were read without some stored fields, and those.
-        self._read_with_unknown: dict[type, list[Any]] = twin._read_with_unknown if twin else {}
+        #: Whether the body has called `drop_unknown_fields`. Only the root's counts.
+        self._may_drop = False
         #: The stored value of each variable or entry whose reading was inexact.
         self._inexact: dict[object, Any] = twin._inexact if twin else {}
         #: The results that its commit will give, by number.
@@ -150,6 +150,17 @@ class Attempt(Variables):
         if not callable(action):
             raise Misuse("`after_commit` needs a function and its arguments, not a call's result")
         self._actions.append(lambda: action(*args, **kwargs))
+        return self._DONE
+
+    def drop_unknown_fields(self) -> Any:
+        """Lets the rest of this attempt make writes that could drop a newer program's fields.
+
+        Once this process has read a pydantic class without some stored fields, it is a `Misuse` to
+        write that class. So it is to write a new dataclass over one that has unknown fields. Call
+        this first to remove a field on purpose.
+        """
+        self._admit()
+        (self._root or self)._may_drop = True
         return self._DONE
 
     write = _forward("write")

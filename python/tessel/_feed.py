@@ -16,6 +16,7 @@ from ._typing import Any
 from ._values import revive
 from ._values.keys import forms_of
 from ._values.parts import frozen
+from ._values.unknown import Trial
 
 
 class Change:
@@ -47,7 +48,8 @@ class Change:
         """
         if (key := decode_job(self._key)) is None:
             return None
-        key = frozen(revive(key, hint))
+        with Trial():  # The check refuses a key that has lost a field.
+            key = frozen(revive(key, hint))
         if hint is not None:
             check_in_feed(self.variable, self._key, forms_of(key, hint))
         return key

@@ -14,7 +14,7 @@ from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values import check_write, revive, type_of
 from ._values.checking import check_writes, stored_form
 from ._values.keys import spelled
-from ._values.overwriting import possible_loss, read_aside
+from ._values.overwriting import objection_to, read_aside
 from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
@@ -208,7 +208,7 @@ class TMap(Handle, Generic[K, T]):
     def _replaced(self, tx: Attempt, stored: Any, value: T) -> Any:
         """Reads what `value` has replaced, and fails the attempt if that has dropped a field."""
         old = revive(stored, hint := self._type(1))
-        if (loss := possible_loss(value, hint)) and (why := loss.if_it_replaces(old)):
+        if why := objection_to(value, hint, old):
             tx._native.refuse(why)
         return old
 

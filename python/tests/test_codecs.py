@@ -218,7 +218,7 @@ def test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks(t):
 
     var = t.var(newer)
     t.atomically(lambda tx: var.of().write(tx, var.of(old).read(tx).model_dump()))
-    assert t.atomically(var.of(old).modify, lambda it: it) == old(count=1)
+    assert t.atomically(var.of(old).read) == old(count=1)
 
 
 def test_a_pydantic_model_that_was_only_tried_may_be_written(t):
@@ -252,7 +252,31 @@ def test_a_pydantic_model_cannot_drop_those_fields_in_a_later_transaction(t):
     assert t.atomically(var.of().read)["note"] == "new"
     with pytest.raises(tessel.Misuse, match="`note`"):
         t.atomically(var.of(old).write, old(count=0))
-    t.atomically(t.var({"count": 1}).of(old).write, old(count=0))
+
+
+def test_nor_is_a_new_record_of_its_class_written_anywhere_unless_that_is_on_purpose(t):
+    old = pydantic.create_model("Old", count=int)
+    bag, table = t.bag(of=old), t.map(of=(int, old))
+    t.atomically(bag.of().put, {"count": 1, "note": "new"})
+    fresh = old(count=t.atomically(bag.take).count + 1)
+    for write in (
+        lambda tx: bag.put(tx, fresh),
+        lambda tx: bag.put(tx, fresh.model_dump()),
+        lambda tx: tx.var([fresh]),
+        lambda tx: table.insert(tx, 0, fresh),
+    ):
+        with pytest.raises(tessel.Misuse, match=r'`note`.*extra="allow".*drop_unknown_fields'):
+            t.atomically(write)
+        t.atomically(lambda tx, write: (tx.drop_unknown_fields(), write(tx)), write)
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        t.load(table, {1: fresh})
+
+
+def test_an_insert_reads_the_model_that_it_replaces(t):
+    old, table = pydantic.create_model("Old", count=int), t.map()
+    t.atomically(table.insert, 0, {"count": 1, "note": "new"})
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        t.atomically(table.of(int, old).insert, 0, old(count=2))
 
 
 def test_a_computed_field_is_not_an_unknown_one(t):

@@ -192,7 +192,7 @@ class Holder:
     ("kind", "stored"),
     [
         (Renaming, NEWER),
-        (Renaming, {"total": 1, "note": "new"}),
+        (create_model("Renamed", __base__=Renaming), {"total": 1, "note": "new"}),
         (create_model("Box", it=list[Counted]), {"it": [{"count": 0}, NEWER]}),
         (pydantic.RootModel[Counted], NEWER),
         (Holder, {"it": NEWER}),
@@ -207,7 +207,7 @@ def test_a_field_that_pydantic_ignores_anywhere_is_not_dropped(t, kind, stored):
 
 def test_a_field_that_a_validator_renames_is_not_lost(t):
     var = t.var({"total": 1})
-    t.atomically(var.of(Renaming).modify, lambda it: it)
+    t.atomically(var.of(create_model("Whole", __base__=Renaming)).modify, lambda it: it)
     assert t.atomically(var.read) == {"count": 1}
 
 
@@ -218,13 +218,20 @@ def test_a_type_that_has_lacked_a_field_does_not_replace_a_newer_record_later(t,
     t.atomically(table.of().insert, 0, NEWER)
     fresh = kind(count=t.atomically(var.read).count + 1)
     for write in (var.write, mvar.write, lambda tx, it: table.insert(tx, 0, it)):
-        with pytest.raises(tessel.Misuse, match=r"Old lacks \(`note`\).*`.of\(\)`"):
+        with pytest.raises(tessel.Misuse, match=r"Old lacks \(`note`\).*drop_unknown_fields"):
             t.atomically(write, fresh)
     for read in (var.of().read, mvar.of().read, lambda tx: table.of().get(tx, 0)):
         assert t.atomically(read) == NEWER
 
+    t.atomically(lambda tx: (tx.drop_unknown_fields(), var.write(tx, fresh)))
+    assert t.atomically(var.of().read) == {"count": 2}
+
+
+def test_a_dataclass_that_has_lacked_a_field_may_replace_anything_else(t):
+    kind = record("dataclass", count=int)
+    t.atomically(t.var(NEWER).of(kind).read)
     for cell in (t.var({"count": 1}), t.var("of another type"), t.mvar()):
-        t.atomically(cell.of(kind).write, fresh)
+        t.atomically(cell.of(kind).write, kind(2))
         assert t.atomically(cell.read) == {"count": 2}
 
 

@@ -216,11 +216,12 @@
     - { tx: [list, [untyped, $it], [bag.len, $bag]], gives: [{ count: $c }, 0] }
 
 - case: a record that was taken without a field cannot be stored
+  cluster: one node
   except: { python: its records keep such fields, typescript: its records keep such fields }
   steps:
     - tx: [bag.put, [let, bag, [new.bag]], { count: 8125, parts: [list], owner: x }]
     - do: [keep_result, [atomically, [take_stock_later, $bag]]]
-    - { tx: [store_kept, $bag, 0], fails: Misuse }
+    - { tx: [store_kept, $bag, 1], fails: Misuse }
 
 - case: mistakes with results apply nothing
   steps:

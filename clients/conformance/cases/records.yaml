@@ -1,13 +1,16 @@
-# A newer program has stored a field, `note`, that the type of `older` does not have.
+# A newer program has stored a field, `note`, that the type of `older` does not have. A process
+# remembers such a loss, so each case that has one needs processes of its own.
 
-- case: an older type reads a newer record, and rewrites one that it knows all of
+- case: an older type rewrites a record that it knows all of, and reads a newer one
+  cluster: one node
   steps:
-    - tx: [do, [let, v, [new.var, { count: 1, parts: [list], note: new }]], [let, c, [new.counter, 0]]]
-    - { tx: [do, [older, $v, $c], [counter.get, $c]], gives: 2 }
-    - tx: [var.write, $v, { count: 1, parts: [list] }]
+    - tx: [do, [let, v, [new.var, { count: 1, parts: [list] }]], [let, c, [new.counter, 0]]]
     - { tx: [do, [older, $v, $v], [var.read, $v]], gives: { count: 2, parts: [] } }
+    - tx: [var.write, $v, { count: 1, parts: [list], note: new }]
+    - { tx: [do, [older, $v, $c], [counter.get, $c]], gives: 2 }
 
 - case: a write that would drop unknown fields is refused
+  cluster: one node
   except: { python: it keeps them, typescript: it keeps them }
   steps:
     - tx: &stocks
@@ -29,38 +32,36 @@
     - { tx: [var.read, $v], gives: { count: 2, parts: [] } }
     - { tx: [older, $m, $m], fails: Misuse }
 
-- case: a later transaction cannot drop them either, but can write fresh records
+- case: a later transaction writes no record of that type, unless it drops them
+  cluster: one node
   except: { python: it keeps them, typescript: it keeps them }
   steps:
     - tx:
         - do
-        - [let, new, { count: 10, parts: [list], note: new }]
-        - [let, v, [new.var, $new]]
-        - [let, box, [new.mvar, $new]]
-        - [let, unread, [new.var, { count: 0, parts: [list, { count: 0, parts: [list], other: 1 }] }]]
+        - [let, v, [new.var, { count: 10, parts: [list], note: new }]]
         - [let, whole, [new.var, { count: 0, parts: [list] }]]
-        - [map.insert, [let, m, [new.map]], 0, $new]
     - tx: [keep_older, $v]
-    # Changed or not, it cannot replace a value that has unknown fields.
     - { tx: [store_kept, $v, 0], fails: Misuse }
-    - { tx: [store_kept, $v, 1], fails: Misuse }
     - { tx: [try, [store_kept, $v, 1]], fails: Misuse }
-    - { tx: [store_kept, $box, 1], fails: Misuse }
+    - { tx: [store_kept, $whole, 1], fails: Misuse }
+    - { tx: [store_kept, [new.mvar], 1], fails: Misuse }
+    - { tx: [store_kept, [new.bag], 1], fails: Misuse }
+    - { tx: [store_kept, [new.map], 1], fails: Misuse }
+    # Nothing tells a record that was read whole from one that was not.
+    - { tx: [older, $whole, $whole], fails: Misuse }
+    - { tx: [read_vars, $v, $whole], gives: [{ count: 10, parts: [], note: new }, { count: 0, parts: [] }] }
+    - tx: [do, [drop_unknown_fields], [store_kept, $v, 1]]
+    - { tx: [var.read, $v], gives: { count: 11, parts: [] } }
+    - { tx: [store_kept, $v, 1], fails: Misuse }
+
+- case: an insert reads the record that it replaces
+  cluster: one node
+  except: { python: its driver keeps no record, typescript: it has no types at run time }
+  steps:
+    - tx: [keep_older, [new.var, { count: 0, parts: [list] }]]
+    - tx: [map.insert, [let, m, [new.map]], 0, { count: 1, parts: [list], note: new }]
     - { tx: [store_kept, $m, 1], fails: Misuse }
-    - { tx: [store_kept, $unread, 1], fails: Misuse }
-    # As it was read, it cannot go anywhere.
-    - { tx: [store_kept, $whole, 0], fails: Misuse }
-    - { tx: [store_kept, [new.bag], 0], fails: Misuse }
-    - { tx: [store_kept, [new.map], 0], fails: Misuse }
-    - tx: [list, [var.read, $v], [mvar.read, $box], [map.wait_for, $m, 0]]
-      gives: [&ten { count: 10, parts: [], note: new }, *ten, *ten]
-    - tx: [do, [store_kept, $whole, 1], [store_kept, [new.bag], 1], [store_kept, [new.mvar], 1]]
-    - tx: [store_kept, [new.var, text], 1]
-    - tx: [do, [drop_unknown_fields], [store_kept, $v, 0]]
-    - { tx: [read_vars, $v, $whole], gives: [{ count: 10, parts: [] }, { count: 11, parts: [] }] }
-    # An equal record that has been read whole is no longer taken for the one that lost a field.
-    - tx: [keep_older, $v]
-    - tx: [store_kept, $whole, 0]
+    - { tx: [map.wait_for, $m, 0], gives: { count: 1, parts: [], note: new } }
 
 - case: unknown fields are written back with their record
   except: { rust: it refuses, go: it refuses, java: it refuses }

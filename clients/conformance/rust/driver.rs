@@ -32,6 +32,27 @@ struct Stock {
     parts: Vec<Stock>,
 }
 
+/// The record that `take_parcel` reads. `P` is its place for unknown fields, or has no field.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct Parcel<P> {
+    count: i64,
+    weight: f32,
+    tags: Vec<String>,
+    seal: tessel::Bytes,
+    parts: Vec<Self>,
+    #[serde(flatten)]
+    unknown: P,
+}
+
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct NoPlace {}
+
+#[derive(Clone)]
+enum Taken {
+    Narrow(Parcel<NoPlace>),
+    Roomy(Parcel<std::collections::BTreeMap<String, Dynamic>>),
+}
+
 /// An error that a body raises itself.
 #[derive(Debug, thiserror::Error)]
 #[error("the body failed")]
@@ -43,6 +64,7 @@ struct Driver {
     /// Each value, with holds on the handles in it.
     variables: HashMap<String, (Dynamic, Vec<AnyHandle>)>,
     stock: Stock,
+    parcel: Option<Taken>,
     delays: Vec<Delay>,
     feeds: HashMap<String, tessel::feed::Feed>,
     /// A result is known by its number, as it is to a client of the ABI.
@@ -362,6 +384,18 @@ impl<'a> Place<'a> {
                 stock.count += 1;
                 nil(store_stock(self.tx(), args.handle()?, &stock).await?)
             }
+            "take_parcel" => {
+                let (from, tx) = (args.handle()?, self.tx());
+                let taken = match values[1] == Dynamic::Boolean(true) {
+                    true => Taken::Roomy(from.cast::<TBag<_>>()?.take(tx).await?),
+                    false => Taken::Narrow(from.cast::<TBag<_>>()?.take(tx).await?),
+                };
+                nil(driver(|it| it.parcel = Some(taken)))
+            }
+            "put_parcel" => nil(match driver(|it| it.parcel.clone()).unwrap() {
+                Taken::Narrow(it) => put_parcel(self.tx(), args.handle()?, it)?,
+                Taken::Roomy(it) => put_parcel(self.tx(), args.handle()?, it)?,
+            }),
             "keep_older" => {
                 let stock = read_stock(self.tx(), args.handle()?).await?;
                 nil(driver(|it| it.stock = stock))
@@ -504,6 +538,13 @@ async fn read_stock(tx: &Tx, from: AnyHandle) -> Attempt<Stock> {
         Kind::Map => from.cast::<TMap<u8, _>>()?.wait_for(tx, 0).await,
         _ => from.cast::<TBag<_>>()?.take(tx).await,
     }
+}
+
+fn put_parcel<P>(tx: &Tx, to: AnyHandle, old: Parcel<P>) -> Attempt<()>
+where
+    P: serde::Serialize + serde::de::DeserializeOwned,
+{
+    to.cast::<TBag<Parcel<P>>>()?.put(tx, Parcel { count: old.count + 1, ..old })
 }
 
 async fn store_stock(tx: &Tx, to: AnyHandle, stock: &Stock) -> Attempt<()> {

@@ -155,6 +155,8 @@ const functions: Table = {
   increase: ({ tx }, variable, amount) => variable.modify(tx, (value: number) => value + amount),
   wrap: ({ tx }, variable) => variable.modify(tx, (value: unknown) => [value]),
   older: async ({ tx }, from, to) => storeStock(tx, to, await readStock(tx, from), 1),
+  take_parcel: async ({ tx }, bag) => void (keptStock = await bag.take(tx)),
+  put_parcel: ({ tx }, bag) => storeStock(tx, bag, keptStock, 1),
   keep_older: async ({ tx }, from) => void (keptStock = await readStock(tx, from)),
   store_kept: ({ tx }, to, more) => storeStock(tx, to, keptStock, more),
   wait_out: ({ tx }, delay) => delay.wait(tx),

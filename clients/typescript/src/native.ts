@@ -8,7 +8,7 @@ import koffi from "koffi";
 import { TesselError, errorOf } from "./errors.js";
 import { Reader, Writer, latest } from "./msgpack.js";
 
-const ABI_VERSION = 1;
+const ABI_VERSION = 2;
 const NO_CLIENT = -1;
 const HEADER_BYTES = 12;
 const BUFFER_BYTES = 64 << 10;

@@ -8,7 +8,7 @@
 #include <stdint.h>
 
 // The version of the ABI. It changes only if an existing request or reply changes.
-#define TESSEL_ABI_VERSION 1
+#define TESSEL_ABI_VERSION 2
 
 // There is no such client: it has been closed, or never existed.
 #define TESSEL_NO_CLIENT -1

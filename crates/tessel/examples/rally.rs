@@ -6,10 +6,11 @@
 //! cargo run --example rally -- south /tmp/south ADDRESS    # the address that north prints
 //! ```
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, Error, NodeOptions, TCounter, TQueue, TVar, Tx};
+use tessel::{Attempt, Dynamic, Error, NodeOptions, TCounter, TQueue, TVar, Tx};
 
 /// One player's variables, which live in that player's process.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,6 +19,9 @@ pub struct Player {
     pub sent: TQueue<u64>,
     /// How often this player has hit it.
     pub strokes: TCounter,
+    /// Any fields that a newer program adds.
+    #[serde(flatten)]
+    unknown: BTreeMap<String, Dynamic>,
 }
 
 impl Player {
@@ -29,7 +33,8 @@ impl Player {
     /// Creates the player, and the ball if it `serves`, unless an earlier run did.
     async fn enter(tx: &Tx, name: &str, serves: bool) -> Attempt<Self> {
         let create = async |tx: &Tx| {
-            let player = Self { sent: tx.queue()?, strokes: tx.counter(0)? };
+            let player =
+                Self { sent: tx.queue()?, strokes: tx.counter(0)?, unknown: BTreeMap::new() };
             if serves {
                 player.sent.push(tx, 0).await?;
             }

@@ -30,7 +30,7 @@ use crate::link::{Link, random};
 pub use crate::load::{Loader, next_chunk_len};
 pub use crate::taking::{give_back, take};
 pub use crate::thread_locals::with_thread_locals;
-use crate::unknown::memory;
+pub use crate::unknown::forget_losses;
 use crate::{
     Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Kind, Tessel, Tx, value,
 };
@@ -99,34 +99,9 @@ pub fn refuse(tx: &Tx, why: String) -> Abort {
     tx.core.fail(worker::Error::Refused(why)).into()
 }
 
-/// Notes that a record has been read. `kind` is any name for its type. If it lacks a stored field,
-/// `objection` names that field and the remedy.
-pub fn note_record(tx: &Tx, kind: &str, record: &Dynamic, objection: Option<String>) {
-    let fingerprint = tx.fingerprint(kind, digest(record));
-    match objection {
-        Some(objection) => tx.remember_loss(kind, fingerprint, &objection),
-        None => tx.forget_loss(fingerprint),
-    }
-}
-
-/// As [`note_record`], for a record in a result, which is read after its attempt has ended.
-pub fn note_record_of_result(
-    cluster: ClusterId,
-    kind: &str,
-    record: &Dynamic,
-    objection: Option<String>,
-) {
-    memory::note(memory::fingerprint(cluster, kind, digest(record)), objection.as_deref());
-}
-
-/// Fails the attempt if it has read a record of this `kind` with a loss, or if an earlier attempt
-/// has read an equal record with one. [`Tx::drop_unknown_fields`] prevents that.
-pub fn check_record(tx: &Tx, kind: &str, record: &Dynamic) -> Result<(), Error> {
-    tx.check_record(kind, tx.fingerprint(kind, digest(record)))
-}
-
-fn digest(record: &Dynamic) -> u64 {
-    memory::digest(&rmp_serde::to_vec(record).unwrap_or_default())
+/// Fails the attempt with this objection to a write, unless it has called [`Tx::drop_unknown_fields`].
+pub fn refuse_to_drop(tx: &Tx, why: String) -> Result<(), Error> {
+    tx.refuse_to_drop(why)
 }
 
 /// The present value of a variable that the attempt has read before. It never waits, so a binding's

@@ -2,18 +2,15 @@
 //!
 //! `serde` casts any number to the float that is asked for. So [`Exact`] wraps each part of a
 //! deserializer and passes everything on, except that it checks what a float is made from. It also
-//! notes whether the type has skipped any part of the value, or taken one without saying as what.
-//! Only such a read has to be [compared](crate::unknown) with what is stored.
+//! notes whether the type has rounded a float, skipped any part of the value, or taken one without
+//! saying as what. Only such a read has to be [compared](crate::unknown) with what is stored.
 
 use std::any::type_name;
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
-use parking_lot::RwLock;
 use serde::de::{
-    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess,
-    VariantAccess, Visitor,
+    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
 use crate::key::wide::FAR_NEGATIVE;
@@ -21,20 +18,6 @@ use crate::{Bytes, Dynamic};
 
 thread_local! {
     static NEEDS_COMPARING: Cell<bool> = const { Cell::new(false) };
-    static NOTES_STRUCTS: Cell<bool> = const { Cell::new(false) };
-}
-
-/// The names of the types that [`note_structs`] has seen decoded as structs.
-static STRUCTS: RwLock<BTreeSet<Name>> = RwLock::new(BTreeSet::new());
-
-/// Decodes `stored` to learn which of the types in a `T` are structs. An encoding cannot show that.
-pub(crate) fn note_structs<T: DeserializeOwned>(stored: &[u8]) {
-    let _outer = scopeguard::guard(NOTES_STRUCTS.replace(true), |it| NOTES_STRUCTS.set(it));
-    _ = watch(|| T::deserialize(Exact(&mut rmp_serde::Deserializer::from_read_ref(stored))));
-}
-
-pub(crate) fn is_struct(type_name: &str) -> bool {
-    STRUCTS.read().contains(type_name)
 }
 
 /// Runs `decode`, and tells whether that may have lost something where [`Exact`] cannot see.
@@ -52,7 +35,9 @@ pub(crate) fn inexact(number: impl Display, place: &str) -> String {
 
 /// Whether a `T` keeps whatever is stored: it is a [`Dynamic`], or a map's entries of those.
 pub(crate) fn is_untyped<T>() -> bool {
-    is_dynamic::<T>() || type_name::<T>() == type_name::<Vec<(Dynamic, Dynamic)>>()
+    type Entry = (Dynamic, Dynamic);
+    is_dynamic::<T>()
+        || [type_name::<Vec<Entry>>(), type_name::<[Entry; 1]>()].contains(&type_name::<T>())
 }
 
 fn is_dynamic<T>() -> bool {
@@ -117,19 +102,8 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         deserialize_seq() deserialize_tuple(len: usize)
         deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
         deserialize_tuple_struct(name: Name, len: usize)
+        deserialize_struct(name: Name, fields: &'static [Name])
         deserialize_enum(name: Name, variants: &'static [Name])
-    }
-
-    fn deserialize_struct<V: Visitor<'de>>(
-        self,
-        name: Name,
-        fields: &'static [Name],
-        visitor: V,
-    ) -> Result<V::Value, D::Error> {
-        if NOTES_STRUCTS.get() && !is_struct(type_name::<V::Value>()) {
-            STRUCTS.write().insert(type_name::<V::Value>());
-        }
-        self.0.deserialize_struct(name, fields, Exact(visitor))
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
@@ -239,7 +213,11 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
     }
 
     fn visit_f64<E: Error>(self, number: f64) -> Result<V::Value, E> {
-        match (self.1)(number).is_finite() == number.is_finite() {
+        let rounded = (self.1)(number);
+        if rounded != number {
+            NEEDS_COMPARING.set(true);
+        }
+        match rounded.is_finite() == number.is_finite() {
             true => self.0.visit_f64(number),
             false => Err(E::custom(inexact(format_args!("{number:e}"), ""))),
         }

@@ -15,7 +15,6 @@ use tessel_worker as worker;
 
 use crate::kinds::Directories;
 use crate::operation::InUse;
-use crate::unknown::Unknown;
 use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result};
 
 /// One attempt at a transaction, lent to its body by [`atomically`](crate::Tessel::atomically).
@@ -58,7 +57,8 @@ pub(crate) struct Notes {
     pub(crate) now: Option<Instant>,
     /// When the first of the delays that it found running ends.
     pub(crate) alarm: Option<Instant>,
-    pub(crate) unknown: Unknown,
+    /// Whether the body has called [`Tx::drop_unknown_fields`].
+    pub(crate) may_drop: bool,
     /// What a binding may have to [give back](crate::taking::give_back), by token.
     pub(crate) taken: std::collections::BTreeMap<u64, worker::Writes>,
     pub(crate) spread_hosts: crate::kinds::spread_hosts::SpreadHosts,
@@ -208,17 +208,16 @@ impl Tx {
         self.operation("`Tx::read_many`", async move { E::read_all(self, ids?).await })
     }
 
-    /// Lets the rest of this attempt drop the stored fields that its types do not have.
+    /// Lets the rest of this attempt write the types that this process has read with a loss.
     ///
-    /// A newer program may have added fields to a record. A program can read it without them, but a
-    /// write that would drop them fails the call with [`Error::Misuse`]. In the same attempt, that is
-    /// any write of the record's type. In a later one, it is a write of an equal record, or one of that
-    /// type over a value that has such fields.
+    /// A newer program may have added fields to a record. A program can read it without them, but any
+    /// later write of that type by the process fails its call with [`Error::Misuse`]. So it does once
+    /// the type has rounded a stored float to 32 bits.
     ///
     /// Call this first to remove a field on purpose. To keep such fields, give the struct a field
     /// `#[serde(flatten)] unknown: BTreeMap<String, tessel::Dynamic>`.
     pub fn drop_unknown_fields(&self) {
-        self.core.alone(|| self.notes.lock().unknown.memory.may_drop = true);
+        self.core.alone(|| self.notes.lock().may_drop = true);
     }
 
     /// Why this attempt runs.

@@ -29,6 +29,6 @@ fn short_transactions_make_few_allocations() {
         allocations(on, async |tx| var.modify(tx, |count| count + 1).await),
         allocations(on, async |tx| map.insert(tx, "a key that is text", 1).await.map(drop)),
     ];
-    let limits = [6, 13, 16, 30];
+    let limits = [6, 13, 16, 28];
     assert!(counts.iter().zip(limits).all(|(&count, limit)| count <= limit), "{counts:?}");
 }

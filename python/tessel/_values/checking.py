@@ -30,10 +30,10 @@ from .hints import (
     split,
     unstored,
 )
-from .parts import add_step, attributes_of, path_of, typed_parts
+from .parts import add_step, attributes_of, path_of, typed_parts, walk
 from .reading import revive
 from .simple import are_simple, is_simple
-from .unknown import Trial, class_of
+from .unknown import Trial, check_unmarked, class_of, marked_kinds
 
 #: Stands for the type of a part that must come back just as it was written.
 _EXACT = object()
@@ -49,12 +49,13 @@ def check_write(value: Any, hint: Any, *, is_first: bool = False) -> Any:
     """
     if is_simple(value, hint):
         return value
-    stored, trial = stored_form(value), Trial()
+    stored = stored_form(value)
     try:
         kind = split(hint)[0]
         if is_first and is_record(kind) and origin_of(kind) is not origin_of(class_of(value)):
             hint = None
-        _require_same(value, revive(stored, hint), hint, False)
+        with Trial():
+            _require_same(value, read := revive(stored, hint), hint, False)
     except Exception as error:  # A class's own constructor may raise anything.
         if is_from_signal(error):
             raise
@@ -62,8 +63,8 @@ def check_write(value: Any, hint: Any, *, is_first: bool = False) -> Any:
             f"{_name(value, error)} could not be read back: {error}\nChange the value or its type, "
             "see `tessel.register_codec`, or write the value as plain data through `handle.of()`"
         ) from error
-    finally:
-        trial.discard()
+    for part in walk(read) if marked_kinds else ():  # Plain data may stand for a record.
+        check_unmarked(part)
     return value
 
 

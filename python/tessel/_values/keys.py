@@ -28,6 +28,7 @@ from .reading import reader_of
 from .simple import is_simple
 from .storing import Rounded, Spellings
 from .unchanged import precise_times, without_note
+from .unknown import Trial
 
 
 def converted(value: Any, hint: Any) -> Any:
@@ -60,7 +61,8 @@ def listed_keys(stored: list[Any], hint: Any) -> tuple[list[Any], tuple[Any, ...
     if hint is None or is_plain_type(hint):
         return list(map(frozen, stored)), ()
     read = reader_of(hint).read
-    keys = [frozen(read(copied(it))) for it in stored]
+    with Trial():  # The check refuses any key that has lost a field.
+        keys = [frozen(read(copied(it))) for it in stored]
     return keys, (stored, _native.Key([forms_of(it, hint) for it in keys])) if keys else ()
 
 

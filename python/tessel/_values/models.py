@@ -59,9 +59,9 @@ def revive_model(value: Any, kind: Any) -> Any:
         type(it) is dict for it in walk(list(stored.values()) if stored else value)
     ):
         before = copied(stored or value)  # A validator may edit its input.
-        model, trial = _make_model(value, kind), Trial()
-        unknown = lost_keys(before, model, lambda it: _make_model(it, kind))
-        trial.discard()
+        model = _make_model(value, kind)
+        with Trial():
+            unknown = lost_keys(before, model, lambda it: _make_model(it, kind))
     else:
         model = _make_model(value, kind)
     if unknown and isinstance(model, kind):
@@ -93,26 +93,29 @@ def _make_model(value: Any, kind: Any) -> Any:
             unrevived.append(name)
             return stored  # The model may have a serializer and a validator of its own.
 
-    trial, given = Trial(), value
-    if kind.__pydantic_root_model__:
-        given = prepared(value, "root")
-    elif (stored := as_dict(value)) is not None:
-        given = {name: prepared(it, name) for name, it in stored.items()}
-    try:
+    def make() -> Any:
+        given = value
+        if kind.__pydantic_root_model__:
+            given = prepared(value, "root")
+        elif (stored := as_dict(value)) is not None:
+            given = {name: prepared(it, name) for name, it in stored.items()}
         if serialized_fields(kind):
-            model = _revive_serialized(kind, value, given, trial)
+            model = _revive_serialized(kind, value, given)
         else:
             model = validated(kind, value, given, validate_model)
         for name in unrevived if isinstance(model, kind) else ():
             if not _is_revived(vars(model).get(name)):
                 raise _not_undone(kind, name)
-    except WrongType:
-        trial.discard()
-        raise
+        return model
+
+    if not serialized_fields(kind):
+        return make()
+    with Trial() as trial:  # Only one of its readings is kept.
+        trial.keep(walk(model := make()))
     return model
 
 
-def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
+def _revive_serialized(kind: Any, value: Any, given: Any) -> Any:
     """Makes a model that has serializers of its own. `given` is `value` with its parts revived.
 
     If a revived field would not be stored the same again, or is not of its declared type, pydantic
@@ -141,8 +144,6 @@ def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
                     model, found, chosen = other, closer, chosen | {name: form}
         if fewest < found.changed:
             raise _not_undone(kind, name)
-    if chosen:
-        trial.discard(but=walk(model))
     return model
 
 

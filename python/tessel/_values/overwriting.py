@@ -1,4 +1,4 @@
-"""Keeping a record from replacing a stored one that has fields which its type lacks.
+"""Keeping a new dataclass from replacing a stored one that has fields which its class lacks.
 
 Only a class that this process has seen to lack some is checked, since that takes a read.
 """
@@ -14,14 +14,22 @@ from .._typing import Any
 from .hints import fields_of, is_dataclass, is_plain_type
 from .parts import attributes_of, walk
 from .reading import revive
-from .unknown import class_of, lacking, layout_of, marked_kinds, outdated_kinds, refusal
+from .unknown import (
+    Trial,
+    class_of,
+    layout_of,
+    marked_kinds,
+    must_keep_fields,
+    outdated_kinds,
+    refusal,
+)
 
 
 class Loss:
     """What a value's write could drop. The value may be changed once this has been made."""
 
-    def __init__(self, new: Any, hint: Any, kinds: set[type]) -> None:
-        self._new, self._hint, self._marked = new, hint, kinds & marked_kinds
+    def __init__(self, new: Any, hint: Any) -> None:
+        self._new, self._hint = new, hint
 
     def if_written_over(self, stored: Any) -> str | None:
         """Why the value may not replace a stored one, if there is a reason."""
@@ -29,28 +37,32 @@ class Loss:
 
     def if_it_replaces(self, old: Any) -> str | None:
         """The same, for a value that has been read."""
-        for it in walk(old) if self._marked else ():
-            if class_of(it) in self._marked and lacking(it):
-                return refusal(class_of(it), lacking(it))
         return _overwritten(old, self._new)
 
 
 def possible_loss(value: Any, hint: Any) -> Loss | None:
     """Gives a `Loss` if what `value` replaces must first be read."""
-    if hint is None or not (outdated_kinds or marked_kinds) or is_plain_type(hint):
+    if hint is None or not outdated_kinds or is_plain_type(hint) or not must_keep_fields():
         return None
     new = read_aside(value, hint)  # Plain data may stand for a record.
-    kinds = {
-        kind for it in walk(new) if (kind := class_of(it)) in outdated_kinds or kind in marked_kinds
-    }
-    return Loss(new, hint, kinds) if kinds else None
+    return Loss(new, hint) if any(class_of(it) in outdated_kinds for it in walk(new)) else None
+
+
+def objection_to(value: Any, hint: Any, old: Any) -> str | None:
+    """Why `value` may not replace `old`, which has only just been read, if there is a reason."""
+    if marked_kinds and hint is not None and must_keep_fields():
+        for kind in map(class_of, walk(read_aside(value, hint))):
+            if kind in marked_kinds:
+                return refusal(kind, marked_kinds[kind])
+    return loss.if_it_replaces(old) if (loss := possible_loss(value, hint)) else None
 
 
 def read_aside(value: Any, hint: Any) -> Any:
     """What `value` is read as, outside the attempt. That is None if it is of another type."""
     token = running.set(None)
     try:
-        return revive(_native.as_stored(value), hint)
+        with Trial():
+            return revive(_native.as_stored(value), hint)
     except Exception as error:  # A class's own constructor may raise anything.
         if is_from_signal(error):
             raise

@@ -106,10 +106,11 @@ def precise_times(value: Any) -> list[Any]:
 
 def merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:
     """What to store for `value` in place of the stored value `old`. `read` revives either."""
-    new, trial, token = _native.as_stored(value), Trial(), _merging.set(set())
+    new, token = _native.as_stored(value), _merging.set(set())
 
     def again(stored: Any) -> Any:
-        return _native.as_stored(read(_native.as_stored(stored)))
+        with Trial():
+            return _native.as_stored(read(_native.as_stored(stored)))
 
     try:
         both = _merge(old, again(old), new)
@@ -121,7 +122,6 @@ def merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:
         return value
     finally:
         _merging.reset(token)
-        trial.discard()
 
 
 def _merge(old: Any, again: Any, new: Any) -> Any:

@@ -67,10 +67,9 @@ def _misfit(value: Any, hint: Any) -> float:
     elif is_record(kind) and not codec_for(kind):
         return _record_misfit(value, kind, parts)
     elif is_enum(kind) or is_model(kind) or codec_for(kind):
-        trial, fits = Trial(), False
-        with contextlib.suppress(WrongType):
+        fits = False
+        with Trial(), contextlib.suppress(WrongType):
             fits = reading.revive(value, kind) is not None
-        trial.discard()
     elif issubclass(kind, dict) and isinstance(value, dict):
         if is_typed_dict(kind):
             if not vars(kind)["__required_keys__"] <= value.keys() <= hints_of(kind).keys():

@@ -3,18 +3,18 @@
 A newer program may have added them, and an older one must not drop them when it writes the record
 back. Such a record is read as an instance of a subclass that is made for it and holds those fields.
 They live in the class because that is all that `dataclasses.replace` carries over.
+The class is remembered, so that `overwriting` can keep a new record from replacing such a one.
 
-A pydantic model has no such place. One that was read without some of its fields is marked, and
-neither it nor a copy can be written. Nor can the attempt that read it write another of its class.
+A pydantic model has no such place, unless it has `extra="allow"`. Once this process has read a
+class without some stored fields, it writes no record of that class, as in Rust, Go and Java.
 Pydantic leaves out the unknown fields of a dataclass, so no model may be written with one.
-
-Either way the class is remembered, so that `overwriting` can check its later writes.
 """
 
 from __future__ import annotations
 
 import operator
 from collections import abc
+from contextvars import ContextVar
 
 from .._errors import Misuse
 from .._running import running
@@ -23,8 +23,10 @@ from .serializers import serialized_fields
 
 #: The dataclasses that this process has read with unknown fields.
 outdated_kinds: set[type] = set()
-#: The classes of the pydantic records that it has marked.
-marked_kinds: set[type] = set()
+#: The pydantic classes that it has read with a loss, and the fields that they lacked.
+marked_kinds: dict[type, list[Any]] = {}
+#: Where a reading notes such classes. Inside a `Trial` it is not yet the process's own dict.
+_notes: ContextVar[dict[type, list[Any]]] = ContextVar("notes", default=marked_kinds)
 
 
 def with_unknown(record: Any, layout: dict[Any, Any]) -> Any:
@@ -63,22 +65,20 @@ def class_of(value: Any) -> Any:
 
 
 class _Partial:
-    """The mark, which is kept among a model's attributes so that its copies have it too."""
+    """The mark. It is among a model's attributes, so a pickle tells another process of the loss."""
 
     def __init__(self, kind: type, names: list[Any]) -> None:
         self.kind, self.names = kind, names
-        marked_kinds.add(kind)
+        _notes.get().setdefault(kind, names)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Partial, (self.kind, self.names)
 
 
 def mark_model(model: Any, names: list[Any]) -> None:
-    """Keeps a pydantic record from being written, since it lacks these stored fields."""
+    """Keeps a pydantic record's class from being written, since it lacks these stored fields."""
     mark = _Partial(type(model), [*lacking(model), *names])
     getattr(model, "__dict__", {})["_tessel_partial"] = mark
-    if tx := running.get():
-        tx._read_with_unknown[type(model)] = mark.names
 
 
 def lacking(value: Any) -> list[Any]:
@@ -90,48 +90,57 @@ def lacking(value: Any) -> list[Any]:
 def refusal(kind: type, names: abc.Iterable[Any]) -> str:
     """Why a record of this class is not written."""
     listed = ", ".join(f"`{it}`" for it in list(dict.fromkeys(names))[:5])
-    advice = "keep them with `dataclasses.replace`, or drop them by writing to `.of()`"
+    advice = "keep them with `dataclasses.replace`"
     if kind in marked_kinds:
-        advice = 'keep them with `extra="allow"`, or drop them by writing it as a dict to `.of()`'
-    return f"this would drop the stored fields that {kind.__qualname__} lacks ({listed}); {advice}"
+        advice = 'add `model_config = ConfigDict(extra="allow")` to it'
+    return (
+        f"this would drop the stored fields that {kind.__qualname__} lacks ({listed}); {advice}, "
+        "or call `tx.drop_unknown_fields()` first"
+    )
+
+
+def must_keep_fields() -> bool:
+    """Whether this is in an attempt that has not called `drop_unknown_fields`."""
+    return (tx := running.get()) is not None and not (tx._root or tx)._may_drop
 
 
 def check_unmarked(value: Any) -> None:
-    """Fails if `value` is marked, or is of a class that the attempt has marked."""
-    if marked_kinds and (kind := class_of(value)) in marked_kinds and (tx := running.get()):
-        if names := lacking(value) or tx._read_with_unknown.get(kind):
-            raise Misuse(refusal(kind, names))
+    """Fails if this process has read the class of `value` with a loss."""
+    if marked_kinds and (kind := class_of(value)) in marked_kinds and must_keep_fields():
+        raise Misuse(refusal(kind, marked_kinds[kind]))
 
 
 class Trial:
-    """Takes back the notes of a reading whose result the program does not get."""
+    """A reading whose result the program may not get. Its losses count only if it calls `keep`."""
 
-    def __init__(self) -> None:
-        tx = running.get()
-        self._notes = {} if tx is None else tx._read_with_unknown
-        self._count = len(self._notes)
+    def __enter__(self) -> Trial:
+        self.losses: dict[type, list[Any]] = {}
+        self._outer, self._token = _notes.get(), _notes.set(self.losses)
+        return self
 
-    def discard(self, but: abc.Iterable[Any] = ()) -> None:
-        """`but` has the values that the program does get."""
-        while len(self._notes) > self._count:
-            self._notes.popitem()
-        self._notes.update({class_of(it): lacking(it) for it in but if lacking(it)})
+    def __exit__(self, *_: object) -> None:
+        _notes.reset(self._token)
+
+    def keep(self, given: abc.Iterable[Any]) -> None:
+        """`given` has the values that the program does get."""
+        for it in filter(lacking, given if self.losses else ()):
+            self._outer.setdefault(class_of(it), lacking(it))
 
 
 def check_models(value: Any, *, is_serialized: bool = False, seen: Any = None) -> None:
-    """Fails if `value` has a marked model, or one of a class that the attempt has marked.
+    """Fails if `value` has a model of a class that this process has read with a loss.
 
     It also fails for a dataclass with unknown fields, unless the program's own serializer stores
     that. The serializer may have added them itself, and reading has marked the model if not.
     """
-    if not (marked_kinds or outdated_kinds) or running.get() is None:
+    if not (marked_kinds or outdated_kinds) or not must_keep_fields():
         return
     check_unmarked(value)
     if layout_of(value) and not is_serialized:
         raise Misuse(
             f"a pydantic model would drop the stored fields that {type(value).__qualname__} does "
-            'not have; keep them by making that a model with `extra="allow"`, or drop them by '
-            "writing the outer model's `model_dump()` to `.of()`"
+            'not have; keep them by making that a model with `extra="allow"`, or call '
+            "`tx.drop_unknown_fields()` first"
         )
     if isinstance(value, dict):
         parts: Any = value.values()

@@ -226,6 +226,13 @@ func (p place) functions() map[string]any {
 			}
 			return storeStock(p.tx, untyped(to), s, 1)
 		},
+		"take_parcel": func(bag any, hasPlace bool) error {
+			if hasPlace {
+				return takeParcel(p.tx, untyped(bag), func(it *roomyParcel) { it.Count++ })
+			}
+			return takeParcel(p.tx, untyped(bag), func(it *parcel) { it.Count++ })
+		},
+		"put_parcel": func(bag any) error { return putParcel(p.tx, untyped(bag)) },
 		"keep_older": func(from any) (err error) {
 			keptStock, err = readStock(p.tx, untyped(from))
 			return err
@@ -251,6 +258,35 @@ func decoded(result tessel.Result) (item any, err error) {
 		item = []any{result.Lease, result.Tries, item}
 	}
 	return item, err
+}
+
+// A parcel is the record that take_parcel reads.
+type parcel struct {
+	contents
+	Parts []parcel `tessel:"parts"`
+}
+
+type roomyParcel struct {
+	contents
+	Parts   []roomyParcel  `tessel:"parts"`
+	Unknown map[string]any `tessel:"*"`
+}
+
+type contents struct {
+	Count  int64    `tessel:"count"`
+	Weight float32  `tessel:"weight"`
+	Tags   []string `tessel:"tags"`
+	Seal   []byte   `tessel:"seal"`
+}
+
+// putParcel puts the parcel that was taken last.
+var putParcel func(tx *tessel.Tx, to tessel.Handle) error
+
+func takeParcel[T any](tx *tessel.Tx, from tessel.Handle, change func(*T)) error {
+	it, err := tessel.Bag[T]{Handle: from}.Take(tx)
+	change(&it)
+	putParcel = func(tx *tessel.Tx, to tessel.Handle) error { return tessel.Bag[T]{Handle: to}.Put(tx, it) }
+	return err
 }
 
 // A stock is the record that older reads.

@@ -115,7 +115,7 @@ func (p place) form(name string, args []any) (result any, err error) {
 		host, _ := p.eval(args[0])
 		return p.branch(args[1])(p.tx.On(convert(host, reflect.TypeFor[tessel.Host]()).Interface().(tessel.Host)))
 	case "with_kept_tx":
-		return p.branch(args[0])(keptTx)
+		return p.late(args[0])
 	}
 	values := make([]any, len(args))
 	for i, arg := range args {
@@ -124,6 +124,12 @@ func (p place) form(name string, args []any) (result any, err error) {
 		}
 	}
 	return p.function(name, values)
+}
+
+// late evaluates an expression with the kept tx, and gives its panic as an error.
+func (p place) late(expression any) (_ any, err error) {
+	defer func() { err, _ = recover().(error) }()
+	return p.branch(expression)(keptTx)
 }
 
 func (p place) function(name string, args []any) (any, error) {

@@ -11,18 +11,21 @@ import (
 	tessel "tessel/clients/go"
 )
 
-// Job, Receipt and Dock are Python's dataclasses of the same names.
+// Job, Receipt and Dock are Python's dataclasses of the same names. Each Unknown keeps the fields that a
+// newer program adds.
 type Job struct {
-	Number int            `tessel:"number"`
-	Source tessel.Counter `tessel:"source"`
-	Target tessel.Counter `tessel:"target"`
-	Count  int64          `tessel:"count"`
+	Number  int            `tessel:"number"`
+	Source  tessel.Counter `tessel:"source"`
+	Target  tessel.Counter `tessel:"target"`
+	Count   int64          `tessel:"count"`
+	Unknown map[string]any `tessel:"*"`
 }
 
 type Receipt struct {
-	Job    *Job   `tessel:"job"`
-	Picker string `tessel:"picker"`
-	Filled bool   `tessel:"filled"`
+	Job     *Job           `tessel:"job"`
+	Picker  string         `tessel:"picker"`
+	Filled  bool           `tessel:"filled"`
+	Unknown map[string]any `tessel:"*"`
 }
 
 type Dock struct {
@@ -30,6 +33,7 @@ type Dock struct {
 	Receipts tessel.Bag[Receipt]    `tessel:"receipts"`
 	Present  tessel.Counter         `tessel:"present"`
 	Open     tessel.Var[bool]       `tessel:"open"`
+	Unknown  map[string]any         `tessel:"*"`
 }
 
 // arrive waits for the dock, and reports for work.
@@ -80,7 +84,7 @@ func (d Dock) pick(tx *tessel.Tx, claim *Claim) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return filled, d.Receipts.Put(tx, Receipt{job, "Go", filled})
+	return filled, d.Receipts.Put(tx, Receipt{Job: job, Picker: "Go", Filled: filled})
 }
 
 // work does jobs until the dock has closed.

@@ -136,10 +136,6 @@ impl Attempt {
         }
     }
 
-    pub fn read_replaced(&self, key: Key) -> Result<Option<Value>, Halt> {
-        self.changes.cell(key).map(|_| self.read_stored(key)).transpose()
-    }
-
     pub fn read_stored(&self, key: Key) -> Result<Value, Halt> {
         match self.stored(key)? {
             Some(Content::Value(value)) => match self.presumed_records.get(&key) {

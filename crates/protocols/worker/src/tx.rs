@@ -236,12 +236,6 @@ impl Tx {
         self.run(|attempt| each(keys, |key| attempt.read(key))).await
     }
 
-    /// What the attempt's writes to these plain variables replace, in one round. It gives none for a
-    /// variable that the attempt has not written, or whose write it has undone.
-    pub async fn read_replaced(&self, keys: &[Key]) -> Result<Vec<Option<Value>>, Stop> {
-        self.run(|attempt| each(keys, |key| attempt.read_replaced(key))).await
-    }
-
     /// Sets a plain variable.
     pub fn write(&self, key: Key, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());

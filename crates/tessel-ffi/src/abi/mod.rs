@@ -32,7 +32,7 @@ use crate::reply::{Reply, encode};
 use crate::{Arguments, ErrorKind, Fault};
 
 /// The version of the ABI. It changes only if an existing request or reply changes.
-pub const TESSEL_ABI_VERSION: u32 = 1;
+pub const TESSEL_ABI_VERSION: u32 = 2;
 /// There is no such client: it has been closed, or never existed.
 pub const TESSEL_NO_CLIENT: i64 = -1;
 /// A buffer is null, or smaller than `TESSEL_MIN_BUFFER`.

@@ -6,8 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessel::feed::Position;
-use tessel::{AnyHandle, ClusterId, Delay, Dynamic, Kind, binding};
+use tessel::{AnyHandle, Delay, Dynamic, Kind};
 
 use super::{Reply, unknown};
 use crate::later::Results;
@@ -28,14 +27,6 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
             let released = HOLDS.lock().remove(&arguments.number()?);
             released.map(|_| Dynamic::Nil).ok_or_else(|| Fault::misuse("there is no such hold"))?
         }
-        "has_read" => {
-            let cluster = ClusterId(arguments.number::<i64>()?.cast_unsigned());
-            let (kind, record) = (arguments.text()?, arguments.value());
-            let objection = arguments.optional(Arguments::text)?;
-            binding::note_record_of_result(cluster, &kind, &record, objection);
-            Dynamic::Nil
-        }
-        "cluster_of" => arguments.text()?.parse::<Position>()?.cluster().0.cast_signed().into(),
         "check_listed" => crate::keys::check_in_feed(arguments).map(|()| Dynamic::Nil)?,
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),

@@ -144,13 +144,8 @@ impl Transaction {
                 tx.drop_unknown_fields();
                 Step::Done(Dynamic::Nil)
             }
-            "has_read" => {
-                let (kind, record) = (args.text()?, args.value());
-                binding::note_record(&tx, &kind, &record, args.optional(Arguments::text)?);
-                Step::Done(Dynamic::Nil)
-            }
-            "stores" => {
-                binding::check_record(&tx, &args.text()?, &args.value())?;
+            "would_drop" => {
+                binding::refuse_to_drop(&tx, args.text()?)?;
                 Step::Done(Dynamic::Nil)
             }
             "give_back" => {
@@ -286,7 +281,7 @@ impl Transaction {
 /// Whether a request with this verb may have to wait. Any other is always answered at once.
 pub fn may_wait(verb: &str) -> bool {
     !(["admit", "branch", "leave", "refuse", "retry", "is_over", "new"].contains(&verb)
-        || ["drop_unknown_fields", "has_read", "stores", "give_back"].contains(&verb)
+        || ["drop_unknown_fields", "would_drop", "give_back"].contains(&verb)
         || operations::NEVER_WAIT.contains(&verb))
 }
 

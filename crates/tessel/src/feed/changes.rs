@@ -107,7 +107,7 @@ impl Change {
     fn typed<T: Serialize + DeserializeOwned>(&self, dynamic: &Dynamic) -> Result<T> {
         let bytes =
             rmp_serde::to_vec(dynamic).map_err(|why| Error::Unencodable(why.to_string()))?;
-        unknown::decode(&bytes[..].into(), self.variable, self.cluster)
+        unknown::decode(&bytes[..].into(), self.variable)
     }
 }
 

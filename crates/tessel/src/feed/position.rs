@@ -24,12 +24,6 @@ impl Position {
         Self { cluster, at }
     }
 
-    /// The cluster whose feed it is in.
-    #[doc(hidden)]
-    pub fn cluster(self) -> ClusterId {
-        self.cluster
-    }
-
     /// The position as the hosts of `cluster` know it.
     #[doc(hidden)]
     pub fn within(self, cluster: ClusterId) -> Result<wire::Position> {

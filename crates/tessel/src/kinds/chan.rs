@@ -130,7 +130,7 @@ impl<T: Serialize + DeserializeOwned> TChan<T> {
     }
 
     async fn front(&self, tx: &Tx) -> Attempt<(T, Link)> {
-        let front: Option<_> = tx.decode_with::<_, T>(&self.next_link(tx).await?, self.id())?;
+        let front: Option<_> = tx.decode(&self.next_link(tx).await?, self.id())?;
         front.map_or_else(|| tx.retry(), Ok)
     }
 }

@@ -57,9 +57,7 @@ impl<T: Storable> TCopied<T> {
     pub fn write(&self, tx: &Tx, value: impl Borrow<T>) -> impl Future<Output = Attempt<()>> {
         tx.operation("`TCopied::write`", async move {
             let id = tx.admit(self)?;
-            let (encoded, records) = tx.encode_over::<T>(value.borrow(), Some(id.var))?;
-            let cell = Copied(id.var).write(&tx.core, encoded).await?;
-            tx.note_overwrite::<T>(cell, id, records);
+            Copied(id.var).write(&tx.core, tx.encode(value.borrow())?).await?;
             Ok(())
         })
     }

@@ -352,11 +352,7 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         tx: &Tx,
         stored: &Value,
     ) -> Result<Vec<(Q, V)>> {
-        if stored.bytes().is_empty() {
-            Ok(Vec::new())
-        } else {
-            tx.decode_with::<_, V>(stored, self.id())
-        }
+        if stored.bytes().is_empty() { Ok(Vec::new()) } else { tx.decode(stored, self.id()) }
     }
 }
 
@@ -419,11 +415,15 @@ impl<V: Serialize + DeserializeOwned> Slot<V> {
             let why = format!("the key {} has the same hash as a key that expires", self.key);
             return Err(Error::Invalid(why).into());
         }
-        let others = self.others.iter().map(|(key, value)| (key, value));
-        let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();
-        let stored = match entries.is_empty() {
-            true => Value::default(),
-            false => tx.encode_over::<Vec<(Dynamic, V)>>(&entries, Some(self.cell.var))?.0,
+        let own = value.map(|value| (&self.key, value));
+        let stored = match own {
+            None if self.others.is_empty() => Value::default(),
+            // Nearly every cell has one entry, which needs no list on the heap.
+            Some(own) if self.others.is_empty() => tx.encode_as::<[(Dynamic, V); 1]>(&[own])?,
+            _ => {
+                let entries = self.others.iter().map(|(key, value)| (key, value)).chain(own);
+                tx.encode_as::<Vec<(Dynamic, V)>>(&Vec::from_iter(entries))?
+            }
         };
         Ok(tx.core.write(self.cell, stored)?)
     }

@@ -57,7 +57,7 @@ impl<T: Storable> TMVar<T> {
 
     /// Fills it, in place of whatever it holds.
     pub fn write(&self, tx: &Tx, value: impl Borrow<T>) -> Attempt<()> {
-        tx.overwrite::<T>(tx.admit(self)?, value.borrow())
+        Ok(tx.core.write(tx.admit(self)?.key(), tx.encode(value.borrow())?)?)
     }
 }
 

@@ -54,7 +54,7 @@ impl<T> TVar<T> {
     where
         T: Storable,
     {
-        tx.overwrite::<T>(tx.admit(self)?, value.borrow())
+        Ok(tx.core.write(tx.admit(self)?.key(), tx.encode(value.borrow())?)?)
     }
 
     /// Reads it, and writes what `change` makes of that.

@@ -193,9 +193,7 @@ impl AnyResult {
     pub fn get<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
         let var = self.result.source.unwrap_or(VarId::root(HostId::DIRECTORY));
         let id = Id { kind: Kind::Bag, var, extent: 0 };
-        holding::decoding_for(&self.worker, || {
-            unknown::decode(&self.result.value, id, self.cluster)
-        })
+        holding::decoding_for(&self.worker, || unknown::decode(&self.result.value, id))
     }
 
     /// The cluster that it came from.

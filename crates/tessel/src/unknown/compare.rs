@@ -10,6 +10,7 @@ use std::panic::catch_unwind;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::loss::Loss;
 use super::records::{self, Record};
 use crate::Dynamic;
 use crate::value::{self, Item};
@@ -19,58 +20,8 @@ use crate::value::{self, Item};
 const QUESTIONS: usize = 64;
 /// Past this many kinds of record in one value, the rest of each type share their answers.
 const KINDS: usize = 64;
-/// How many fields an objection names. A newer program most often adds its own last.
-const NAMED: usize = 8;
 
-/// A record that was read without a stored field.
-#[derive(Clone)]
-pub(super) struct Loss {
-    pub(super) record: Record,
-    fields: Vec<String>,
-}
-
-impl Loss {
-    pub(super) fn objection(&self) -> String {
-        format!(
-            "this would drop the stored fields {:?}, which the type that read them does not have; \
-             keep them in a `#[serde(flatten)]` map, or call `tx.drop_unknown_fields()` first",
-            &self.fields[self.fields.len().saturating_sub(NAMED)..]
-        )
-    }
-
-    /// Whether to store `records` in the same variable would drop a field. Another variant or type
-    /// counts there too, if it shares a field with the record that was read.
-    pub(super) fn is_replaced_by(&self, records: &[Record]) -> bool {
-        records.iter().any(|it| it.kind == self.record.kind || self.is_cut_by(it))
-    }
-
-    /// Whether `record` may be the struct that was read, since put into a wrapper or taken out of one.
-    pub(super) fn is_rewrapped_as(&self, record: &Record) -> bool {
-        record.name == self.record.name
-            && (record.is_wrapped() || self.record.is_wrapped())
-            && self.is_cut_by(record)
-    }
-
-    /// Whether `record` may be the struct that was read, since put into a flattened field or taken out of one.
-    /// `serde` does not name a flattened struct, so it is known by having the same fields in the same order.
-    pub(super) fn is_reflattened_as(&self, record: &Record) -> bool {
-        let holds = |outer: &Record, inner: &Record| {
-            let is_struct =
-                (inner.is_flattened || !inner.name.is_empty()) && !inner.keys.is_empty();
-            outer.is_flattened
-                && is_struct
-                && outer.keys.windows(inner.keys.len()).any(|it| it == inner.keys)
-        };
-        (holds(&self.record, record) || holds(record, &self.record)) && self.is_cut_by(record)
-    }
-
-    fn is_cut_by(&self, record: &Record) -> bool {
-        let has = |field| rmp_serde::to_vec(field).is_ok_and(|key| record.keys.contains(&key));
-        record.keys.iter().any(|key| self.record.keys.contains(key)) && !self.fields.iter().all(has)
-    }
-}
-
-/// The records of `decoded` that lack a field of `stored`, or why a number of it has changed.
+/// What `decoded` has lost of `stored`, or why it cannot stand for a number there.
 pub(super) fn losses<T: Serialize + DeserializeOwned>(
     stored: &[u8],
     decoded: &T,
@@ -79,19 +30,15 @@ pub(super) fn losses<T: Serialize + DeserializeOwned>(
     let again = value::pack(decoded).ok().filter(|it| !is_same(it, stored));
     let outlines = again.as_ref().and_then(|it| value::outline(stored).zip(value::outline(it)));
     let Some((stored, again)) = outlines else { return Ok(Vec::new()) };
-    check_numbers(&stored, &again)?;
-    let mut records = records::of(decoded, again.bytes);
-    if records.iter().any(Record::has_suffix) {
-        crate::exact::note_structs::<T>(stored.bytes);
-        records = records::of(decoded, again.bytes);
-    }
+    let records = records::of(decoded, &again);
+    let losses = compare_numbers(&stored, &again, &records)?;
     let mut search = Search {
         stored: stored.bytes,
         again: again.bytes,
         round_trip: |bytes| value::pack(&value::parse::<T>(&bytes.into()).ok()?).ok(),
         records,
         answers: HashMap::new(),
-        losses: Vec::new(),
+        losses,
     };
     search.compare(&stored, &again);
     Ok(search.losses)
@@ -107,47 +54,60 @@ fn is_same(one: &[u8], other: &[u8]) -> bool {
     one == other || one.len() == other.len() && counts(one) == counts(other)
 }
 
-/// Fails if a stored number has gone, and a float that it rounds or overflows to has appeared.
-fn check_numbers(stored: &Item, again: &Item) -> Result<(), String> {
+/// Finds each stored number that has gone, where a float that it rounds to has appeared. That is a loss
+/// for a float, and an error for an integer or if it overflows.
+fn compare_numbers(stored: &Item, again: &Item, records: &[Record]) -> Result<Vec<Loss>, String> {
     let (mut old, mut new) = (Vec::new(), Vec::new());
     large_numbers(stored, None, &mut old);
     large_numbers(again, None, &mut new);
     let (gone, appeared) = unmatched(&old, &new, |(number, _)| number.bytes);
-    let floats = appeared
-        .iter()
-        .filter_map(|(it, _)| it.decode().filter(|it| !matches!(it, Dynamic::Integer(_))));
-    let floats: HashSet<_> = floats.filter_map(|it| Some(it.as_f64()?.to_bits())).collect();
-    for (number, key) in gone {
+    let bits_of = |item: &Item| {
+        let float = item.decode().filter(|it| !matches!(it, Dynamic::Integer(_)))?;
+        Some(float.as_f64()?.to_bits())
+    };
+    let floats: HashSet<_> = appeared.iter().filter_map(|(it, _)| bits_of(it)).collect();
+    let mut rounded = HashMap::new();
+    for (number, place) in gone {
         let Some(number) = number.decode() else { continue };
         let whole = number.as_i64().map(i128::from).or(number.as_u64().map(i128::from));
         let casts = match (whole, number.as_f64().unwrap_or_default()) {
             (Some(whole), _) => [whole as f64, f64::from(whole as f32)],
             (None, real) => [real, f64::from(real as f32)],
         };
-        let is_changed = |cast: f64| match whole {
-            Some(whole) => cast as i128 != whole,
-            None => cast.is_infinite() && casts[0].is_finite(),
-        };
-        if casts.iter().any(|&cast| is_changed(cast) && floats.contains(&cast.to_bits())) {
-            let place = key.and_then(Item::decode).map(|key| format!(" in the field {key}"));
-            return Err(crate::exact::inexact(number, &place.unwrap_or_default()));
+        for cast in casts.into_iter().filter(|it| floats.contains(&it.to_bits())) {
+            if whole.map_or(cast.is_infinite() && casts[0].is_finite(), |it| cast as i128 != it) {
+                let key = place.and_then(|(_, key)| key.decode());
+                let place = key.map(|key| format!(" in the field {key}"));
+                return Err(crate::exact::inexact(number, &place.unwrap_or_default()));
+            } else if whole.is_none() && cast != casts[0] && !cast.is_nan() {
+                rounded.insert(cast.to_bits(), casts[0]);
+            }
         }
     }
-    Ok(())
+    let mut owners = HashSet::new();
+    let losses = new.iter().filter_map(|(number, place)| {
+        let stored = *rounded.get(&bits_of(number)?)?;
+        let place = place.and_then(|(map, key)| records.get(map).zip(key.decode()));
+        let is_first = owners.insert(place.as_ref().map(|(it, _)| (it.owner, it.name)));
+        is_first.then(|| Loss::of_precision(stored, place))
+    });
+    Ok(losses.collect())
 }
 
-/// Lists the floats and the integers of over 16 bits, each with the key that it is under.
+/// The number of the innermost map around an item, and the key that the item is under there.
+type Place<'a> = Option<(usize, &'a Item<'a>)>;
+
+/// Lists the floats and the integers of over 16 bits.
 fn large_numbers<'a>(
     item: &'a Item<'a>,
-    key: Option<&'a Item<'a>>,
-    found: &mut Vec<(&'a Item<'a>, Option<&'a Item<'a>>)>,
+    place: Place<'a>,
+    found: &mut Vec<(&'a Item<'a>, Place<'a>)>,
 ) {
     if matches!(item.bytes[0], 0xca | 0xcb | 0xce | 0xcf | 0xd2 | 0xd3) {
-        found.push((item, key));
+        found.push((item, place));
     }
     for (at, part) in item.parts.iter().enumerate() {
-        let is_value = item.map.is_some() && at % 2 == 1;
-        large_numbers(part, if is_value { Some(&item.parts[at - 1]) } else { key }, found);
+        large_numbers(part, item.map.map(|map| (map, &item.parts[at & !1])).or(place), found);
     }
 }
 
@@ -224,8 +184,10 @@ impl Search<'_> {
                 _ => {}
             }
         }
-        if !fields.is_empty() {
-            self.losses.push(Loss { record: self.records[number].clone(), fields });
+        if let Some(record) = self.records.get(number).filter(|_| !fields.is_empty())
+            && self.losses.last().is_none_or(|it| it.type_of() != [record.owner, record.name])
+        {
+            self.losses.push(Loss::of_fields(record, &fields));
         }
     }
 

@@ -1,24 +1,24 @@
 //! The records in a value: each map that it is stored with, and the Rust type that wrote that map.
 
 use std::io;
+use std::ops::Range;
 
 use serde::Serialize;
 
-use super::memory;
-use crate::exact;
 use crate::key::marking::Marked;
 use crate::thread_locals::{self, Scoped};
-use crate::value::{self, Item};
+use crate::value::Item;
 
 #[derive(Clone, Default)]
 pub(crate) struct Record {
-    /// The name of its type. Each variant of an enum that names its variants has a kind of its own.
+    /// The name of its type and of any variant. Records of one kind ignore the same fields.
     pub(super) kind: String,
     /// The name of its type alone.
     pub(super) owner: &'static str,
     /// The name that `serde` gives it, or else is empty. That passes through a type which only wraps it.
     pub(super) name: &'static str,
-    pub(super) digest: u64,
+    /// Where the encoded value has the number of its entries.
+    pub(super) header: Range<usize>,
     /// Its keys, as they are encoded.
     pub(super) keys: Vec<Vec<u8>>,
     /// The fields that its type has, and has left out.
@@ -28,21 +28,6 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    /// What it shares with any equal record, whichever type wraps each of them.
-    pub(super) fn label(&self) -> &str {
-        if self.name.is_empty() { &self.kind } else { self.name }
-    }
-
-    /// What it shares with every record that could have the same [label](Self::label).
-    pub(super) fn family(&self) -> &'static str {
-        if self.name.is_empty() { self.owner } else { self.name }
-    }
-
-    /// Whether its kind names a variant, or has text that was taken for a tag.
-    pub(super) fn has_suffix(&self) -> bool {
-        self.kind.len() > self.owner.len() + 1
-    }
-
     /// Whether it is a struct in a transparent type, or in a variant that adds no map of its own.
     pub(super) fn is_wrapped(&self) -> bool {
         let path = self.owner.split('<').next().unwrap_or_default();
@@ -56,19 +41,12 @@ thread_local! {
 }
 
 /// The records of `value`, which is `encoded`, in the order in which they start.
-pub(super) fn of(value: &impl Serialize, encoded: &[u8]) -> Vec<Record> {
-    let mut records = types_in(value);
-    if !records.is_empty() {
-        value::outline(encoded).inspect(|item| describe(item, &mut records));
-    }
-    records
-}
-
-/// As [`of`], but quicker, since the records have no digests or keys.
-pub(super) fn types_in(value: &impl Serialize) -> Vec<Record> {
+pub(super) fn of(value: &impl Serialize, encoded: &Item) -> Vec<Record> {
     let _outer = thread_locals::set(&STARTED, Vec::new());
     _ = rmp_serde::encode::write_named(&mut io::sink(), &Marked::<_, false>(value));
-    STARTED.with_borrow_mut(|it| it.take()).unwrap_or_default()
+    let mut records = STARTED.with_borrow_mut(|it| it.take()).unwrap_or_default();
+    describe(encoded, &mut records);
+    records
 }
 
 /// Runs `encode`, and returns the records that it starts instead of listing them.
@@ -89,7 +67,7 @@ pub(crate) fn resume(records: Vec<Record>) {
 
 fn describe(item: &Item, records: &mut [Record]) {
     if let Some(record) = item.map.and_then(|number| records.get_mut(number)) {
-        record.digest = memory::digest(item.bytes);
+        record.header = item.start..item.parts.first().map_or(item.start + 1, |it| it.start);
         record.keys = item.entries().map(|(key, _)| key.bytes.to_vec()).collect();
     }
     item.parts.iter().for_each(|part| describe(part, records));
@@ -115,15 +93,12 @@ impl Started {
         self
     }
 
-    /// Notes a value of the map. A bare `str` is the tag of an enum, unless it is a field of a struct
-    /// that is encoded by hand.
+    /// Notes a value of the map. A bare `str` is most likely the tag of an enum.
     pub(crate) fn note_value<T: Serialize + ?Sized>(self, value: &T) {
         if std::any::type_name::<T>() == "str" {
             self.change(|record| {
-                if !exact::is_struct(record.owner) {
-                    let tag = rmp_serde::to_vec(value).unwrap_or_default();
-                    record.kind += &String::from_utf8_lossy(&tag);
-                }
+                let tag = rmp_serde::to_vec(value).unwrap_or_default();
+                record.kind += &String::from_utf8_lossy(&tag);
             });
         }
     }

@@ -11,9 +11,8 @@ use std::collections::HashSet;
 use serde::Serialize;
 use serde::ser::SerializeMap;
 
-use super::{Addresses, pack_with};
+use super::{Addresses, digest, pack_with};
 use crate::Dynamic;
-use crate::unknown::memory::digest;
 use crate::unknown::records::{self, Record};
 
 thread_local! {

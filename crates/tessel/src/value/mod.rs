@@ -138,6 +138,10 @@ pub(crate) fn with_refs(value: &Value) -> Value {
     Value::new(value.bytes(), refs.into_iter().collect())
 }
 
+fn digest(bytes: &[u8]) -> u64 {
+    twox_hash::XxHash64::oneshot(0, bytes)
+}
+
 fn is_map(item: &[u8]) -> bool {
     matches!(item, [0x80..=0x8f | 0xde | 0xdf, ..])
 }

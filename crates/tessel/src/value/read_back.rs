@@ -8,10 +8,9 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use tessel_wire::{ClusterId, Value};
 
-use super::{Addresses, Item, encode_with, flattened, outline, pack_with, repeats};
+use super::{Addresses, Item, digest, encode_with, flattened, outline, pack_with, repeats};
 use crate::exact::{self, Exact};
 use crate::handle::holding;
-use crate::unknown::memory::digest;
 use crate::{Error, Result};
 
 /// A type that can be written. Every type that has both `Serialize` and `Deserialize` is one.

@@ -32,6 +32,4 @@ mod tasks;
 mod timers;
 mod toolbox;
 mod unchecked;
-mod unknown_fields;
-mod unknown_fields_moved;
 mod values;

@@ -51,6 +51,8 @@ type RangePage<K, V> = (Vec<(K, V)>, Option<Bookmark>);
 /// #[derive(serde::Serialize, serde::Deserialize)]
 /// struct Lot {
 ///     expires: String,
+///     #[serde(flatten)]
+///     unknown: std::collections::BTreeMap<String, tessel::Dynamic>,
 /// }
 ///
 /// # #[tokio::main(flavor = "current_thread")]
@@ -60,7 +62,7 @@ type RangePage<K, V> = (Vec<(K, V)>, Option<Bookmark>);
 /// let schema = Schema::new().index("expiry", &["expires"]);
 /// let lots = tessel.ordered_map::<(u32, u32), Lot>(&schema).await?;
 /// for (bin, expires) in [((12, 1), "2031-05-01"), ((12, 2), "2031-03-01"), ((13, 1), "2031-04-01")] {
-///     let lot = Lot { expires: expires.into() };
+///     let lot = Lot { expires: expires.into(), unknown: Default::default() };
 ///     tessel.atomically(async |tx| lots.insert(tx, bin, &lot).await).await?;
 /// }
 /// let aisle = tessel.atomically(async |tx| lots.range(tx, Range::all().prefix((12,))).await).await?;

@@ -40,7 +40,7 @@ impl Change {
         let Some(new) = new else {
             return Ok(Self { hash, key, record: None, entries: Vec::new() });
         };
-        let (encoded, _) = tx.encode_over::<V>(new, Some(layout.records.var))?;
+        let encoded = tx.encode(new)?;
         let mut record = value::decode(&encoded, layout.records)?;
         if let Dynamic::Map(fields) = &mut record
             && layout.orders.len() > 1
@@ -125,7 +125,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
                 let loaded = slot.reload()?;
                 old.push(records.record_of(tx, &loaded)?);
                 if let Some((new, (encoded, _))) = new.zip(change.record.as_ref()) {
-                    tx.refuse_losses(new, encoded, Some(layout.records.var))?;
+                    tx.refuse_losses::<V>(new, encoded)?;
                 }
                 slot.replace(loaded, change.record.map(|(_, record)| record))?;
             }

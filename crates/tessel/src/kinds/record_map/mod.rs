@@ -43,6 +43,8 @@ use crate::{AnyHandle, Attempt, Collection, Dynamic, Error, Kind, Result, Tessel
 /// struct Bin {
 ///     sku: String,
 ///     count: i64,
+///     #[serde(flatten)]
+///     unknown: std::collections::BTreeMap<String, tessel::Dynamic>,
 /// }
 ///
 /// # #[tokio::main(flavor = "current_thread")]
@@ -50,7 +52,7 @@ use crate::{AnyHandle, Attempt, Collection, Dynamic, Error, Kind, Result, Tessel
 /// # let folder = tempfile::tempdir()?;
 /// # let tessel = tessel::Tessel::open(folder.path()).await?;
 /// let bins = tessel.record_map::<String, Bin>(&["count"]).await?;
-/// let tea = Bin { sku: "tea".into(), count: 10 };
+/// let tea = Bin { sku: "tea".into(), count: 10, unknown: Default::default() };
 /// tessel.atomically(async |tx| bins.insert(tx, "A1", &tea).await).await?;
 /// tessel.atomically(async |tx| bins.take(tx, "A1", "count", 3).await).await?;
 /// assert_eq!(tessel.atomically(async |tx| bins.wait_for(tx, "A1").await).await?.count, 7);
@@ -278,7 +280,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
 
     /// A record that is about to be stored.
     fn untyped(&self, tx: &Tx, record: &V) -> Result<Dynamic> {
-        value::decode(&tx.encode_over::<V>(record, Some(self.id().var))?.0, self.id())
+        value::decode(&tx.encode(record)?, self.id())
     }
 
     /// See [`TMap::len`](crate::TMap::len). It involves every host of the map.
@@ -342,7 +344,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
         if layout.counters.is_empty() {
             // With no counts to fill in, each record is decoded only once.
             for stored in values.iter().filter(|stored| !stored.bytes().is_empty()) {
-                entries.append(&mut tx.decode_with::<_, V>(stored, self.id())?);
+                entries.append(&mut tx.decode(stored, self.id())?);
             }
         } else {
             entries = self.whole_entries(tx, |nth| cells[nth].var, &values).await?;

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** One run of a body. Only the body's thread uses it, so there is at most one innermost branch. */
-final class Attempt implements UnknownFields.Teller {
+final class Attempt {
   final int number;
   final String reason;
 
@@ -34,15 +34,13 @@ final class Attempt implements UnknownFields.Teller {
 
   /** Makes a request in the innermost scope. */
   <T> T ask(Type result, String verb, Object... arguments) {
-    UnknownFields unknown = new UnknownFields();
-    T reply = send(unknown, result, verb, arguments);
-    unknown.report(this);
+    List<Class<?>> written = new ArrayList<>();
+    T reply = send(written, result, verb, arguments);
+    // This follows the request, because an insert reads the value that it replaces.
+    if (UnknownFields.objectionTo(written) instanceof String why) {
+      ask(Object.class, "would_drop", why);
+    }
     return reply;
-  }
-
-  @Override
-  public void tell(String verb, Object... arguments) {
-    send(new UnknownFields(), Object.class, verb, arguments);
   }
 
   /** Makes a request whose result comes with the commit. */
@@ -52,7 +50,7 @@ final class Attempt implements UnknownFields.Teller {
     return new Later<>(key, slots.get(key), item, verb.equals("claim_later"));
   }
 
-  private <T> T send(UnknownFields unknown, Type result, String verb, Object[] arguments) {
+  private <T> T send(List<Class<?>> written, Type result, String verb, Object[] arguments) {
     refuseOtherThreads();
     Object[] request = new Object[3 + arguments.length];
     request[0] = verb;
@@ -61,7 +59,7 @@ final class Attempt implements UnknownFields.Teller {
     System.arraycopy(arguments, 0, request, 3, arguments.length);
     long token = connection.newToken();
     try {
-      return connection.askNoting(unknown, call, token, result, request);
+      return connection.askNoting(written, call, token, result, request);
     } catch (TesselException e) {
       giveBack(token);
       throw e;

@@ -11,10 +11,8 @@ public final class Change {
   private static final int OLD = 5;
 
   private final List<?> parts;
-  private final Object cluster;
 
-  Change(List<?> parts, Object cluster) {
-    this.cluster = cluster;
+  Change(List<?> parts) {
     this.parts = parts;
   }
 
@@ -73,6 +71,6 @@ public final class Change {
   }
 
   private <T> T decode(int part, Type type) {
-    return UnknownFields.decode((byte[]) parts.get(part), type, UnknownFields.tellerFor(cluster));
+    return Decoder.reply((byte[]) parts.get(part), type);
   }
 }

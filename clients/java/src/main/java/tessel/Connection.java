@@ -2,6 +2,7 @@ package tessel;
 
 import java.lang.ref.Reference;
 import java.lang.reflect.Type;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,16 +26,16 @@ final class Connection {
 
   /** Makes a request and waits for its reply. An interrupt cancels {@code job}, and is kept. */
   <T> T ask(long job, long token, Type result, Object... request) {
-    return askNoting(new UnknownFields(), job, token, result, request);
+    return askNoting(null, job, token, result, request);
   }
 
-  /** As {@link #ask}, and notes the records that are written, and the fields that are skipped. */
-  <T> T askNoting(UnknownFields unknown, long job, long token, Type result, Object[] request) {
+  /** As {@link #ask}, and adds to {@code written} the classes of the records that it stores. */
+  <T> T askNoting(List<Class<?>> written, long job, long token, Type result, Object[] request) {
     CompletableFuture<byte[]> completion = new CompletableFuture<>();
     waiting.put(token, completion);
     try {
-      byte[] reply = Native.submit(client, token, Encoder.storing(unknown.written, request));
-      return Decoder.reply(reply == null ? await(completion, job) : reply, result, unknown);
+      byte[] reply = Native.submit(client, token, Encoder.storing(written, request));
+      return Decoder.reply(reply == null ? await(completion, job) : reply, result);
     } finally {
       waiting.remove(token);
       // The request's handles keep their variables until the attempt holds them.

@@ -47,13 +47,18 @@ final class Decoder {
   private final Unpacker unpacker;
   private final List<UnknownFields.Loss> losses = new ArrayList<>();
 
+  /** The innermost record that is being read, and its field. */
+  private Class<?> owner = UnknownFields.LOOSE_FLOATS;
+
+  private String field;
+
   private Decoder(byte[] bytes) {
     unpacker = new Unpacker(bytes);
   }
 
   /** Returns the value of a reply, or throws its error. */
   @SuppressWarnings("unchecked")
-  static <T> T reply(byte[] reply, Type type, UnknownFields unknown) {
+  static <T> T reply(byte[] reply, Type type) {
     Decoder decoder = new Decoder(reply);
     decoder.unpacker.next(); // The start of the array of two.
     if (decoder.unpacker.next() instanceof String kind) {
@@ -61,9 +66,7 @@ final class Decoder {
     }
     T value = (T) decoder.value(type);
     // Had that failed, the program would have no record that it could write back.
-    if (!decoder.losses.isEmpty()) {
-      unknown.losses.addAll(decoder.losses);
-    }
+    decoder.losses.forEach(UnknownFields.Loss::remember);
     return value;
   }
 
@@ -144,6 +147,11 @@ final class Decoder {
           case Unpacker.Extension _ -> throw mismatch("an unknown MessagePack extension", type);
           case null, default -> found;
         };
+    if (value instanceof Float narrow
+        && found instanceof Double stored
+        && Double.compare(narrow, stored) != 0) {
+      losses.add(new UnknownFields.Loss(owner, field, stored));
+    }
     if (value == null ? raw.isPrimitive() : !boxed.isInstance(value)) {
       throw mismatch("%.40s".formatted(value), type);
     }
@@ -221,6 +229,8 @@ final class Decoder {
     Map<Object, Object> unknown = new LinkedHashMap<>();
     found.put(Field.UNKNOWN, unknown);
     String skipped = null;
+    Class<?> outerOwner = owner;
+    String outerField = field;
     for (int i = 0; i < count; i++) {
       Object name = value(String.class);
       int index = name == null || name.equals(Field.UNKNOWN) ? -1 : shape.names().indexOf(name);
@@ -230,7 +240,14 @@ final class Decoder {
         skipped = String.valueOf(name);
         unpacker.skip();
       } else {
-        found.put(name, value(within(type, shape.accessors().get(index).getGenericReturnType())));
+        owner = raw(type);
+        field = (String) name;
+        try {
+          found.put(name, value(within(type, shape.accessors().get(index).getGenericReturnType())));
+        } finally {
+          owner = outerOwner;
+          field = outerField;
+        }
       }
     }
     boolean hasFields = !shape.names().isEmpty() && !shape.names().contains(Field.UNKNOWN);
@@ -248,7 +265,7 @@ final class Decoder {
     try {
       Record record = (Record) shape.constructor().newInstance(values);
       if (skipped != null) {
-        losses.add(new UnknownFields.Loss(record, skipped));
+        losses.add(new UnknownFields.Loss(raw(type), skipped, null));
       }
       return record;
     } catch (ReflectiveOperationException | IllegalArgumentException e) {

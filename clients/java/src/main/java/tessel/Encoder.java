@@ -36,7 +36,7 @@ final class Encoder {
   }
 
   /** A value as it was at one moment. Its handles keep their variables until it is stored. */
-  record Encoded(byte[] bytes, List<Record> records, List<Handle> handles) {
+  record Encoded(byte[] bytes, List<Class<?>> records, List<Handle> handles) {
     static Encoded ofBytes(byte[] bytes) {
       return new Encoded(bytes, List.of(), List.of());
     }
@@ -53,16 +53,17 @@ final class Encoder {
   private final Packer packer = new Packer();
   private final List<Handle> handles = new ArrayList<>();
   private boolean isInKey;
+  private boolean isInRecord;
 
-  /** Gets each record that is not part of a key. It may be null. */
-  private final List<Record> records;
+  /** Gets the class of each record that is not part of a key. It may be null. */
+  private final List<Class<?>> records;
 
-  private Encoder(List<Record> records) {
+  private Encoder(List<Class<?>> records) {
     this.records = records;
   }
 
-  /** As {@link #request}, and adds to {@code records} those that it stores. */
-  static byte[] storing(List<Record> records, Object[] items) {
+  /** As {@link #request}, and adds to {@code records} the classes that it stores. */
+  static byte[] storing(List<Class<?>> records, Object[] items) {
     return encode(Arrays.asList(items), 0, records);
   }
 
@@ -70,7 +71,7 @@ final class Encoder {
     return encode(Arrays.asList(items), 0, null);
   }
 
-  private static byte[] encode(Object value, int depth, List<Record> records) {
+  private static byte[] encode(Object value, int depth, List<Class<?>> records) {
     Encoder encoder = new Encoder(records);
     encoder.value(value, depth);
     return encoder.packer.toBytes();
@@ -90,15 +91,19 @@ final class Encoder {
       }
       case Encoded encoded -> {
         packer.item(encoded.bytes);
-        if (records != null) {
-          records.addAll(encoded.records);
-        }
+        encoded.records.forEach(this::note);
       }
       case Packed(byte[] bytes) -> packer.handle(bytes);
       case Key(Object key) -> key(key, depth);
       case Boolean truth -> packer.bool(truth);
       case Integer _, Short _, Byte _ -> packer.signed(((Number) value).longValue());
-      case Double _, Float _ -> packer.real(((Number) value).doubleValue());
+      case Double number -> packer.real(number);
+      case Float number -> {
+        if (!isInRecord) {
+          note(UnknownFields.LOOSE_FLOATS);
+        }
+        packer.real(number);
+      }
       case BigInteger number when number.bitLength() < Long.SIZE ->
           packer.signed(number.longValue());
       case BigInteger number when number.signum() > 0 && number.bitLength() == Long.SIZE ->
@@ -170,10 +175,14 @@ final class Encoder {
     }
   }
 
-  private void fields(Record fields, int depth) {
-    if (records != null && !isInKey) {
-      records.add(fields);
+  private void note(Class<?> type) {
+    if (records != null && !isInKey && !records.contains(type)) {
+      records.add(type);
     }
+  }
+
+  private void fields(Record fields, int depth) {
+    note(fields.getClass());
     RecordShape shape = RecordShape.of(fields.getClass());
     Map<Object, Object> stored = new LinkedHashMap<>();
     for (int i = 0; i < shape.names().size(); i++) {
@@ -186,7 +195,10 @@ final class Encoder {
     if (stored.remove(Field.UNKNOWN) instanceof Map<?, ?> unknown) {
       unknown.forEach(stored::putIfAbsent);
     }
+    boolean wasInRecord = isInRecord;
+    isInRecord = true;
     entries(stored, depth);
+    isInRecord = wasInRecord;
   }
 
   /** In an order that every process agrees on, so that equal values are equal bytes. */

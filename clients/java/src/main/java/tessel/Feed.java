@@ -91,10 +91,9 @@ public final class Feed implements AutoCloseable {
 
   private static Transaction transaction(List<?> parts) {
     long micros = Math.round(((Number) parts.get(1)).doubleValue() * 1e6);
-    Object cluster = Native.askProcess(Object.class, "cluster_of", parts.get(0));
     List<Change> changes = new ArrayList<>();
     for (Object change : (List<?>) parts.get(2)) {
-      changes.add(new Change((List<?>) change, cluster));
+      changes.add(new Change((List<?>) change));
     }
     return new Transaction(
         (String) parts.get(0), Instant.EPOCH.plus(micros, ChronoUnit.MICROS), changes);

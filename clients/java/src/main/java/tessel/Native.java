@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 
 /** Calls the C ABI, which docs/abi.md in Tessel's repository specifies. */
 final class Native {
-  private static final int ABI_VERSION = 1;
+  private static final int ABI_VERSION = 2;
   private static final long NO_CLIENT = -1;
   private static final int MIN_BUFFER = 512;
 
@@ -68,7 +68,7 @@ final class Native {
   /** Makes a request that needs no connection. */
   static <T> T askProcess(Type result, Object... request) {
     try {
-      return Decoder.reply(submit(0, 0, Encoder.request(request)), result, new UnknownFields());
+      return Decoder.reply(submit(0, 0, Encoder.request(request)), result);
     } finally {
       Reference.reachabilityFence(request); // An array lasts until its element is held.
     }

@@ -12,18 +12,16 @@ public final class Result {
   final String jobId;
   private final byte[] item;
   private final long tries;
-  private final Object cluster;
 
   /** They keep the item's variables until it is decoded. A claim's lease is the first. */
   private final List<?> handles;
 
-  private Result(List<?> parts, Object cluster) {
+  private Result(List<?> parts) {
     number = (Long) parts.get(0);
     item = (byte[]) parts.get(1);
     tries = (Long) parts.get(2);
     handles = (List<?>) parts.get(3);
     jobId = (String) parts.get(4);
-    this.cluster = cluster;
   }
 
   /** {@code reply} is the native library's {@code [results, cluster, hold]}. */
@@ -33,7 +31,7 @@ public final class Result {
     }
     List<Result> results = new ArrayList<>();
     for (Object parts : (List<?>) reply.get(0)) {
-      results.add(new Result((List<?>) parts, reply.get(1)));
+      results.add(new Result((List<?>) parts));
     }
     return results;
   }
@@ -60,7 +58,7 @@ public final class Result {
 
   <T> T decode(Type type) {
     try {
-      return UnknownFields.decode(item, type, UnknownFields.tellerFor(cluster));
+      return Decoder.reply(item, type);
     } finally {
       Reference.reachabilityFence(this);
     }

@@ -18,9 +18,6 @@ public final class TCopied<T> extends Handle {
 
   /** Sets every copy, if the transaction commits. */
   public void write(Tx tx, T value) {
-    if (UnknownFields.mayHaveLost(value)) {
-      UnknownFields.readTarget(tx, "copied.read", this, value);
-    }
     tx.ask(Object.class, "copied.write", this, checked(value));
   }
 }

@@ -25,9 +25,6 @@ public final class TMVar<T> extends Handle {
 
   /** Fills it, in place of whatever it holds. */
   public void write(Tx tx, T value) {
-    if (UnknownFields.mayHaveLost(value) && !isEmpty(tx)) {
-      UnknownFields.readTarget(tx, "mvar.read", this, value);
-    }
     tx.ask(Object.class, "mvar.write", this, checked(value));
   }
 

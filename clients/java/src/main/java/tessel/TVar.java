@@ -17,9 +17,6 @@ public final class TVar<T> extends Handle {
 
   /** Sets it, if the transaction commits. */
   public void write(Tx tx, T value) {
-    if (UnknownFields.mayHaveLost(value)) {
-      UnknownFields.readTarget(tx, "var.read", this, value);
-    }
     tx.ask(Object.class, "var.write", this, checked(value));
   }
 

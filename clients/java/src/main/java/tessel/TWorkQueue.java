@@ -42,7 +42,7 @@ public final class TWorkQueue<T> extends Handle {
         (Lease) reply.get(0),
         (Long) reply.get(1),
         (String) reply.get(3),
-        () -> tx.decode((byte[]) reply.get(2), content(0)));
+        () -> Decoder.reply((byte[]) reply.get(2), content(0)));
   }
 
   /** How many jobs can be claimed now. This conflicts with every put and claim. */
@@ -102,7 +102,7 @@ public final class TWorkQueue<T> extends Handle {
   private List<JobInfo<T>> described(Tx tx, List<?> found) {
     List<JobInfo<T>> jobs = new ArrayList<>();
     for (Object parts : found) {
-      jobs.add(new JobInfo<>((List<?>) parts, job -> tx.decode(job, content(0))));
+      jobs.add(new JobInfo<>((List<?>) parts, job -> Decoder.reply(job, content(0))));
     }
     return jobs;
   }

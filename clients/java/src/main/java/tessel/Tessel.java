@@ -215,8 +215,9 @@ public final class Tessel implements AutoCloseable {
   private int store(TMap<?, ?> map, List<Map.Entry<Encoded, Encoded>> chunk) {
     try {
       List<?> values = TMap.valuesOf(chunk);
-      if (!UnknownFields.mayHaveLost(values)) {
-        String verb = UnknownFields.recordsIn(values).isEmpty() ? "load" : "load_new";
+      var records = chunk.stream().flatMap(it -> it.getValue().records().stream()).toList();
+      if (UnknownFields.objectionTo(records) == null) {
+        String verb = records.isEmpty() ? "load" : "load_new";
         Integer next = ask(Integer.class, verb, map, TMap.keysOf(chunk), values);
         if (next != null) {
           return next;

@@ -105,12 +105,11 @@ public final class Tx {
   }
 
   /**
-   * Lets the rest of this attempt drop the stored fields that its records do not have.
+   * Lets the rest of this attempt write the classes that this process has read with a loss.
    *
-   * <p>A newer program may have added fields to a record. A program can read it without them, but a
-   * write that would drop them fails the call with {@code MISUSE}. In the same attempt, that is any
-   * write of the record's class. In a later one, it is a write of that very record, or one of that
-   * class over a value that has such fields.
+   * <p>A newer program may have added fields to a record. A program can read it without them, but
+   * any later write of that class by the process fails its call with {@code MISUSE}. So it does
+   * once the class has rounded a stored float to 32 bits.
    *
    * <p>Call this first to remove a field on purpose. To keep such fields, see {@link
    * Field#UNKNOWN}.
@@ -397,10 +396,6 @@ public final class Tx {
     return !sources.isEmpty() && sources.getFirst() instanceof Handle it
         ? it.content(0)
         : Object.class;
-  }
-
-  <T> T decode(byte[] reply, Type result) {
-    return UnknownFields.decode(reply, result, attempt);
   }
 
   <T> T ask(Type result, String verb, Object... arguments) {

@@ -1,125 +1,63 @@
 package tessel;
 
-import static tessel.TesselException.Kind.BAD_VALUE;
-import static tessel.TesselException.Kind.TOO_LARGE;
-import static tessel.TesselException.Kind.WRONG_TYPE;
-
-import java.lang.reflect.Type;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The records that one request stores, and those of its reply that lack a stored field.
- *
- * <p>Only this package knows a record's components. So it reports these, and the native library
- * decides what to refuse. See docs/abi.md.
+ * Once this process has read a class of record with a loss, it writes no record of that class. A
+ * loss is a stored field that the record lacks, or a float that it rounds. See docs/values.md.
  */
 final class UnknownFields {
-  /** A record that was read without a stored field. */
-  record Loss(Record record, String field) {}
+  /** Stands in for the record of a {@code float} that is in none. */
+  static final Class<?> LOOSE_FLOATS = Float.class;
 
-  /** Makes a request whose own records are not reported. */
-  interface Teller {
-    void tell(String verb, Object... arguments);
-  }
+  private static final String SKIPPED =
+      "this process has read a %s without its stored field \"%s\", so a write of that class could"
+          + " drop it; add the component `@Field(Field.UNKNOWN) Map<String, Object> unknown` to it";
+  private static final String ROUNDED =
+      "this process has rounded the stored %s to read it as %s, so a write of that class could"
+          + " change it; declare it as a double";
 
-  private static final String OBJECTION =
-      "this would drop the stored field \"%s\", which a %s does not have; keep it in a"
-          + " @Field(Field.UNKNOWN) Map<String, Object>, or call tx.dropUnknownFields() first";
-
-  /** How many classes this process has read with a loss. */
-  private static final AtomicLong LOSSY = new AtomicLong();
-
-  /** What the native library knows each class by. It is 0 until one is read with a loss. */
-  private static final ClassValue<AtomicLong> NUMBERS =
+  /** Why each class may not be written. It holds null until there is a loss. */
+  private static final ClassValue<AtomicReference<String>> OBJECTIONS =
       new ClassValue<>() {
         @Override
-        protected AtomicLong computeValue(Class<?> type) {
-          return new AtomicLong();
+        protected AtomicReference<String> computeValue(Class<?> type) {
+          return new AtomicReference<>();
         }
       };
 
-  final List<Loss> losses = new ArrayList<>();
-  final List<Record> written = new ArrayList<>();
+  /** A stored field that was skipped, or else was {@code rounded} from that number. */
+  record Loss(Class<?> owner, String field, Double rounded) {
+    /** Call this once the program is to get the value. */
+    void remember() {
+      OBJECTIONS
+          .get(owner)
+          .updateAndGet(
+              it -> it != null ? it : describe() + ", or call tx.dropUnknownFields() first");
+    }
 
-  /** The teller for what is read from a cluster outside any attempt. */
-  static Teller tellerFor(Object cluster) {
-    return (verb, arguments) ->
-        Native.askProcess(
-            Object.class, Stream.concat(Stream.of(verb, cluster), Stream.of(arguments)).toArray());
+    private String describe() {
+      if (rounded == null) {
+        return SKIPPED.formatted(owner.getSimpleName(), field);
+      }
+      return ROUNDED.formatted(
+          rounded,
+          owner == LOOSE_FLOATS
+              ? "a float outside any record"
+              : "the field \"%s\" of a %s".formatted(field, owner.getSimpleName()));
+    }
   }
 
-  /** Decodes a reply that came inside another. */
-  static <T> T decode(byte[] reply, Type result, Teller teller) {
-    UnknownFields unknown = new UnknownFields();
-    T value = Decoder.reply(reply, result, unknown);
-    unknown.report(teller);
-    return value;
-  }
+  private UnknownFields() {}
 
-  /** This follows the request, because an insert reads the value that it replaces. */
-  void report(Teller teller) {
-    for (Loss loss : losses) {
-      Class<?> type = loss.record.getClass();
-      long number = NUMBERS.get(type).updateAndGet(it -> it > 0 ? it : LOSSY.incrementAndGet());
-      String why = OBJECTION.formatted(loss.field, type.getSimpleName());
-      try {
-        teller.tell("has_read", Long.toString(number), identified(loss.record), why);
-      } catch (TesselException e) {
-        if (e.kind() != BAD_VALUE && e.kind() != TOO_LARGE) {
-          throw e;
-        }
-        // It can be stored only once it has been changed.
-        teller.tell("has_read", Long.toString(number), null, why);
+  /** Why records of these classes may not be written, or null if they may. */
+  static String objectionTo(Collection<Class<?>> written) {
+    for (Class<?> type : written) {
+      if (OBJECTIONS.get(type).get() instanceof String why) {
+        return why;
       }
     }
-    for (Record record : written) {
-      if (numberOf(record) > 0) {
-        teller.tell("stores", Long.toString(numberOf(record)), identified(record));
-      }
-    }
-  }
-
-  /** Whether a value has a record of a class that has been read with a loss. */
-  static boolean mayHaveLost(Object value) {
-    return LOSSY.get() > 0 && recordsIn(value).stream().anyMatch(it -> numberOf(it) > 0);
-  }
-
-  static List<Record> recordsIn(Object value) {
-    List<Record> records = new ArrayList<>();
-    Encoder.storing(records, new Object[] {value});
-    return records;
-  }
-
-  /**
-   * Reads what {@code value} is about to replace. If that loses a field, the write is then refused.
-   */
-  static void readTarget(Tx tx, String verb, Handle target, Object value) {
-    Type type = target.content(0);
-    if (Decoder.raw(type).isInterface() || Decoder.raw(type) == Object.class) {
-      type = value instanceof Record ? value.getClass() : type;
-    }
-    try {
-      tx.ask(type, verb, target);
-    } catch (TesselException e) {
-      // A value that cannot be read is not one that the program has read and changed. If the
-      // attempt
-      // itself has been misused, the write fails too.
-      if (e.kind() != WRONG_TYPE && e.kind() != TesselException.Kind.MISUSE) {
-        throw e;
-      }
-    }
-  }
-
-  /** A Java record has an identity, so an equal one that is new need not be taken for it. */
-  private static List<Object> identified(Record record) {
-    return List.of(System.identityHashCode(record), record);
-  }
-
-  /** It is 0 unless a record of this class has been read with a loss. */
-  private static long numberOf(Record record) {
-    return LOSSY.get() == 0 ? 0 : NUMBERS.get(record.getClass()).get();
+    return null;
   }
 }

@@ -174,9 +174,10 @@ class TesselTest {
 
   @Test
   void aRecordSkipsUnknownFieldsAndNeedsItsOwn() {
-    var type = new TypeOf<TVar<Point>>() {};
+    record Older(int x, Optional<Integer> y) {}
+    var type = new TypeOf<TVar<Older>>() {};
     assertEquals(
-        new Point(1, Optional.empty()), readAs(Map.of("a", List.of(Map.of(1, 2)), "x", 1), type));
+        new Older(1, Optional.empty()), readAs(Map.of("a", List.of(Map.of(1, 2)), "x", 1), type));
     assertFails(WRONG_TYPE, () -> readAs(Map.of("y", 1), type));
   }
 

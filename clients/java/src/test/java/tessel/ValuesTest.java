@@ -2,6 +2,7 @@ package tessel;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tessel.TesselException.Kind.MISUSE;
 import static tessel.TesselException.Kind.OVERFLOW;
 import static tessel.TesselException.Kind.WRONG_TYPE;
@@ -149,6 +150,44 @@ class ValuesTest {
     Encoder.Encoded entry = Encoder.Encoded.of(List.of(counter));
     counter.close();
     assertEquals(7, tessel.atomically(((TCounter) entry.handles().getFirst())::get));
+  }
+
+  /** Reads {@code stored} as a type, and gives the refusal of a later write of that, if any. */
+  private <T> Optional<String> refusal(Object stored, TypeOf<TVar<T>> type) {
+    var variable = tessel.atomically(tx -> tx.var(0)).as(new TypeOf<TVar<Object>>() {});
+    tessel.run(tx -> variable.write(tx, stored));
+    T read = tessel.atomically(variable.as(type)::read);
+    try {
+      tessel.run(tx -> tx.var(List.of(read)));
+      return Optional.empty();
+    } catch (TesselException e) {
+      assertEquals(MISUSE, e.kind());
+      return Optional.of(e.getMessage());
+    }
+  }
+
+  @Test
+  void aRefusalNamesTheFieldAndTheComponentToAdd() {
+    record Older(int count) {}
+    record Keeping(int count, @Field(Field.UNKNOWN) Map<String, Object> unknown) {}
+    String why = refusal(NEWER, new TypeOf<TVar<Older>>() {}).orElseThrow();
+    assertTrue(why.contains("\"note\"") && why.contains("@Field(Field.UNKNOWN) Map"), why);
+    assertEquals(Optional.empty(), refusal(NEWER, new TypeOf<TVar<Keeping>>() {}));
+  }
+
+  @Test
+  void aClassThatHasRoundedAFloatIsNotWritten() {
+    record Label(float size) {}
+    record Parcel(Label label, List<Float> weights) {}
+    var type = new TypeOf<TVar<Parcel>>() {};
+    for (Object weight : List.of(0.5, 0.1f, Double.NaN, 7, 0.1)) {
+      var why = refusal(Map.of("label", new Label(0.1f), "weights", List.of(weight)), type);
+      assertEquals(weight.equals(0.1), why.isPresent());
+      why.ifPresent(it -> assertTrue(it.contains("\"weights\"") && it.contains("double"), it));
+    }
+    assertEquals(Optional.empty(), refusal(0.1f, new TypeOf<TVar<Float>>() {}));
+    assertTrue(refusal(0.1, new TypeOf<TVar<Float>>() {}).isPresent());
+    assertEquals(Optional.empty(), refusal(new Label(0.1f), new TypeOf<TVar<Label>>() {}));
   }
 
   @Test

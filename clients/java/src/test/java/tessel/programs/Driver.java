@@ -38,6 +38,7 @@ import tessel.Body;
 import tessel.Claim;
 import tessel.Delay;
 import tessel.Due;
+import tessel.Field;
 import tessel.Guard;
 import tessel.Handle;
 import tessel.InDoubtException;
@@ -323,6 +324,12 @@ public final class Driver {
       case "wrap" -> ((TVar<Object>) first).modify(tx, value -> List.of(value));
       case "drop_unknown_fields" -> tx.dropUnknownFields();
       case "older" -> storeStock(tx, (Handle) args[1], readStock(tx, (Handle) first), 1);
+      case "take_parcel" ->
+          keptParcel =
+              (Boolean) args[1]
+                  ? ((Handle) first).as(new TypeOf<TBag<RoomyParcel>>() {}).take(tx)
+                  : ((Handle) first).as(new TypeOf<TBag<Parcel>>() {}).take(tx);
+      case "put_parcel" -> putParcel(tx, (Handle) first);
       case "keep_older" -> keptStock = readStock(tx, (Handle) first);
       case "keep_result" -> keptStock = ((Later<Stock>) first).get();
       case "store_kept" -> storeStock(tx, (Handle) first, keptStock, (Long) args[1]);
@@ -379,6 +386,31 @@ public final class Driver {
     List<Object> items = new ArrayList<>();
     scan.forEach(items::add);
     return items;
+  }
+
+  /** The record that {@code take_parcel} reads. */
+  public record Parcel(
+      long count, float weight, List<String> tags, byte[] seal, List<Parcel> parts) {}
+
+  public record RoomyParcel(
+      long count,
+      float weight,
+      List<String> tags,
+      byte[] seal,
+      List<RoomyParcel> parts,
+      @Field(Field.UNKNOWN) Map<String, Object> unknown) {}
+
+  static volatile Record keptParcel;
+
+  static void putParcel(Tx tx, Handle to) {
+    if (keptParcel instanceof Parcel it) {
+      to.as(new TypeOf<TBag<Parcel>>() {})
+          .put(tx, new Parcel(it.count + 1, it.weight, it.tags, it.seal, it.parts));
+    } else if (keptParcel instanceof RoomyParcel it) {
+      to.as(new TypeOf<TBag<RoomyParcel>>() {})
+          .put(
+              tx, new RoomyParcel(it.count + 1, it.weight, it.tags, it.seal, it.parts, it.unknown));
+    }
   }
 
   /** The record that {@code older} reads. */

@@ -1,7 +1,9 @@
 package tessel.programs;
 
 import java.time.Duration;
+import java.util.Map;
 import tessel.Claim;
+import tessel.Field;
 import tessel.TBag;
 import tessel.TCounter;
 import tessel.TVar;
@@ -15,8 +17,13 @@ import tessel.TypeOf;
  * A picker for examples/warehouse.py. It shares its jobs and bins with those in other languages.
  */
 public final class Picker {
-  // Python's dataclasses of the same names.
-  record Job(long number, TCounter source, TCounter target, long count) {
+  // Python's dataclasses of the same names. Each `unknown` keeps what a newer program adds.
+  record Job(
+      long number,
+      TCounter source,
+      TCounter target,
+      long count,
+      @Field(Field.UNKNOWN) Map<String, Object> unknown) {
     boolean fill(Tx tx) {
       source.take(tx, count); // Retries if the bin is short.
       target.add(tx, count);
@@ -24,9 +31,15 @@ public final class Picker {
     }
   }
 
-  record Receipt(Job job, String picker, boolean filled) {}
+  record Receipt(
+      Job job, String picker, boolean filled, @Field(Field.UNKNOWN) Map<String, Object> unknown) {}
 
-  record Dock(TWorkQueue<Job> jobs, TBag<Receipt> receipts, TCounter present, TVar<Boolean> open) {
+  record Dock(
+      TWorkQueue<Job> jobs,
+      TBag<Receipt> receipts,
+      TCounter present,
+      TVar<Boolean> open,
+      @Field(Field.UNKNOWN) Map<String, Object> unknown) {
     /** Parks while there is no job, unless the dock has closed. */
     Claim<Job> claim(Tx tx) {
       return tx.orElse(
@@ -35,7 +48,8 @@ public final class Picker {
 
     void pick(Tx tx, Claim<Job> claim) {
       claim.lease().finish(tx);
-      receipts.put(tx, new Receipt(claim.job(), "Java", tx.orElse(claim.job()::fill, _ -> false)));
+      boolean filled = tx.orElse(claim.job()::fill, _ -> false);
+      receipts.put(tx, new Receipt(claim.job(), "Java", filled, Map.of()));
     }
 
     /** Does one job, and returns whether there may be more to do. */

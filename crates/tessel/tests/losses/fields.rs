@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessel::{Dynamic, Error, TVar, Tessel, Tx};
 
-use crate::support::*;
+use crate::*;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Old {
@@ -37,10 +37,6 @@ struct Keeping {
     unknown: BTreeMap<String, Dynamic>,
 }
 
-fn record<const N: usize>(fields: [(&str, Dynamic); N]) -> Dynamic {
-    Dynamic::Map(fields.into_iter().map(|(name, value)| (name.into(), value)).collect())
-}
-
 fn newer() -> Dynamic {
     record([("kind", "Open".into()), ("count", 1.into()), ("note", "new".into())])
 }
@@ -51,6 +47,7 @@ async fn is_refused<T: Serialize + DeserializeOwned>(
     stored: Dynamic,
     change: fn(&mut T),
 ) -> bool {
+    forget_losses();
     let var = tessel.var(stored.clone()).await.unwrap();
     let typed: TVar<T> = var.erase().cast().unwrap();
     let result = tessel.atomically(async |tx| {
@@ -446,7 +443,7 @@ async fn a_decoder_may_rename_a_field_or_respell_every_key() {
 }
 
 #[tokio::test]
-async fn another_variant_may_be_written_elsewhere_but_not_in_place() {
+async fn no_variant_of_an_enum_is_written_once_one_has_lost_a_field() {
     #[derive(Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Event {
@@ -458,34 +455,46 @@ async fn another_variant_may_be_written_elsewhere_but_not_in_place() {
     let make = async |event: fn() -> Event| {
         t.atomically(async |tx| var.read(tx).await.and_then(|_| tx.var(Arc::new(event())))).await
     };
-    make(|| Event::Shipped { count: 1 }).await.unwrap();
+    assert!(matches!(make(|| Event::Shipped { count: 1 }).await, Err(Error::Misuse(_))));
     assert!(matches!(make(|| Event::Open { count: 7 }).await, Err(Error::Misuse(_))));
     assert!(is_refused::<Event>(&t, newer(), |it| *it = Event::Shipped { count: 1 }).await);
 }
 
 #[tokio::test]
-async fn a_later_write_is_refused_only_if_it_stands_and_its_target_has_unknown_fields() {
-    #[derive(Serialize, Deserialize)]
-    struct Later {
-        count: i64,
-    }
+async fn a_refusal_says_how_to_go_on_and_each_way_works() {
     let (t, _folder) = alone().await;
-    let typed = async |stored: Dynamic| -> TVar<Later> {
-        t.var(stored).await.unwrap().erase().cast().unwrap()
-    };
-    let (var, text) = (typed(newer()).await, typed("text".into()).await);
+    let (var, fresh) = (typed::<Old>(&t, newer()).await, t.var(Old::default()).await.unwrap());
     get(&t, &var).await;
+    let swallowed = t.atomically(async |tx| Ok(fresh.write(tx, Old::default()).is_ok()));
+    let why = swallowed.await.unwrap_err().to_string();
+    for words in ["Old`", "\"note\"", "#[serde(flatten)] unknown", "tx.drop_unknown_fields()"] {
+        assert!(why.contains(words), "{why}");
+    }
 
-    let abandoned = async |tx: &Tx| var.write(tx, Later { count: 2 }).and_then(|()| tx.retry());
-    t.atomically(async |tx| tx.or_else(abandoned, async |_| Ok(())).await).await.unwrap();
-    t.atomically(async |tx| text.write(tx, Later { count: 2 })).await.unwrap();
-    t.atomically(async |tx| tx.var(Later { count: 2 })?.write(tx, Later { count: 3 }))
-        .await
-        .unwrap();
+    // It has the fields of an `Old` in the same order, as a struct that flattens one would.
+    let keeping: TVar<Vec<Keeping>> = typed(&t, vec![newer()].into()).await;
+    t.atomically(async |tx| keeping.modify(tx, |same| same).await).await.unwrap();
+    t.var(Keeping { count: 1, unknown: BTreeMap::new() }).await.unwrap();
 
-    let unread = typed(record([("count", 5.into()), ("another", Dynamic::Nil)])).await;
-    let error = t.atomically(async |tx| unread.write(tx, Later { count: 2 })).await.unwrap_err();
-    assert!(matches!(&error, Error::Misuse(why) if why.contains("\"another\"")), "{error}");
+    let dropping = async |tx: &Tx| {
+        tx.drop_unknown_fields();
+        var.modify(tx, |same| same).await
+    };
+    t.atomically(dropping).await.unwrap();
+    assert!(t.var(Old::default()).await.is_err(), "that was to last for one attempt");
+}
+
+#[tokio::test]
+async fn an_insert_or_a_load_reads_the_record_that_it_replaces() {
+    let (t, _folder) = alone().await;
+    let stored = t.tmap::<u8, Dynamic>().await.unwrap();
+    t.load(&stored, [(0, newer())], drop).await.unwrap();
+    let map: tessel::TMap<u8, Old> = stored.erase().cast().unwrap();
+    t.load(&map, [(1, Old::default())], drop).await.unwrap();
+    let inserted = t.atomically(async |tx| map.insert(tx, 0, Old::default()).await.map(drop));
+    assert!(matches!(inserted.await, Err(Error::Misuse(_))));
+    forget_losses();
+    assert!(matches!(t.load(&map, [(0, Old::default())], drop).await, Err(Error::Misuse(_))));
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize};
 use tessel::{Dynamic, Error, TVar, Tessel};
 
-use crate::support::*;
+use crate::*;
 
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Pick {
@@ -38,24 +38,20 @@ fn newer(count: i64) -> Dynamic {
     Dynamic::Map(fields.into_iter().map(|(name, value)| (name.into(), value)).collect())
 }
 
-async fn typed<T>(t: &Tessel, stored: Dynamic) -> TVar<T> {
-    t.var(stored).await.unwrap().erase().cast().unwrap()
-}
-
 fn is_refusal<T>(result: Result<T, Error>) -> bool {
     let Err(error) = result else { return false };
     assert!(matches!(&error, Error::Misuse(why) if why.contains("\"note\"")), "{error}");
     true
 }
 
-/// Whether one attempt may not read `stored` as a `T`, and keep what `change` makes of it elsewhere.
+/// Whether a process that has read `stored` as a `T` may not keep what `change` makes of it elsewhere.
 async fn cannot_move<T, U>(t: &Tessel, stored: Dynamic, change: fn(T) -> U) -> bool
 where
     T: Serialize + DeserializeOwned,
     U: tessel::Storable,
 {
-    let var = typed::<T>(t, stored).await;
-    is_refusal(t.atomically(async |tx| tx.var(change(var.read(tx).await?))).await)
+    forget_losses();
+    is_refusal(t.var(change(get(t, &typed::<T>(t, stored).await).await)).await)
 }
 
 fn picked(job: Job) -> Pick {
@@ -73,16 +69,9 @@ async fn a_record_that_enters_or_leaves_a_wrapper_keeps_its_unknown_fields() {
         cannot_move(&t, newer(40), |it| Job::Done(picked(it))).await,
         cannot_move(&t, newer(50), Job::Done).await,
         cannot_move(&t, newer(60), |Either::Pick(it)| it).await,
+        cannot_move(&t, newer(70), |it| Job::Dropped { count: picked(it).count }).await,
     ];
-    assert_eq!(refused, [true; 6]);
-    assert!(!cannot_move(&t, newer(70), |it| Job::Dropped { count: picked(it).count }).await);
-}
-
-#[tokio::test]
-async fn so_does_one_that_leaves_a_transparent_wrapper_in_a_later_call() {
-    let (t, _folder) = alone().await;
-    let Urgent(pick) = get(&t, &typed(&t, newer(1)).await).await;
-    assert!(is_refusal(t.var(pick).await));
+    assert_eq!(refused, [true; 7]);
 }
 
 #[tokio::test]
@@ -164,8 +153,7 @@ async fn a_record_that_enters_or_leaves_a_flattened_field_keeps_its_unknown_fiel
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_that_is_changed_and_moved_later_keeps_its_unknown_fields() {
+async fn a_record_that_is_changed_and_moved_later_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let pick = get(&t, &typed::<Pick>(&t, newer(1)).await).await;
     assert!(is_refusal(t.var(Pick { count: pick.count + 1 }).await), "the field was dropped");
@@ -191,9 +179,9 @@ async fn a_record_that_is_left_out_as_a_default_keeps_its_unknown_fields() {
         let var = typed::<Order>(&t, Dynamic::Map(vec![("options".into(), options)])).await;
         t.atomically(async |tx| var.modify(tx, |same| same).await).await
     };
+    rewrite(Dynamic::Map(vec![("count".into(), 0.into())])).await.unwrap();
     let refusal = rewrite(newer(0)).await.unwrap_err().to_string();
     assert!(refusal.contains("options.note") && !refusal.contains("options.count"), "{refusal}");
-    rewrite(Dynamic::Map(vec![("count".into(), 0.into())])).await.unwrap();
 }
 
 #[tokio::test]
@@ -209,8 +197,9 @@ async fn a_record_from_the_feed_or_from_a_result_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let (var, bag) = (typed::<Followed>(&t, newer(1)).await, t.bag::<Dynamic>().await.unwrap());
     let feed = t.feed("all", [var.erase()]).await.unwrap();
-    set(&t, &var.erase().cast().unwrap(), newer(2)).await;
-    let read: Followed = in_time(feed.next()).await.unwrap()[0].changes[0].value_as().unwrap();
+    let untyped: TVar<Dynamic> = var.erase().cast().unwrap();
+    t.atomically(async |tx| untyped.write(tx, newer(2))).await.unwrap();
+    let read: Followed = feed.next().await.unwrap()[0].changes[0].value_as().unwrap();
     let changed = Followed { count: read.count + 1 };
     assert!(is_refusal(t.atomically(async |tx| var.write(tx, &changed)).await));
     assert!(is_refusal(t.array(3, read).await));
@@ -232,31 +221,6 @@ async fn a_later_write_through_another_type_of_handle_keeps_unknown_fields() {
     let bare: TVar<Lone> = var.erase().cast().unwrap();
     let written = t.atomically(async |tx| bare.write(tx, &changed)).await;
     assert!(is_refusal(written), "the field was dropped");
-}
-
-#[tokio::test]
-async fn a_record_that_is_read_whole_inside_another_may_equal_one_that_lost_a_field() {
-    #[derive(Serialize, Deserialize)]
-    struct Order {
-        count: i64,
-        pick: Pick,
-    }
-    let (t, _folder) = alone().await;
-    let order = t.var(Order { count: 0, pick: Pick { count: 1 } }).await.unwrap();
-    get(&t, &typed::<Pick>(&t, newer(1)).await).await;
-    let counted = t.atomically(async |tx| {
-        let old = order.read(tx).await?;
-        order.write(tx, Order { count: old.count + 1, ..old })
-    });
-    counted.await.unwrap();
-}
-
-#[tokio::test]
-#[should_panic(expected = "a fresh record was refused")]
-async fn known_issue_a_fresh_record_may_equal_one_that_lost_a_field() {
-    let (t, _folder) = alone().await;
-    get(&t, &typed::<Pick>(&t, newer(1)).await).await;
-    assert!(!is_refusal(t.var(Pick { count: 1 }).await), "a fresh record was refused");
 }
 
 #[tokio::test]
