@@ -54,8 +54,9 @@ fn a_node_lists_every_unheard_worker_a_page_at_a_time() {
 
     let (world, count) = (&mut World::ready(2, 2, 0).unwrap(), UNHEARD_LISTED as u64 + 5);
     enrol_unheard(world, count, None);
+    let worker = world.start_worker(ONE);
     world.run_for(MINUTE);
-    let mut page = |first| match world.ask(0, Request::Unheard(SessionId(first))).unwrap() {
+    let mut page = |first| match world.ask(worker, Request::Unheard(SessionId(first))).unwrap() {
         Response::Reclaiming(Some(it)) => Vec::from_iter(it.unheard.iter().map(|it| it.session.0)),
         other => panic!("{other:?}"),
     };
