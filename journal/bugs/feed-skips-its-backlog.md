@@ -18,6 +18,7 @@ trimmed before its next. The silent jump had hidden that. `Backlog::first_needed
 | Have the leader remember each cursor. | A new leader would not know them. |
 
 **Why the simulator missed it.** Its consumer restarted only at its saved position, and a whole run fitted in one page. It now lags, saves seldom, switches
-followers as the library does, and has pages of 2 KiB or 16 KiB in two seeds of three. With the rule off, 23 seeds of 300 lose the consumer. SILENT
+followers as the library does, and has pages of 2 KiB or 16 KiB in two seeds of three. With the rule off, 23 seeds of 300 lose the consumer.
+With the host's check off too, as in 0.4, 18 seeds of 600 get wrong changes.
 
 **The tests** are `a_consumer_that_lags_through_spreads_gets_the_true_counts` and `a_reader_that_asks_for_trimmed_entries_is_told_that_it_is_lost`.

@@ -12,6 +12,8 @@ A node of 0.4 gives only the first page, so before finalising the command refuse
 
 **Rejected.** Ending one page's workers to bring the next to light needs no new request. But a later page could have a later worker, and the workers of other machines could fill the first for ever.
 
+A real node with 4,300 dead workers of one machine and 40 of another gave up each machine's, and only those.
+
 **The cost.** A worker that died too recently to be listed needs the command again.
 
 **The tests** are `an_order_for_a_whole_machine_is_refused_and_spares_later_sessions`, `a_node_lists_every_unheard_worker_a_page_at_a_time` and `every_page_of_workers_is_listed_or_none_is`.

@@ -15,10 +15,6 @@ use crate::{
     WallTime, frame, limits,
 };
 
-/// Why a cluster refuses a [`Want`] of a later format than its own.
-pub const OLD_FORMAT: &str =
-    "this request about the feed needs a later format; `tessel upgrade finalise` ends the upgrade";
-
 /// Fails unless a consumer may have this name, which is shown in metrics and tables.
 pub fn check_name(name: &str) -> Result<(), String> {
     let (most, is_plain) = (limits::CONSUMER_NAME_BYTES, |it: char| {
