@@ -62,8 +62,8 @@ def address(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
 
 def test_each_kind_of_variable_works(address: str) -> None:
     with tessel.connect(address) as t:
-        far = t.on(t.hosts()[-1])
-        cell, count, queue, bag = t.var(1), far.counter(5), far.queue(), t.bag()
+        far = t.hosts()[-1]
+        cell, count, queue, bag = t.var(1), t.counter(5, host=far), t.queue(host=far), t.bag()
         rate, table, spread = t.copied(t.hosts(), 1), t.map(), t.spread_map(t.hosts())
         records, ordered = t.record_map(["count"]), t.ordered_map(indexes={"size": ["size"]})
 

@@ -227,9 +227,10 @@ class Upgrade:
             time.sleep(self.options.pause)
 
     def expect_stage(self, stage):
-        """Returns the cluster's format. The commands of both builds must say the same."""
+        """Returns the cluster's format. The new command must say all that the old one does."""
         old, new = (self.cluster.ask(build, "upgrade", "status") for build in (self.old, self.new))
-        expect(old == new and new["stage"] == stage, f"the stage is {stage}: {old} {new}")
+        agree = all(new.get(field) == it for field, it in old.items())
+        expect(agree and new["stage"] == stage, f"the stage is {stage}: {old} {new}")
         return new["format"]
 
     def check_old_build_is_refused(self):
