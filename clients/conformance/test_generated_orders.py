@@ -4,20 +4,25 @@ A plain sorted list gives the right answers. Keys are also stored by one type an
 another. Set $TESSEL_SEED to try other entries.
 """
 
+import json
 import operator
 import os
 import random
 import re
+import subprocess
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any, NamedTuple
 from uuid import UUID
 
 import pytest
-from clusters import PATIENCE
+from clusters import PATIENCE, cluster_of
 from harness import exact, from_wire
-from programs import LANGUAGES
+from programs import BUILD, LANGUAGES
 from test_generated import everyone, integer, to_wire  # noqa: F401
+
+import tessel
+from tessel._native import Reference
 
 SEED = os.environ.get("TESSEL_SEED", "1")
 ENTRIES, RANGES = 30, 24
@@ -259,3 +264,42 @@ def test_a_listing_fails_or_each_key_finds_its_own_value(kind, keys, everyone): 
                     pairs = from_wire(reply["value"])
                     assert all(value == found for value, found in pairs), case
                     assert route != "entries" or len(pairs) == t.atomically(map.len), case
+
+
+@pytest.fixture(scope="module")
+def lone(tmp_path_factory):
+    """A connection, and a function that runs the `tessel` command on its cluster."""
+    with cluster_of(1, tmp_path_factory.mktemp("old")) as cluster:
+
+        def command(*words: str) -> Any:
+            line = [BUILD / "tessel", *words, "--json", "--address", cluster.address]
+            return json.loads(subprocess.check_output(line))
+
+        with tessel.connect(cluster.address) as t:
+            yield t, command
+
+
+@pytest.mark.parametrize("entries", [2, 5, ENTRIES])
+@pytest.mark.parametrize("first", [*KEYS, decimal])
+def test_a_map_of_release_0_3_refuses_a_range_or_is_right_until_it_is_rebuilt(first, entries, lone):
+    (t, command), model = lone, Model(random.Random(f"{SEED} {first.__name__} {entries}"), first)
+    del model.rows[entries:]
+    map = t.ordered_map(indexes={"a": ["a"], "ab": ["a", "b"]}, counters=["count"])
+    # The layout of such a map lacks the list of numbers. A handle's first byte is its kind.
+    layout = tessel.TVar(Reference(b"\0" + map._reference.__getnewargs__()[0][1:]))
+    t.atomically(layout.modify, lambda it: it[:2])
+    t.load(map, [entry(row) for row in model.rows])
+    for is_rebuilt in (False, True):
+        for options, expected in (model.range() for _ in range(4 * RANGES)):
+            try:
+                found = t.atomically(map.range, **options)
+            except tessel.Misuse as refusal:
+                assert not is_rebuilt and "order of release 0.3" in str(refusal), options
+            else:
+                assert found == [(frozen(key), it) for key, it in expected], options
+        flags = {it: "--number" if model.kinds[it] is decimal else "--text" for it in "ab"}
+        command("rebuild", map.id, *(f"{flag}={field}" for field, flag in flags.items()))
+
+
+def frozen(key: Any) -> Any:
+    return tuple(key) if isinstance(key, list) else key

@@ -14,7 +14,8 @@ can declare a field a number. Older maps keep their order, so every entry stays 
 **What was rejected.** Widening a prefix's span by a day on each side needs no aliases. But a prefix such as `12` would then read,
 and conflict with, most keys that are digits.
 
-**What it cost.** A time that is not in UTC takes two entries of its tree, and a prefix reads all its aliases. A connection's
-first new map asks for the cluster's format. An older map must be copied to get the new order.
+**What it cost.** A time that is not in UTC takes two entries of its tree, and a prefix reads all its aliases.
+
+**Older maps went on answering wrongly** in release 0.4, even after finalising or a dump. They now [refuse such a range, and can be rebuilt](../old-orders.md).
 
 **The tests.** `orders.rs`, `keys_are_in_the_documented_order` and `test_generated_orders.py`.

@@ -141,18 +141,20 @@ impl Inspector {
 
     /// Shows `visit` the variables that can be reached from the names that `hosts` keep, nearest
     /// first. It does not look at the items of bags, queues and timers, which no path leads to.
+    /// Returns whether it has shown all the others.
     pub fn search(
         &mut self,
         hosts: impl IntoIterator<Item = HostId>,
         mut visit: impl FnMut(&Reached) -> ControlFlow<()>,
-    ) {
+    ) -> bool {
         let mut pages: VecDeque<_> = hosts.into_iter().map(Page::of_names).collect();
-        let mut seen = BTreeSet::new();
+        let (mut seen, mut is_complete) = (BTreeSet::new(), true);
         while !pages.is_empty() && Instant::now() < self.deadline {
             let batch: Vec<_> = pages.drain(..pages.len().min(BATCH)).collect();
             let answers = self.inspect(&batch.iter().map(Page::ask).collect::<Vec<_>>());
             for (page, answer) in batch.into_iter().zip(answers) {
                 let answer = answer.filter(|_| Instant::now() < self.deadline);
+                is_complete &= answer.is_some();
                 let Some(Inspection { values, next, .. }) = answer else { continue };
                 for reached in values.iter().flat_map(|(index, value)| page.leads_to(*index, value))
                 {
@@ -160,13 +162,14 @@ impl Inspector {
                         continue;
                     }
                     if visit(&reached).is_break() || seen.len() >= MAX_HANDLES {
-                        return;
+                        return false;
                     }
                     pages.extend(Page::first(reached));
                 }
                 pages.extend(page.continued(next));
             }
         }
+        is_complete && pages.is_empty()
     }
 }
 

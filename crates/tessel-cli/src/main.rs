@@ -26,6 +26,7 @@ mod overrule;
 mod path;
 mod place;
 mod rebalance;
+mod rebuild;
 mod refound;
 mod replicas;
 mod settings;
@@ -105,6 +106,8 @@ enum Command {
     Rebalance(rebalance::Rebalance),
     /// Spread a map or array anew, over the hosts that the cluster has now
     Spread(spread::Spread),
+    /// Give an ordered map of release 0.3 the present order, or make one of its fields a number
+    Rebuild(rebuild::Rebuild),
     /// Make a node the home of a host
     Move(rebalance::Move),
     /// Keep the balancer from giving a host another home
@@ -151,6 +154,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Certs(certs) => certs.run(),
         Command::Init(init) => init.run(),
         Command::Rebalance(rebalance) => rebalance.run(),
+        Command::Rebuild(rebuild) => rebuild.run(),
         Command::Spread(spread) => spread.run(),
         Command::Move(order) => order.run(),
         Command::Pin(host) => host.set_pinned(true),

@@ -40,7 +40,7 @@ pub enum Upgrade {
 impl Upgrade {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Status(client) => print_status(&client.survey()?, client.json),
+            Self::Status(client) => print_status(&client.survey()?, &client),
             Self::Wait(client) => {
                 let mut goals = BTreeMap::new();
                 wait_until(&client, |survey| check_caught_up(survey, &mut goals))?;
@@ -128,12 +128,13 @@ fn members(survey: &Survey) -> impl Iterator<Item = NodeId> {
     survey.map.members.keys().copied().filter(|&node| !survey.map.has_dismissed(node))
 }
 
-fn print_status(survey: &Survey, as_json: bool) -> Result<()> {
+fn print_status(survey: &Survey, client: &Client) -> Result<()> {
+    let (old_maps, has_all_maps) = crate::rebuild::old_maps(survey, client.timeout);
     let (stage, format) = (Stage::of(survey), survey.map.formats.in_use);
     let nodes = members(survey).map(|node| {
         (node, &survey.map.members[&node].address, survey.report(node).map(|it| &it.release))
     });
-    if as_json {
+    if client.json {
         let nodes = nodes.map(|(node, address, release)| {
             json!({
                 "node": node,
@@ -143,9 +144,14 @@ fn print_status(survey: &Survey, as_json: bool) -> Result<()> {
             })
         });
         let nodes: Value = nodes.collect();
-        return Ok(say(
-            json!({ "format": format.to_string(), "stage": stage.name(), "advice": stage.advice(), "nodes": nodes }),
-        )?);
+        return Ok(say(json!({
+            "format": format.to_string(),
+            "stage": stage.name(),
+            "advice": stage.advice(),
+            "nodes": nodes,
+            "old_ordered_maps": old_maps,
+            "has_all_maps": has_all_maps,
+        }))?);
     }
     say(format_args!("Cluster {} uses format {format}.\n", survey.map.cluster))?;
     let rows = nodes.map(|(node, address, release)| match release {
@@ -153,6 +159,7 @@ fn print_status(survey: &Survey, as_json: bool) -> Result<()> {
         None => format!("{node}\t{address}\tdown\t-"),
     });
     table(["node\taddress\trelease\tnewest format".to_owned()].into_iter().chain(rows))?;
+    crate::rebuild::print_old_maps(&old_maps, has_all_maps)?;
     let advice = stage.advice().unwrap_or_else(|| "There is nothing to finalise.".to_owned());
     Ok(say(format_args!("\n{advice}"))?)
 }

@@ -15,16 +15,17 @@ pub(crate) const SORTED_BYTES: usize = 1000;
 pub(crate) const END: u8 = 0;
 const NIL: u8 = 1;
 const FALSE: u8 = 2;
+const TRUE: u8 = 3;
 /// A number's tag says how many bytes its floor takes, or that the floor is beyond 64 bits.
 const ZERO: u8 = 20;
 const FAR_BELOW: u8 = ZERO - 10;
 const FAR_ABOVE: u8 = ZERO + 9;
-const TEXT: u8 = 32;
+pub(crate) const TEXT: u8 = 32;
 const BYTES: u8 = 33;
 pub(crate) const TUPLE: u8 = 34;
 
-/// The rules by which an ordered map sorts. A map keeps those of the format that it was created in, since its trees
-/// store sort forms.
+/// The rules by which an ordered map sorts. Its trees store sort forms, so a map keeps its rules until it is
+/// rebuilt.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Collation {
     /// Times sort by value only within one UTC day and the years 1 to 9999. Integers of 128 bits sort as bytes,
@@ -138,6 +139,56 @@ pub(crate) fn write_number(field: &Dynamic, out: &mut Entry) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether a field that is declared a number could hold this, other than as a wide integer.
+pub(crate) fn is_number(field: &Dynamic) -> bool {
+    !matches!(field, Dynamic::Binary(_)) && write_number(field, &mut Entry::new()).is_ok()
+}
+
+/// Takes a key off the start of a sort form of [`Collation::V0_3`]. A time is spelled as it sorts.
+pub(crate) fn read_form(form: &mut &[u8]) -> Dynamic {
+    fn take<'a>(form: &mut &'a [u8], count: usize) -> &'a [u8] {
+        form.split_off(..count).unwrap_or_else(|| std::mem::take(form))
+    }
+    let bits =
+        |bytes: &[u8], start: i128| bytes.iter().fold(start, |sum, &it| sum << 8 | i128::from(it));
+    let float = |form: &mut &[u8], is_negative: bool| {
+        let bits = bits(take(form, 8), 0) as u64;
+        Dynamic::F64(f64::from_bits(if is_negative { !bits } else { bits }))
+    };
+    match take(form, 1).first().copied().unwrap_or(NIL) {
+        END | NIL => Dynamic::Nil,
+        tag @ (FALSE | TRUE) => (tag == TRUE).into(),
+        tag @ (FAR_BELOW | FAR_ABOVE) => float(form, tag == FAR_BELOW),
+        tag @ (TEXT | BYTES) => {
+            let mut run = Vec::new();
+            while let &[byte] = take(form, 1)
+                && (byte != 0 || take(form, 1) == [u8::MAX])
+            {
+                run.push(byte);
+            }
+            if tag == TEXT { String::from_utf8_lossy(&run).into() } else { run.into() }
+        }
+        TUPLE => {
+            let mut items = Vec::new();
+            while form.first().is_some_and(|&tag| tag != END) {
+                items.push(read_form(form));
+            }
+            take(form, 1);
+            items.into()
+        }
+        tag => {
+            let (bytes, start) = if tag < ZERO { (ZERO - 1 - tag, -1) } else { (tag - ZERO, 0) };
+            let floor = bits(take(form, bytes.into()), start);
+            let whole =
+                i64::try_from(floor).map(Dynamic::from).or(u64::try_from(floor).map(Into::into));
+            match take(form, 1) {
+                [1] => float(form, floor < 0),
+                _ => whole.unwrap_or((floor as f64).into()),
+            }
+        }
+    }
 }
 
 fn write_floor(floor: i128, out: &mut Entry) {
@@ -256,6 +307,12 @@ mod tests {
         for (at, pair) in ascending.windows(2).enumerate() {
             assert!(pair[0] < pair[1] && !pair[1].starts_with(&pair[0]), "after key {at}");
         }
+        for written in &ascending {
+            let rest = &mut &written[..];
+            let key = read_form(rest);
+            assert!(rest.is_empty() && (key.is_str() || form(key.clone()) == *written), "{key}");
+        }
+        assert_eq!(read_form(&mut &form("a\0b")[..]), "a\0b".into());
         assert_eq!(
             [form(2.0), form(-0.0), form("12:00:00.500000")],
             [form(2), form(0), form("12:00:00.5")]

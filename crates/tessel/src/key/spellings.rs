@@ -22,7 +22,7 @@ pub(super) fn split(key: Dynamic) -> (Vec<Dynamic>, Dynamic) {
 }
 
 /// A marked key as release 0.3 has it, which takes a wrapped decimal for its text.
-fn as_in_0_3(key: &Dynamic) -> Dynamic {
+pub(crate) fn as_in_0_3(key: &Dynamic) -> Dynamic {
     respelled(key, Mark::WrappedDecimal, |text| Some(text.clone()))
 }
 

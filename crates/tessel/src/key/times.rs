@@ -5,7 +5,7 @@ use super::text;
 
 impl Collation {
     /// If `text` is a time, the text that it sorts as.
-    pub(super) fn time(self, text: &str) -> Option<String> {
+    pub(crate) fn time(self, text: &str) -> Option<String> {
         match self {
             Self::V0_3 => in_utc(text),
             Self::V0_4 => in_any_year(text).or_else(|| in_any_day(text)),
@@ -24,6 +24,22 @@ pub(crate) fn may_begin_one(prefix: &str) -> bool {
     let is_in_a_time = |it: char| it.is_ascii_digit() || "T:.Z+-!~".contains(it);
     time.starts_with(|it: char| it.is_ascii_digit() || "+-".contains(it))
         && time.chars().all(is_in_a_time)
+}
+
+/// Whether the spelling of a time with a zone, in a year of four digits, could begin with `prefix`.
+pub(crate) fn may_begin_a_zoned_one(prefix: &str) -> bool {
+    let fits =
+        |shape: &str| after(prefix.as_bytes(), &shape[..prefix.len().min(shape.len())]).is_some();
+    fits("0000-00-00T") || fits("00:00:00")
+}
+
+/// Whether `text` is a time in UTC that some zone might spell with this prefix.
+pub(crate) fn may_be_spelled(text: &str, prefix: &str) -> bool {
+    let Some(time) = in_utc(text).and_then(|_| text.strip_suffix('Z')) else { return false };
+    let day = prefix.get(.."0000-00-00".len()).unwrap_or(prefix);
+    let is_on_day =
+        |zone| text::time(&format!("{time}{zone}")).is_some_and(|it| it.starts_with(day));
+    !time.contains('T') || ["+23:59", "Z", "-23:59"].into_iter().any(is_on_day)
 }
 
 /// `prefix` without what follows a time's seconds, since that part is respelled for sorting.

@@ -33,6 +33,32 @@ pub(crate) fn settle(collation: Collation, marked: &Dynamic, stored: &mut Dynami
     }
 }
 
+/// Whether a marked key has a negative wide integer.
+pub(crate) fn has_negative(marked: &Dynamic) -> bool {
+    match Mark::on(marked) {
+        Some((Mark::Signed, _)) => bits_of(marked).is_some_and(|bits| bits.cast_signed() < 0),
+        _ => marked.as_array().is_some_and(|items| items.iter().any(has_negative)),
+    }
+}
+
+/// Whether a stored key has 16 bytes that look like a negative integer. One UUID in 2⁴⁸ does.
+pub(crate) fn may_be_negative(stored: &Dynamic) -> bool {
+    has_bytes(stored, |bits| bits.leading_ones() >= 48)
+}
+
+/// Whether it has 16 bytes that look like an integer which the present order would store otherwise.
+pub(crate) fn may_be_one(stored: &Dynamic) -> bool {
+    may_be_negative(stored) || has_bytes(stored, |bits| u64::try_from(bits).is_ok())
+}
+
+fn has_bytes(stored: &Dynamic, is_such: fn(u128) -> bool) -> bool {
+    match stored {
+        Dynamic::Array(items) => items.iter().any(|item| has_bytes(item, is_such)),
+        Dynamic::Binary(_) => bits_of(stored).is_some_and(is_such),
+        _ => false,
+    }
+}
+
 fn bytes(bits: u128) -> Dynamic {
     Dynamic::Binary(bits.to_be_bytes().into())
 }

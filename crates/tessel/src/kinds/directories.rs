@@ -1,6 +1,6 @@
 //! The lists of parts that a connection has read.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -20,9 +20,11 @@ pub(crate) struct Directories {
     pub(super) parts: Remembered<Directory>,
     pub(super) layouts: Remembered<RecordLayout>,
     pub(super) orders: Remembered<OrderedLayout>,
+    /// The first tree of each order of release 0.3 that has been found with no doubtful entry.
+    pub(super) undoubted: Mutex<HashSet<VarId>>,
 }
 
-/// The contents of some variables that change only when their collections are spread anew.
+/// The contents of some variables that change only when their collections are spread anew or rebuilt.
 pub(super) struct Remembered<T: ?Sized>(Mutex<HashMap<VarId, Memory<T>>>);
 
 struct Memory<T: ?Sized> {

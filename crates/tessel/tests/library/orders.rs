@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize, Serializer};
-use tessel::{Bytes, Cursor, Dynamic, Range, Schema, TOrderedMap, TVar, Tessel};
+use tessel::binding::{Choices, rebuild};
+use tessel::{Bytes, Cursor, Dynamic, Range, Schema, TOrderedMap, TVar, Tessel, Tx};
 
 use crate::support::*;
 
@@ -56,7 +57,7 @@ async fn wide_integers_sort_by_value() {
 }
 
 #[tokio::test]
-async fn a_map_of_release_0_3_keeps_its_order_and_stays_writable() {
+async fn a_map_of_release_0_3_goes_on_working_while_its_order_is_that_of_its_values() {
     let (t, _folder) = alone().await;
     let wide = as_of_0_3::<u128, Holds<u128>>(&t).await;
     let bytes = || Bytes::from(9_u128.to_be_bytes());
@@ -67,10 +68,124 @@ async fn a_map_of_release_0_3_keeps_its_order_and_stays_writable() {
     assert!(t.atomically(async |tx| wide.remove(tx, 9).await).await.unwrap().is_some());
     assert_eq!(keys(&t, &wide, Range::by("it").limit(1)).await, [10]);
 
-    let days = as_of_0_3::<String, Holds<u8>>(&t).await;
-    let in_order = ["+10000-01-01", "2031-05-01"];
-    t.load(&days, in_order.map(|day| (day.into(), Holds { it: 0 })), drop).await.unwrap();
-    assert_eq!(keys(&t, &days, Range::all()).await, in_order);
+    let times = ["2031-05-01T01:00:00+09:00", "2031-05-01T10:00:00Z", "2031-05-02T01:00:00+09:00"];
+    let days = with_texts(&t, &times).await;
+    assert_eq!(keys(&t, &days, Range::by("it").before("+10000-01-01")).await, [0, 1, 2]);
+    assert_eq!(keys(&t, &days, Range::by("it").prefix("2031-05-01")).await, [0, 1]);
+    for texts in [["02134", "10001"], ["10", "a"]] {
+        let codes = with_texts(&t, &texts).await;
+        assert_eq!(keys(&t, &codes, Range::by("it")).await, [0, 1]);
+        assert_eq!(keys(&t, &codes, Range::by("it").prefix("1")).await.len(), 1);
+    }
+}
+
+type Texts = TOrderedMap<u32, Holds<String>>;
+
+async fn with_texts(t: &Tessel, texts: &[&str]) -> Texts {
+    let map = as_of_0_3(t).await;
+    t.load(&map, (0..).zip(texts.iter().map(|&it| Holds { it: it.into() })), drop).await.unwrap();
+    map
+}
+
+async fn assert_refused<K, V>(t: &Tessel, map: &TOrderedMap<K, V>, range: Range)
+where
+    K: Serialize + DeserializeOwned,
+    V: Serialize + DeserializeOwned,
+{
+    let found = t.atomically(async |tx| map.first(tx, range.clone()).await.map(drop)).await;
+    let why = found.expect_err("the range answered").to_string();
+    assert!(why.contains("order of release 0.3") && why.contains("`tessel rebuild`"), "{why}");
+}
+
+fn numbers() -> Choices {
+    Choices { numbers: vec!["it".into()], ..Choices::default() }
+}
+
+#[tokio::test]
+async fn a_range_that_the_order_of_release_0_3_would_spoil_is_refused_until_a_rebuild() {
+    let (t, _folder) = alone().await;
+    let as_text = Choices { texts: vec!["it".into()], ..Choices::default() };
+    for (ascending, choices) in [
+        (["9.5", "10"], numbers()),
+        (["-2", "-1"], numbers()),
+        (["10", "9"], as_text),
+        (["2031-05-01", "+10000-01-01"], Choices::default()),
+        (["07:00:00+09:00", "00:00:00Z"], Choices::default()),
+    ] {
+        let map = with_texts(&t, &ascending).await;
+        assert_refused(&t, &map, Range::by("it")).await;
+        assert_eq!(keys(&t, &map, Range::all()).await, [0, 1]);
+        let rewrite = async |tx: &Tx| {
+            let record = map.remove(tx, 1).await?.expect("it has the key");
+            map.insert(tx, 1, record).await?;
+            Ok(map.page(tx, Cursor::default()).await?.0.len())
+        };
+        assert_eq!(t.atomically(rewrite).await.unwrap(), 2);
+        if !choices.numbers.is_empty() {
+            let why = rebuild(&t, &map.erase(), &Choices::default()).await.unwrap_err();
+            assert!(why.to_string().contains("--number it"), "{why}");
+        }
+        assert!(rebuild(&t, &map.erase(), &choices).await.unwrap().is_some());
+        assert_eq!(keys(&t, &map, Range::by("it")).await, [0, 1], "{ascending:?}");
+        assert!(rebuild(&t, &map.erase(), &choices).await.unwrap().is_none());
+    }
+    assert_refused(&t, &with_texts(&t, &["10", "11"]).await, Range::by("it").start("9")).await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_has_been_sound_so_far() {
+    let (t, _folder) = alone().await;
+    let map = with_texts(&t, &["2031-05-01"]).await;
+    assert_eq!(keys(&t, &map, Range::by("it")).await, [0]);
+    t.load(&map, [(1, Holds { it: "+10000-01-01".into() })], drop).await.unwrap();
+    assert_refused(&t, &map, Range::by("it").reverse()).await;
+}
+
+#[tokio::test]
+async fn negative_wide_integers_of_release_0_3_are_refused_and_never_rebuilt_by_a_guess() {
+    let (t, _folder) = alone().await;
+    let map = as_of_0_3::<i128, Holds<u8>>(&t).await;
+    t.load(&map, [(7, Holds { it: 0 })], drop).await.unwrap();
+    assert_refused(&t, &map, Range::all().start(-5_i128)).await;
+    t.load(&map, [(-5, Holds { it: 1 })], drop).await.unwrap();
+    assert_refused(&t, &map, Range::all()).await;
+    assert!(rebuild(&t, &map.erase(), &Choices::default()).await.is_err());
+    assert_eq!(t.atomically(async |tx| map.wait_for(tx, -5).await).await.unwrap().it, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the range answered")]
+async fn known_issue_so_are_those_that_look_like_uuids() {
+    let (t, _folder) = alone().await;
+    let map = as_of_0_3::<i128, Holds<u8>>(&t).await;
+    t.load(&map, [i128::MIN, 7].map(|key| (key, Holds { it: 0 })), drop).await.unwrap();
+    assert_refused(&t, &map, Range::all()).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_loses_no_write_and_leaves_no_call_parked() {
+    let (t, _folder) = alone().await;
+    let texts = Vec::from_iter((0..3000).map(|it| format!("{it}.5")));
+    let map = with_texts(&t, &Vec::from_iter(texts.iter().map(String::as_str))).await;
+    let is_rebuilt = std::cell::Cell::new(false);
+    let rebuilding = async {
+        rebuild(&t, &map.erase(), &numbers()).await.unwrap();
+        is_rebuilt.set(true);
+    };
+    let writing = async {
+        let mut end = 3000;
+        while !is_rebuilt.get() {
+            t.load(&map, [(end, Holds { it: end.to_string() })], drop).await.unwrap();
+            end += 1;
+        }
+        t.load(&map, [(u32::MAX, Holds { it: "1e9".into() })], drop).await.unwrap();
+        end
+    };
+    let last = Range::all().start(u32::MAX);
+    let parked = t.atomically(async |tx| tx.check(map.first(tx, last.clone()).await?.is_some()));
+    let ((), end, parked) = tokio::join!(rebuilding, writing, parked);
+    parked.unwrap();
+    assert_eq!(keys(&t, &map, Range::by("it")).await, Vec::from_iter((0..end).chain([u32::MAX])));
 }
 
 #[tokio::test]

@@ -64,6 +64,11 @@ pub enum Cells<'a> {
         /// The place of the new part for the entry that is in this cell of an old part.
         place: &'a dyn Fn(Key, &Value) -> Result<usize, Error>,
     },
+    /// The new parts are no copies. The caller [fills](Plan::run_frozen) them.
+    Derived {
+        /// A host other than the collection's own. It takes part in the last commit, so that no worker sees that too soon.
+        second_host: HostId,
+    },
 }
 
 /// What spreading a collection anew has taken.
@@ -103,18 +108,38 @@ impl Plan<'_> {
             }
         }
         let began = worker.0.driver.now();
+        copied += self.while_frozen(worker, sleep, copier.pass(Some(began))).await?;
+        self.commit(worker, Stage::Replace(&copier.lengths())).await?;
+        Ok(Respread { copied, frozen: worker.0.driver.now() - began })
+    }
+
+    /// As [`Self::run`], if the new parts are [derived](Cells::Derived). The old ones are frozen while `fill`
+    /// writes them. Returns how long that took.
+    pub async fn run_frozen(
+        &self,
+        worker: &Worker,
+        sleep: impl AsyncFn(Duration),
+        fill: impl Future<Output = Result<(), Error>>,
+    ) -> Result<Duration, Error> {
+        let began = worker.0.driver.now();
+        self.while_frozen(worker, sleep, fill).await?;
+        self.commit(worker, Stage::Replace(&BTreeMap::new())).await?;
+        Ok(worker.0.driver.now() - began)
+    }
+
+    async fn while_frozen<T>(
+        &self,
+        worker: &Worker,
+        sleep: impl AsyncFn(Duration),
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
         self.commit(worker, Stage::Freeze).await?;
         // This commits only once every host has the freeze, and has decided the commits from before it.
         self.commit(worker, Stage::Renew).await?;
-        copied +=
-            match select(pin!(copier.pass(Some(began))), pin!(self.keep_renewing(worker, sleep)))
-                .await
-            {
-                Either::Left((changes, _)) => changes?,
-                Either::Right((Err(error), _)) => return Err(error),
-            };
-        self.commit(worker, Stage::Replace(&copier.lengths())).await?;
-        Ok(Respread { copied, frozen: worker.0.driver.now() - began })
+        match select(pin!(work), pin!(self.keep_renewing(worker, sleep))).await {
+            Either::Left((done, _)) => done,
+            Either::Right((Err(error), _)) => Err(error),
+        }
     }
 
     /// The new parts, if they are tables.
@@ -138,6 +163,9 @@ impl Plan<'_> {
         let new = self.new.vars.iter().filter(|_| matches!(stage, Stage::Replace(_)));
         let mut keys =
             Vec::from_iter(self.old.vars.iter().chain(new).map(|it| Freeze::key(it.host)));
+        if let (&Cells::Derived { second_host }, Stage::Replace(_)) = (&self.cells, stage) {
+            keys.push(Freeze::key(second_host));
+        }
         keys.sort();
         keys.dedup();
         let body = async |tx: &Tx| {
@@ -169,7 +197,7 @@ impl Plan<'_> {
         match stage {
             _ if own.is_empty() => {}
             Stage::Freeze if !record.frozen.is_empty() => {
-                return fail("another collection is being spread");
+                return fail("another collection is being spread or rebuilt");
             }
             Stage::Freeze => {
                 (record.frozen, record.token) = (own, token);

@@ -14,6 +14,7 @@
 mod jobs;
 mod lines;
 mod maps;
+mod old_orders;
 mod outline;
 mod queued;
 mod read;

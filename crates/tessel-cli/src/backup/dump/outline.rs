@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use tessel::binding::{OrderedLayout, RecordLayout};
+use tessel::binding::{Collation, Findings, OrderedLayout, RecordLayout};
 use tessel::{Id, Kind, binding};
 use tessel_wire::{Content, Delivery, HostId, Shape, Value, VarId};
 use tessel_worker::{Copies, HostCopy, WorkQueue};
@@ -30,6 +30,8 @@ pub struct Outline {
     record_maps: HashMap<VarId, Arc<RecordLayout>>,
     /// The layout of the ordered map whose records a table has.
     ordered_maps: HashMap<VarId, Arc<OrderedLayout>>,
+    /// The ordered maps that are given the present order, each with its number fields.
+    pub renewed: HashMap<VarId, Vec<String>>,
     /// A digest of each lone variable's content, by which the copies of a copied variable are compared.
     digests: HashMap<VarId, u64>,
     vouched_for: HashSet<VarId>,
@@ -129,6 +131,30 @@ impl Outline {
         for tree in trees {
             if let Some((_, room @ Room::Records)) = self.variables.get_mut(&tree) {
                 *room = Room::Tree;
+            }
+        }
+    }
+
+    pub fn has_old_orders(&self) -> bool {
+        self.ordered_maps.values().any(|it| it.orders[0].collation == Collation::V0_3)
+    }
+
+    /// Gives [the present order](super::old_orders) to each older map whose `findings` leave no doubt.
+    pub fn renew_orders(&mut self, findings: &HashMap<VarId, Findings>) {
+        let none = Findings::default();
+        for (root, (_, room)) in &self.variables {
+            if let Room::Orders(layout) = room
+                && layout.orders[0].collation == Collation::V0_3
+                && self.vouched_for.contains(root)
+                && let Some(numbers) = findings
+                    .get(&layout.records.variable())
+                    .unwrap_or(&none)
+                    .evident_numbers(layout)
+            {
+                let renewed = Arc::new(layout.with_numbers(&numbers));
+                let own = self.ordered_maps.values_mut().filter(|it| Arc::ptr_eq(it, layout));
+                own.for_each(|it| *it = renewed.clone());
+                self.renewed.insert(*root, numbers);
             }
         }
     }

@@ -21,7 +21,7 @@ use super::lines::Lines;
 use super::maps::Maps;
 use super::outline::{Outline, Room};
 use super::values::{Values, handles_in, natural, take_schedule, value_in, variable, within_limit};
-use super::{FIRST, Line, NEEDS, TITLE, VERSION, field};
+use super::{FIRST, Line, NEEDS, TITLE, VERSION, field, old_orders};
 use crate::backup::needs::has_priority;
 use crate::json::text;
 use crate::output::counted;
@@ -64,7 +64,15 @@ impl Reader {
         let mut lines = Lines::from_start_of(&file)?;
         let (cluster, taken_at) = title(&mut lines)
             .with_context(|| format!("line {} of {}", lines.number, path.display()))?;
-        let outline = Outline::of(&mut lines, Values(cluster));
+        let mut outline = Outline::of(&mut lines, Values(cluster));
+        if outline.has_old_orders() {
+            let findings = old_orders::findings_in(
+                &mut Lines::from_start_of(&file)?,
+                &outline,
+                Values(cluster),
+            );
+            outline.renew_orders(&findings);
+        }
         let mut lines = Lines::from_start_of(&file)?;
         title(&mut lines)?;
         Ok(Self {
@@ -182,6 +190,9 @@ impl Reader {
             self.refer_to(shape.refs());
         }
         value_in(&shape).map(|value| self.check_handles(&value)).transpose()?;
+        if let Some(numbers) = self.outline.renewed.get(&var) {
+            old_orders::declare(&mut shape, numbers, self.values())?;
+        }
         if let Shape::Timer(cell) = &mut shape
             && let Some(Delivery { schedule, target, item }) = Delivery::of(cell)
         {

@@ -8,6 +8,8 @@
 //! begins with such text, the record has an *alias* too, by which a prefix finds it: [`ALIAS`], the start of the
 //! spelling, and the entry.
 
+use std::collections::BTreeSet;
+
 use tessel_wire::{Value, VarId};
 use tessel_worker::tree::Entry;
 
@@ -20,7 +22,7 @@ pub(super) const ALIAS: u8 = 127;
 /// How many bytes of a spelling an alias has. A shorter spelling is filled up with zeros.
 const SPELLED_BYTES: usize = 32;
 
-/// What an ordered map's own variable holds. It never changes.
+/// What an ordered map's own variable holds. Only a [rebuild](super::rebuild) changes it.
 #[derive(Debug, PartialEq)]
 pub struct OrderedLayout {
     /// The record map that has the entries.
@@ -30,7 +32,7 @@ pub struct OrderedLayout {
 }
 
 /// One order of a map's entries.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Order {
     /// The index's name. That of the keys is empty.
     pub name: String,
@@ -70,6 +72,21 @@ impl OrderedLayout {
         (!orders.is_empty()).then_some(Self { records, orders })
     }
 
+    /// The same trees in the present order, with these fields declared numbers.
+    pub fn with_numbers(&self, numbers: &[String]) -> Self {
+        let order = |it: &Order| Order {
+            collation: Collation::V0_4,
+            numbers: numbers.into(),
+            ..it.clone()
+        };
+        Self { records: self.records, orders: self.orders.iter().map(order).collect() }
+    }
+
+    /// The fields that any index sorts by.
+    pub(super) fn fields(&self) -> BTreeSet<&str> {
+        self.orders.iter().flat_map(|order| &order.fields).map(String::as_str).collect()
+    }
+
     /// The entries and aliases that a record has in all the orders, with their trees. `hash` is that of its key.
     pub fn entries_for(
         &self,
@@ -107,7 +124,7 @@ impl Order {
         Ok((self.trees[place_of(hash, self.trees.len())], entry))
     }
 
-    pub(super) fn has_aliases(&self) -> bool {
+    fn has_aliases(&self) -> bool {
         self.collation != Collation::V0_3
     }
 

@@ -1,7 +1,9 @@
 //! Maps that are sorted by their keys, and by any indexes on their records' fields.
 
 pub(crate) mod layout;
+mod old_order;
 mod range;
+pub(crate) mod rebuild;
 mod search;
 mod spans;
 mod writing;
@@ -24,6 +26,7 @@ use super::record_map::fields::check_fields_of;
 use crate::handle::typed_handle;
 use crate::key::listed::Extent;
 use crate::key::marking::marked;
+use crate::key::sorting::Collation;
 use crate::{
     AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result, TRecordMap,
     Tessel, Tx,
@@ -283,10 +286,16 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
 
     async fn read(&self, tx: &Tx, range: &Range) -> Attempt<RangePage<K, V>> {
         let (layout, records) = self.open::<K>(tx).await?;
-        let (search, most) = (Search::new(range, &layout)?, range.limit.unwrap_or(usize::MAX));
+        let most = range.limit.unwrap_or(usize::MAX);
         let tables = tx.layout_of(&records.erase()).await?;
         let read = || async {
-            let found = search.run(tx, &tables, most).await?;
+            let found = match layout.orders[0].collation {
+                Collation::V0_3 => {
+                    let map = (self.id(), &*layout, &*tables);
+                    Box::pin(old_order::search(tx, map, range, most)).await?
+                }
+                Collation::V0_4 => Search::new(range, &layout)?.run(tx, &tables, most).await?,
+            };
             let cells = cells_of(&tables, &found);
             let last = found.last().filter(|_| found.len() == most);
             let entries = records.entries_at(tx, &cells).await?;

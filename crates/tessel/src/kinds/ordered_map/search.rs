@@ -6,7 +6,7 @@ use tessel_worker::tree::{Entry, Span};
 use super::layout::{ALIAS, Order, OrderedLayout, entry_in, hash_in, start_of_alias};
 use super::range::{Bookmark, Edge, Range};
 use super::spans::{allowed_by, intersect};
-use crate::key::sorting::TUPLE;
+use crate::key::sorting::{TEXT, TUPLE};
 use crate::key::{Mark, spellings, times, wide};
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::{Attempt, Dynamic, Error, Result, Tx, value};
@@ -25,6 +25,8 @@ pub(super) struct Search<'a> {
     unspelled: Vec<Span>,
     /// Whether the bounds ask for the fields to equal something.
     is_one_value: bool,
+    /// Whether the trees are in the order of release 0.3, and so have no aliases.
+    lacks_aliases: bool,
 }
 
 impl<'a> Search<'a> {
@@ -43,7 +45,14 @@ impl<'a> Search<'a> {
             spelled: Vec::new(),
             unspelled: Vec::new(),
             is_one_value: is_one_value(&bounds),
+            lacks_aliases: false,
         };
+        let is_stale = |Bookmark(last): &Bookmark| last.get(order.opening().len()) == Some(&TEXT);
+        if order.is_number(0) && range.bookmark.as_ref().is_some_and(is_stale) {
+            return Err(Error::Invalid(
+                "the map has been rebuilt since that bookmark; start the range again".into(),
+            ));
+        }
         search.spans = search.spans_within(&bounds)?;
         let is_spelled = |(edge, bound): &mut (Edge, Dynamic)| {
             matches!(edge, Edge::Prefix) && bound.as_str().is_some_and(times::may_begin_one)
@@ -54,6 +63,15 @@ impl<'a> Search<'a> {
             search.unspelled = search.spans_within(&bounds)?;
         }
         Ok(search)
+    }
+
+    pub fn without_aliases(self) -> Self {
+        Self { lacks_aliases: true, ..self }
+    }
+
+    /// Whether an entry is within the bounds.
+    pub fn has(&self, entry: &Entry) -> bool {
+        self.spans.iter().any(|span| span.has(entry))
     }
 
     /// The first `most` entries of the range.
@@ -95,9 +113,19 @@ impl<'a> Search<'a> {
 
     /// The entries that have an alias with this prefix, and that the other bounds allow.
     async fn aliased(&self, tx: &Tx, prefix: &str) -> Attempt<Vec<Entry>> {
-        let span = self.order.has_aliases().then(|| Span::of_prefix(&start_of_alias(prefix)));
+        if self.lacks_aliases {
+            let spans =
+                if times::may_begin_a_zoned_one(prefix) { &self.unspelled[..] } else { &[] };
+            let mut entries = self.read(tx, spans, usize::MAX).await?;
+            let leading = |entry: &Entry| self.order.values_in(entry).swap_remove(0);
+            entries.retain(|it| {
+                leading(it).as_str().is_some_and(|it| times::may_be_spelled(it, prefix))
+            });
+            return Ok(entries);
+        }
+        let span = [Span::of_prefix(&start_of_alias(prefix))];
         let mut entries =
-            Vec::from_iter(self.read(tx, span.as_slice(), usize::MAX).await?.iter().map(entry_in));
+            Vec::from_iter(self.read(tx, &span, usize::MAX).await?.iter().map(entry_in));
         entries.retain(|entry| self.unspelled.iter().any(|span| span.has(entry)));
         self.sort(&mut entries);
         Ok(entries)

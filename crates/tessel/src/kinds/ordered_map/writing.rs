@@ -8,7 +8,7 @@ use std::collections::HashSet;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Value, VarId};
+use tessel_wire::{Shape, Value, VarId};
 use tessel_worker::tree::{Edit, Entry};
 
 use super::TOrderedMap;
@@ -110,9 +110,11 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
             {
                 edits.append(&mut change.edits(&layout, slot.reload()?.record()?.as_ref())?);
             }
-            Ok(tx.core.plan_edits(edits).await?)
+            layout.use_a_tree(tx, &edits).await?;
+            let doubted = layout.doubted_by(&edits);
+            Ok((tx.core.plan_edits(edits).await?, doubted))
         });
-        let plan = plan.await?;
+        let (plan, doubted) = plan.await?;
         for slot in &slots {
             if slot.is_outdated()? {
                 return Box::pin(self.replace(tx, entries)).await;
@@ -129,6 +131,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
                 }
                 slot.replace(loaded, change.record.map(|(_, record)| record))?;
             }
+            doubted.iter().try_for_each(|tree| tx.core.add(tree.at(Shape::TURNOVER), 1))?;
             Ok(tx.core.apply_plan(plan).map(|()| old)?)
         })
     }
