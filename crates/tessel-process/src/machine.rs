@@ -6,13 +6,13 @@
 //!
 //! - The worker ran under the node's own boot, and its session's [`LivenessLock`] is free. It may be
 //!   in any process namespace, but it must have locked the very file that the node looks at.
-//! - The worker ran under a boot that the node's data folder has run under too, on this hardware.
-//!   Any other boot may be that of a cloned machine, which has the same name and is still running.
+//! - The worker ran under a boot that the node's data folder has run under too, on a machine with this
+//!   firmware id. Any other boot may be that of a cloned machine, which has the same name and the same network
+//!   cards, and is still running. Two running machines with one firmware id are outside the promises.
 
 use std::fs;
 use std::hash::Hasher;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use rustc_hash::FxHasher;
 use rustix::io::Errno;
@@ -54,21 +54,16 @@ fn lock_namespace() -> u64 {
     LivenessLock::file_identity().unwrap_or(0)
 }
 
-/// How the ids begin that machines have if nobody has given them their own: the network cards of
-/// QEMU and of Firecracker's examples, and two placeholders in firmware.
-const DEFAULT_IDS: [&str; 5] = [
-    "52:54:00:12:34:5",
-    "06:00:ac:10:00:02",
-    "aa:fc:00:00:00:01",
-    "03000200-0400-0500-0006-000700080009",
-    "ffffffff-ffff-ffff-ffff-ffffffffffff",
-];
+/// The placeholders that firmware shows if nobody has given the machine an id.
+const DEFAULT_IDS: [&str; 2] =
+    ["03000200-0400-0500-0006-000700080009", "ffffffff-ffff-ffff-ffff-ffffffffffff"];
 
 /// Where the systemd unit copies the firmware's id, which only root can read under `/sys`.
 const FIRMWARE_ID_COPY: &str = "/run/tessel-firmware-id";
 
-fn firmware_id(sys: &Path, copy: &Path) -> Option<Vec<u8>> {
-    fs::read(sys.join("class/dmi/id/product_uuid")).or_else(|_| fs::read(copy)).ok()
+/// The firmware's id. An unprivileged container has none, and then nothing tells a reboot from a clone.
+fn firmware_id() -> Option<Vec<u8>> {
+    fs::read("/sys/class/dmi/id/product_uuid").or_else(|_| fs::read(FIRMWARE_ID_COPY)).ok()
 }
 
 /// An id that is empty, all zeros or a default is the same on many machines.
@@ -77,18 +72,10 @@ fn is_an_id(id: &[u8]) -> bool {
         && !DEFAULT_IDS.iter().any(|default| id.starts_with(default.as_bytes()))
 }
 
-/// A digest of the `firmware`'s id and the network cards' addresses, as `sys` shows them. A reboot
-/// keeps it, and a machine that is given another's disk has its own. An unprivileged container sees
-/// neither, and then nothing tells a reboot from a move to another machine.
-fn hardware(sys: &Path, firmware: Option<Vec<u8>>) -> Option<u64> {
-    let cards = fs::read_dir(sys.join("class/net")).into_iter().flatten().flatten();
-    let cards = cards.map(|it| it.path()).filter(|card| card.join("device").exists());
-    let files = cards.map(|it| it.join("address"));
-    let mut ids: Vec<_> = files.filter_map(|file| fs::read(file).ok()).chain(firmware).collect();
-    ids.sort();
+fn digest(id: Vec<u8>) -> u64 {
     let mut digest = FxHasher::default();
-    digest.write(&ids.concat());
-    ids.iter().any(|id| is_an_id(id)).then(|| digest.finish())
+    digest.write(&id);
+    digest.finish()
 }
 
 /// What a node knows of the machine that it runs on.
@@ -97,27 +84,23 @@ pub struct Machine {
     me: Process,
     /// The boots of this machine that the node's folder has run under.
     boots: Vec<u64>,
-    has_firmware_id: bool,
 }
 
 impl Machine {
-    /// Looks at the machine. `record_boot` is given a digest of its hardware and its current boot. It
-    /// saves those, and returns every boot that it has saved for that hardware.
+    /// Looks at the machine. `record_boot` is given a digest of its firmware's id and its current boot. It
+    /// saves those, and returns every boot that it has saved for that id.
     pub fn here<E>(record_boot: impl FnOnce(u64, u64) -> Result<Vec<u64>, E>) -> Result<Self, E> {
-        let sys = Path::new("/sys");
-        Self::on(sys, firmware_id(sys, FIRMWARE_ID_COPY.as_ref()), this_process(), record_boot)
+        Self::on(firmware_id(), this_process(), record_boot)
     }
 
     fn on<E>(
-        sys: &Path,
         firmware: Option<Vec<u8>>,
         me: Process,
         record_boot: impl FnOnce(u64, u64) -> Result<Vec<u64>, E>,
     ) -> Result<Self, E> {
-        let has_firmware_id = firmware.as_deref().is_some_and(is_an_id);
-        let hardware = hardware(sys, firmware);
-        let boots = hardware.map(|hardware| record_boot(hardware, me.boot)).transpose()?;
-        Ok(Self { boots: boots.unwrap_or_default(), has_firmware_id, me })
+        let id = firmware.filter(|id| is_an_id(id)).map(digest);
+        let boots = id.map(|id| record_boot(id, me.boot)).transpose()?;
+        Ok(Self { boots: boots.unwrap_or_default(), me })
     }
 
     /// Its [name](machine_identity).
@@ -130,13 +113,7 @@ impl Machine {
         self.me.boot
     }
 
-    /// Whether `boot` is this machine's, and not that of a machine which it was cloned from. A clone
-    /// often keeps the network cards' addresses, so only the firmware's id shows that.
-    pub fn has_had_boot(&self, boot: u64) -> bool {
-        boot == self.me.boot || (self.has_firmware_id && self.boots.contains(&boot))
-    }
-
-    /// The boots of this hardware that the node's folder has run under, or none if it shows no id.
+    /// The boots of this machine that the node's folder has run under, or none if it shows no firmware id.
     pub fn boots(&self) -> &[u64] {
         &self.boots
     }
@@ -209,10 +186,8 @@ mod tests {
 
     #[test]
     fn a_session_is_gone_once_its_lock_is_seen_to_be_free() {
-        let (machine, session) = (
-            Machine { me: this_process(), boots: vec![], has_firmware_id: false },
-            SessionId(fastrand::u64(..)),
-        );
+        let (machine, session) =
+            (Machine { me: this_process(), boots: vec![] }, SessionId(fastrand::u64(..)));
         let (process, lock) = worker_process(session);
         assert!(!machine.has_lost(&holder(session, process.clone())));
         drop(lock);
@@ -227,76 +202,37 @@ mod tests {
         }
     }
 
-    #[test]
-    fn another_boot_is_proof_only_if_the_folder_ran_under_it_on_this_hardware() {
-        let (path, me) = (tempfile::tempdir().unwrap(), this_process());
-        let [earlier, twin, original] = [1, 2, 3].map(|it| Process { boot: it, ..me.clone() });
+    /// Whether a worker of the first boot counts as gone in the second, if the machines show these firmware ids.
+    fn is_gone_after_boot(ids: [Option<&str>; 2]) -> bool {
+        let path = tempfile::tempdir().unwrap();
         let folder = Folder::open(path.path()).unwrap();
-        folder.record_boot(!7, original.boot).unwrap();
-        let boot = |me| {
-            Machine::on(path.path(), Some(b"7".into()), me, |id, boot| folder.record_boot(id, boot))
-                .unwrap()
-        };
-        boot(earlier.clone());
-        let machine = boot(me);
-        assert!(is_gone(earlier, &machine));
-        assert!(!is_gone(twin, &machine) && !is_gone(original, &machine));
+        let [worker, stranger] = [1, 3].map(|boot| Process { boot, ..this_process() });
+        let [_, second] = [1, 2].map(|boot| {
+            let (id, me) = (ids[boot as usize - 1], Process { boot, ..this_process() });
+            Machine::on(id.map(Vec::from), me, |id, boot| folder.record_boot(id, boot)).unwrap()
+        });
+        assert!(!is_gone(stranger, &second), "the folder never ran under that boot");
+        is_gone(worker, &second)
     }
 
     #[test]
-    fn a_folder_that_moves_between_containers_proves_no_worker_gone() {
-        let [path, sys] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        // A container's only card is virtual, and it may not read the firmware's id.
-        let card = sys.path().join("class/net/eth0");
-        fs::create_dir_all(&card).unwrap();
-        fs::write(card.join("address"), "02:42:ac:11:00:02\n").unwrap();
-        let folder = Folder::open(path.path()).unwrap();
-        let [here, there] = [1, 2].map(|boot| Process { boot, ..this_process() });
-        let moves_and_finds_it_gone = || {
-            Machine::on(sys.path(), None, here.clone(), |id, boot| folder.record_boot(id, boot))
-                .unwrap();
-            let moved = Machine::on(sys.path(), None, there.clone(), |id, boot| {
-                folder.record_boot(id, boot)
-            })
-            .unwrap();
-            is_gone(here.clone(), &moved)
-        };
-        assert!(!moves_and_finds_it_gone());
-        // With the same real card, the second boot is a reboot.
-        fs::create_dir(card.join("device")).unwrap();
-        assert!(moves_and_finds_it_gone());
-        // Every virtual machine that QEMU starts with its defaults has this one.
-        fs::write(card.join("address"), "52:54:00:12:34:56\n").unwrap();
-        assert!(!moves_and_finds_it_gone());
+    fn another_boot_is_proof_only_if_the_folder_ran_under_it_with_the_same_firmware_id() {
+        assert!(is_gone_after_boot([Some("1a"); 2]));
+        assert!(!is_gone_after_boot([Some("1a"), Some("2b")]));
     }
 
+    /// The machine that runs this test has the same network cards in both boots.
     #[test]
-    fn only_the_firmwares_id_tells_a_reboot_from_a_clone_with_the_same_network_card() {
-        let passes_for_reboot = |ids: [Option<&str>; 2]| {
-            let [path, sys] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-            let (folder, sys) = (Folder::open(path.path()).unwrap(), sys.path());
-            fs::create_dir_all(sys.join("class/net/eth0/device")).unwrap();
-            fs::write(sys.join("class/net/eth0/address"), "02:42:ac:11:00:02\n").unwrap();
-            let [_, second] = [1, 2].map(|boot| {
-                let copy = sys.join(boot.to_string());
-                ids[boot as usize - 1].inspect(|id| fs::write(&copy, id).unwrap());
-                let me = Process { boot, ..this_process() };
-                Machine::on(sys, firmware_id(sys, &copy), me, |id, boot| {
-                    folder.record_boot(id, boot)
-                })
-            });
-            second.unwrap().has_had_boot(1)
-        };
-        assert!(passes_for_reboot([Some("1a"), Some("1a")]));
-        for ids in [[Some("1a"), Some("2b")], [None, None], [Some("00"), Some("00")]] {
-            assert!(!passes_for_reboot(ids), "{ids:?}");
+    fn with_no_firmware_id_another_boot_may_be_a_clone() {
+        for id in [None, Some("00"), Some(DEFAULT_IDS[0])] {
+            assert!(!is_gone_after_boot([id; 2]), "{id:?}");
         }
     }
 
     #[test]
     fn of_a_worker_with_no_lock_only_an_exit_or_a_reused_pid_is_proof() {
         let me = this_process();
-        let machine = &Machine { me: me.clone(), boots: vec![], has_firmware_id: false };
+        let machine = &Machine { me: me.clone(), boots: vec![] };
         let mut child = Command::new("sleep").arg("600").spawn().unwrap();
         let started = Stat::of(child.id()).unwrap().started;
         let other = Process { pid: child.id(), started, ..me.clone() };

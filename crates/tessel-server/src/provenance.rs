@@ -1,20 +1,20 @@
-//! Proof that the last process to use a folder has ended, and that no other has taken up its work.
+//! How a folder has come to be where a node starts on it.
 //!
-//! A clean stop or a dead process is not enough. If the folder is a copy, the original may have been
-//! started again since. So the proof is that this is the *same* folder on the *same* machine, since
-//! this process then holds the lock that every earlier one held. A folder is **in place** if its lock
+//! A clean stop or a dead process does not prove that no other process runs as the node. If the folder is a copy,
+//! the original may have been started again since. The only proof is that this is the *same* folder in the *same*
+//! boot, since this process then holds the lock that every earlier one held. A folder is **in place** if its lock
 //! is the file that it was at the last start, and one of these holds:
 //!
 //! - It is on the same device, in the same boot.
-//! - The last start was under an earlier boot of this very hardware. If only the network cards show that, this
-//!   may be a clone, and so the last process still counts as a predecessor.
+//! - The last start was under an earlier boot of a machine with this firmware id. The folder then keeps its
+//!   claim. But a clone can have that id too, so the last process still counts as a predecessor.
 //! - The disk has been attached again in the same boot, as another device. The last process is gone, and
 //!   no process here holds the folder's [`presence`], as the original of a mounted snapshot would.
 //!
 //! A snapshot that is mounted on its own machine can pass the last, but only while its original is not
 //! running. It is then an old disk, which no override promises to survive.
 //!
-//! A machine that shows no hardware id, such as an unprivileged container, cannot tell its own reboot
+//! A machine that shows no firmware id, such as an unprivileged container, cannot tell its own reboot
 //! from a clone of its disk. So its folder counts as moved after every reboot.
 //!
 //! A copy may take over from a replacement, so that needs proof too: its lock was born at another time.
@@ -101,7 +101,7 @@ impl LastStart {
         Ok(self.origin_at(&here, machine.boots(), is_vacant))
     }
 
-    /// `boots` are those of this hardware that the folder has run under, or none if it has no id.
+    /// `boots` are those of this machine that the folder has run under, or none if it has no firmware id.
     fn origin_at(&self, here: &Site, boots: &[u64], is_vacant: bool) -> Origin {
         let last = &self.site;
         let is_in_place = match last.boot == here.boot {
@@ -180,7 +180,7 @@ mod tests {
 
     /// It may be a clone, on a second machine with the same name.
     #[test]
-    fn with_no_hardware_id_another_boot_is_never_in_place() {
+    fn with_no_firmware_id_another_boot_is_never_in_place() {
         for is_clean in [false, true] {
             assert_eq!(origin(is_clean, &site("a", 2, 1, 1), &[]), Origin::Moved);
         }

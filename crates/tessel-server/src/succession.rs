@@ -79,8 +79,8 @@ impl Tenure {
         // Each step is saved before the next, so a crash only makes the next start repeat some.
         // A folder that has run, and has no record of where, may hold a copy of another's `store`.
         let is_untraced = last.is_none() && folder.runs()?.contains_key(&node);
-        let original =
-            last.filter(|it| found != Origin::InPlace || !machine.has_had_boot(it.site.boot));
+        // Another boot may be that of a clone, whose original is only frozen.
+        let original = last.filter(|it| found != Origin::InPlace || it.site.boot != machine.boot());
         let original =
             original.map(|it| describe(folder, &machine, node, it, &own.address)).transpose()?;
         let other = (is_marked || latest > own).then(|| unseen(latest.address));

@@ -39,7 +39,7 @@ pub enum Fault {
     ReplaceFolder(NodeId, Comeback),
     /// The same, on a clone of its whole disk. If the original's machine boots, it too finds its disk moved.
     CloneDisk(NodeId),
-    /// The same, on a clone that has its machine's firmware id. No promise covers that in a pair.
+    /// The same, on a clone that has its machine's firmware id. It passes for a reboot.
     CloneMachine(NodeId),
     /// The running one of a node's two processes is paused, and the other runs.
     Swap(NodeId),
@@ -114,7 +114,9 @@ impl Fault {
 pub enum Comeback {
     /// What it had flushed.
     Intact,
-    /// The same, on another machine.
+    /// The same, after a reboot of a machine that has a firmware id.
+    Rebooted,
+    /// The same, on another machine, or after a reboot of one that has no firmware id.
     Moved,
     /// What it held at its last [`Fault::BackUp`]. It has been rolled back in place.
     Old,
@@ -160,7 +162,7 @@ impl World {
             Fault::Replace(node, comeback) => self.replace(node, comeback, Origin::InPlace),
             Fault::ReplaceFolder(node, comeback) => self.replace_folder(node, comeback),
             Fault::CloneDisk(node) => self.replace(node, Comeback::Intact, Origin::Moved),
-            Fault::CloneMachine(node) => self.replace(node, Comeback::Intact, Origin::InPlace),
+            Fault::CloneMachine(node) => self.replace(node, Comeback::Rebooted, Origin::InPlace),
             Fault::Swap(node) => self.swap(node),
             Fault::BootOriginal(node) => self.boot_original(node),
             Fault::Override(node, gone) => self.give_override(node, gone, false),
@@ -315,6 +317,8 @@ impl World {
     pub(super) fn spoil_disk(&mut self, node: NodeId, comeback: Comeback) {
         if comeback == Comeback::Moved {
             self.machine(node).origin = Origin::Moved;
+        } else if comeback == Comeback::Rebooted {
+            self.machine(node).has_rebooted = true;
         } else if comeback == Comeback::OldAnyway
             || comeback != Comeback::Intact && self.may_lose_disk(node)
         {

@@ -14,13 +14,14 @@ impl World {
     pub(super) fn prepare_folder(&mut self, id: NodeId, clock: WallTime, nonce: u64) -> bool {
         let machine = self.machine(id);
         let origin = std::mem::replace(&mut machine.origin, Origin::InPlace);
+        let has_rival = std::mem::take(&mut machine.has_rebooted) || origin != Origin::InPlace;
         let rival = std::mem::take(&mut machine.rival_generation);
         let folder = &mut machine.disk.durable_state;
         if let Some(confirmed) = confirmed_claim(&folder.map, id, &folder.runs) {
             Arc::make_mut(&mut folder.map).accept(id, confirmed);
         }
         let map = folder.map.clone();
-        let Some(own) = map.claim(id).filter(|_| origin != Origin::InPlace) else { return true };
+        let Some(own) = map.claim(id).filter(|_| has_rival) else { return true };
         let address = own.address.clone();
         if origin.must_claim(&map, id, &address) {
             let peers = self.all_nodes().into_iter().filter(|&peer| peer != id);

@@ -46,6 +46,8 @@ pub struct Machine {
     pub twin: Option<Twin>,
     /// What the driver will find out about the folder at the next start.
     pub origin: Origin,
+    /// Whether that start is under another boot, though the folder is in place.
+    pub has_rebooted: bool,
     /// The claim that retired the folder, if the operator has taken it back.
     pub rival_generation: u64,
     /// Its disk is a copy that lacks nothing, because the original has not run since.
@@ -88,6 +90,7 @@ impl Machine {
             been_ahead_ms: [(0, 0); 2],
             twin: None,
             origin: Origin::InPlace,
+            has_rebooted: false,
             rival_generation: 0,
             is_exact_copy: false,
             greatest_run: None,

@@ -200,9 +200,14 @@ fn a_power_cut_at_any_step_of_logging_out_or_in_loses_nothing() {
     }
 }
 
-/// A write is tried with A's replacement. Then B's disk goes back, and only A's original answers it.
+/// A write is tried with A's replacement, and then the original wakes.
 fn write_and_wake_the_original(world: &mut World) {
     attempt(world, B, Set(KEY), 1000);
+    wake_the_original(world);
+}
+
+/// B's disk goes back, and only A's original answers it.
+fn wake_the_original(world: &mut World) {
     happen(world, [Fault::Kill(B), Fault::Swap(A), Fault::Restart(B, Comeback::Old)], 1000);
     attempt(world, B, Read(KEY), 1000);
 }
@@ -224,21 +229,21 @@ fn a_replacement_does_not_join_a_pair_while_its_original_may_wake() {
     });
 }
 
-/// The clone has the firmware id of A's machine, so it passes for a reboot (`journal/dead-nodes.md`).
+/// The clone has the firmware id of A's machine, so it passes for a reboot.
 #[test]
-#[should_panic(expected = "the original served without the write that its clone had confirmed")]
-fn known_issue_nor_does_it_on_a_clone_of_the_originals_machine() {
-    let world = &mut World::ready_on(three(), 0).unwrap();
-    pair_up(world).unwrap();
-    write(world, A).unwrap();
-    happen(world, [Fault::BackUp(B), Fault::CloneMachine(A)], 2000);
-    write_and_wake_the_original(world);
-    let history = world.history();
-    let [.., write, read] = &history.calls[..] else { unreachable!("both were tried") };
-    assert!(
-        [write, read].iter().any(|call| !matches!(call.end, Some((_, End::Done)))),
-        "the original served without the write that its clone had confirmed"
-    );
+fn nor_does_it_on_a_clone_of_the_originals_machine() {
+    for third_returns in [false, true] {
+        needs(rules::PairNeedsEndedRuns, &three(), |world| {
+            pair_up(world)?;
+            write(world, A)?;
+            happen(world, [Fault::BackUp(B), Fault::CloneMachine(A)], 0);
+            happen(world, third_returns.then_some(Fault::Restart(C, Comeback::Intact)), 2000);
+            attempt(world, B, Set(KEY), 1000);
+            happen(world, [Fault::Kill(C)], 0);
+            wake_the_original(world);
+            Ok(())
+        });
+    }
 }
 
 /// The original knows that the pair is committed, and would not send an old B to C.
