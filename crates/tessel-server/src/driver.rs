@@ -68,7 +68,7 @@ impl Driver {
             });
         })?;
         let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
-        let fence = Fence::new(id, runs, began, system::random()).after(store.predecessors()?);
+        let fence = Fence::new(id, runs, began, system::random()).after(store.predecessors()?, tenure.stop_marks()?);
         let core =
             Core::start(id, map.clone(), stored, fence, new_machine, system::random(), Time(0));
         Ok(Self {
@@ -88,6 +88,10 @@ impl Driver {
     pub fn run(mut self) -> Result<Infallible, NodeError> {
         self.take_turns().map_err(|why| match why {
             NodeError::Superseded(rival) => self.tenure.give_way(self.id, &self.address, &rival),
+            NodeError::Stopped if self.core.has_retired() => {
+                self.tenure.end(&self.core.stop_marks());
+                NodeError::Stopped
+            }
             why => why,
         })
     }

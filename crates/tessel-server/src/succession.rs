@@ -22,7 +22,7 @@ use tessel_node::{Origin, add_predecessors, confirmed_claim};
 use tessel_process::{LivenessLock, worker_process};
 use tessel_store::{Folder, Mark, Replacing};
 use tessel_wire::reclaim::Holder;
-use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId};
+use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId, StopMarks};
 
 use crate::process::{Machine, machine_of};
 use crate::provenance::{LastStart, Occupant, Site, presence};
@@ -124,6 +124,20 @@ impl Tenure {
         Mark::Running.write(folder.path(), &occupant)?;
         let _present = LivenessLock::take(presence(occupant.lock)).ok();
         Ok(Self { path: folder.path().into(), _alive, _present })
+    }
+
+    /// The stop marks that the folder has from its last clean stop.
+    pub fn stop_marks(&self) -> Result<StopMarks, NodeError> {
+        Ok(Mark::Stopped.read(&self.path)?.unwrap_or_default())
+    }
+
+    /// Records that the node has stopped cleanly, with these `marks`.
+    pub fn end(&self, marks: &StopMarks) {
+        if self.stop_marks().ok().as_ref() != Some(marks)
+            && let Err(error) = Mark::Stopped.write(&self.path, marks)
+        {
+            tracing::warn!(%error, "could not record the stop, so a reboot may need an operator");
+        }
     }
 
     /// Records that the node, which is at `address`, has been superseded by a process with the claim

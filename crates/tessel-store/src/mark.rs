@@ -30,6 +30,8 @@ pub enum Mark {
     Superseded,
     /// Says where the folder was at its last start.
     Site,
+    /// Holds the [stop marks](tessel_wire::StopMarks) of the last clean stop. Since format 0.5.
+    Stopped,
     /// Holds a [`Replacing`].
     Replacing,
 }
@@ -40,6 +42,7 @@ impl Mark {
             Self::Running => "running",
             Self::Superseded => "superseded",
             Self::Site => "site",
+            Self::Stopped => "stopped",
             Self::Replacing => "replacing",
         }
     }

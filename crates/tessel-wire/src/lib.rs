@@ -74,7 +74,7 @@ pub use hosting::{Hosting, Numbers};
 pub use ids::*;
 pub use map::*;
 pub use map_change::MapChange;
-pub use predecessor::{Predecessor, PredecessorId, Predecessors, RunState, Seat, Trail};
+pub use predecessor::{Predecessor, PredecessorId, Predecessors, RunState, Seat, StopMarks, Trail};
 pub use replication::Replication;
 pub use role::Role;
 pub use seal::Secret;

@@ -1,4 +1,4 @@
-//! The earlier processes of a node that may still be running. All of this is of format 0.3.
+//! The earlier processes of a node that may still be running.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, NodeId, Run};
+use crate::{HostId, NodeId, Run, Term};
 
 /// What an operator calls a [`Predecessor`], in saying that it has stopped. It is drawn at random,
 /// so that a word on one process can never be taken for a word on another.
@@ -58,6 +58,9 @@ pub struct Predecessors {
     /// The runs of this node's partners in pairs. Only release 0.3 uses them.
     pub trails: BTreeMap<NodeId, Trail>,
 }
+
+/// The term that each replica of a node was marked with at a clean stop. Since format 0.5.
+pub type StopMarks = BTreeMap<HostId, Term>;
 
 /// A number that no host has. It is kept among the fenced hosts, where release 0.3 ignores it.
 const REBUILDING: HostId = HostId(u32::MAX);

@@ -77,11 +77,18 @@ impl Strike<'_> {
         for _ in 0..self.dice.within(1..=4) {
             wait += self.dice.span(ms(200), ms(2500));
             let [node, peer] = self.dice.pick(&[[first, second], [second, first]]);
-            let faults = match self.dice.below(6) {
+            let faults = match self.dice.below(9) {
                 0 => vec![Fault::BackUp(node), Fault::Retire(node), Fault::Retire(peer)],
                 1 => [vec![Fault::Swap(peer)], self.any_comeback(node)].concat(),
                 2 => vec![Fault::BootOriginal(node)],
                 3 => Vec::new(),
+                4 => vec![Fault::BackUp(peer), self.any_clone()(node)],
+                5 => vec![Fault::Kill(node), Fault::Restart(node, Comeback::Rebooted)],
+                6 => {
+                    self.stop_and_clone([node, peer], wait);
+                    self.after(wait, [returns.clone()]);
+                    continue;
+                }
                 _ => self.any_comeback(node),
             };
             if faults.is_empty() {
@@ -96,6 +103,31 @@ impl Strike<'_> {
             self.after(again, [leaves]);
             self.after(again + self.lasts, [returns]);
         }
+    }
+
+    /// The node stops cleanly, and often its partner too. A clone takes over, before or after the original has
+    /// rejoined. The original wakes later, beside an old disk of the partner.
+    fn stop_and_clone(&mut self, [node, peer]: [NodeId; 2], wait: Duration) {
+        let (both_stop, clone) = (self.dice.chance(0.5), self.any_clone());
+        let is_cut_off = self.dice.chance(0.7);
+        self.after(wait, [Fault::Retire(node)]);
+        self.after(wait + ms(900), is_cut_off.then_some(Fault::Isolate(node)));
+        self.after(wait, both_stop.then_some(Fault::Retire(peer)));
+        let clones = wait + self.dice.span(ms(1000), ms(2500));
+        self.after(clones, [Fault::BackUp(peer), clone(node), Fault::Heal]);
+        let wakes = clones + self.dice.span(ms(300), ms(1500));
+        let mut others = self.world.nodes();
+        others.retain(|it| ![node, peer].contains(it));
+        self.after(wakes, split(vec![node, peer], others));
+        self.after(
+            wakes,
+            [Fault::Kill(peer), Fault::Swap(node), Fault::Restart(peer, Comeback::Old)],
+        );
+        self.after(wakes + ms(700), [Fault::Heal, Fault::Swap(node)]);
+    }
+
+    fn any_clone(&mut self) -> fn(NodeId) -> Fault {
+        self.dice.pick(&[Fault::CloneDisk, Fault::CloneMachine])
     }
 
     /// The node restarts or is replaced, with any disk.

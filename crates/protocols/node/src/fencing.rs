@@ -85,14 +85,14 @@
 //! An operator may let A2 join without C's answer. C has then not saved A2, and may still be linked with
 //! A1. The argument above fails, since those two are a majority. So (`overrides.rs`):
 //!
-//! 7. A folder that is not proven to be in place records, before it speaks, that its node has a
+//! 7. A folder that is not proven to be in place, and in the same boot, records, before it speaks, that its node has a
 //!    **predecessor** which may be running. From then on a replica skips no node until its host is
 //!    **fenced**. It is fenced once every other replica has answered. It is also fenced once some other
 //!    replica B has answered, and an operator then says that this very process has stopped.
 //!
 //! So when a replica skips a node, each earlier run of its own node is of one of three kinds:
 //!
-//! - It ran on this folder. It has ended, since this run holds its lock on the same machine.
+//! - It ran on this folder. It has ended, since this run holds its lock in the same boot.
 //! - It ran on an earlier folder, and the operator has stopped it. If that folder starts again, it asks
 //!   all the replicas, as every start does. B had already saved A2's claim, and refuses it.
 //! - It ran on an earlier folder, and every replica has since answered a run of this folder. Rules 1 to 5
@@ -109,7 +109,7 @@ use std::collections::BTreeMap;
 use tessel_base::{Time, WallClock};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
-use tessel_wire::{AddressClaim, ClusterMap, HostId, NodeId, Predecessors, Run, Runs};
+use tessel_wire::{AddressClaim, ClusterMap, HostId, NodeId, Predecessors, Run, Runs, StopMarks};
 
 use super::{Effect, Node};
 use crate::rules;
@@ -138,6 +138,7 @@ pub struct Fence {
     superseded_by: Option<AddressClaim>,
     /// See `overrides.rs`.
     pub(super) predecessors: Predecessors,
+    pub(super) stop_marks: StopMarks,
 }
 
 impl Fence {
@@ -158,13 +159,14 @@ impl Fence {
             has_taken_part: false,
             superseded_by: None,
             predecessors: Predecessors::default(),
+            stop_marks: StopMarks::new(),
         }
     }
 
-    /// Gives the run the `predecessors` that are on its disk.
+    /// Gives the run the `predecessors` and the `stop_marks` that are on its disk.
     #[must_use]
-    pub fn after(self, predecessors: Predecessors) -> Self {
-        Self { predecessors, ..self }
+    pub fn after(self, predecessors: Predecessors, stop_marks: StopMarks) -> Self {
+        Self { predecessors, stop_marks, ..self }
     }
 
     /// Puts this run at the address that `map` has for the node `me`.

@@ -473,7 +473,8 @@ impl Node {
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => self.take_in(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
-            PeerMessage::RunState(run, state) => self.handle_run_state(from, run, state),
+            // Only release 0.4 sends this.
+            PeerMessage::RunState(..) => {}
             // Only release 0.3 sent these.
             PeerMessage::Seat(..) | PeerMessage::AskToVouch | PeerMessage::Vouch(_) => {}
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
@@ -505,9 +506,7 @@ impl Node {
         {
             self.redirect(from);
         }
-        let has_ended = self.has_ended();
         match self.replicas.get_mut(&host) {
-            _ if has_ended => {}
             Some(hosted) => {
                 hosted.replica.handle_message(from, message, now);
                 if hosted.replica.has_lost_commits() {

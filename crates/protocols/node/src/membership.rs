@@ -156,6 +156,7 @@ impl Node {
             }
             placement::Message::Stopping => {
                 self.suspects.note_stop(from, now);
+                self.replicas.values_mut().for_each(|it| it.replica.note_stopping(from));
                 self.reports.end_probation(from);
                 self.answer_roll_call(from);
             }
@@ -345,6 +346,7 @@ impl Node {
         }
         let unstarted = self.map().owner(host).filter(|&node| self.fence.run_of(node).is_none());
         unstarted.into_iter().for_each(|joiner| replica.note_unstarted(joiner));
+        self.fence.stop_marks.get(&host).into_iter().for_each(|&it| replica.set_stop_mark(it));
         replica.set_credentials(self.credentials(host));
         replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
         if self.is_retiring() {

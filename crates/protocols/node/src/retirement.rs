@@ -1,4 +1,4 @@
-//! Stopping a node so that no one notices, in five stages. Each ends when its work is done, or
+//! Stopping a node so that no one notices, in four stages. Each ends when its work is done, or
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over. A host with a dead member replaces it (`suspects.rs`) or logs
@@ -8,13 +8,11 @@
 //! 3. The gateway finishes its commits and takes no new ones. Workers bring those to their next
 //!    node.
 //! 4. The gateway ends its workers' connections, and deposits their holds with other nodes.
-//! 5. The replicas stop listening, and the node tells its peers that this run has ended.
-
-use std::collections::BTreeSet;
+//!
+//! The driver then saves the replicas' stop marks (`replica/stop_marks.rs`), and exits.
 
 use tessel_base::Time;
-use tessel_wire::peer::PeerMessage;
-use tessel_wire::{HostId, NodeId, Run, RunState};
+use tessel_wire::StopMarks;
 
 use super::Node;
 use crate::timing;
@@ -27,7 +25,6 @@ pub enum Retirement {
     Parting(Time),
     Closing(Time),
     Depositing(Time),
-    Ending(Time),
     Over,
 }
 
@@ -45,12 +42,13 @@ impl Node {
     /// Whether it is leaving its workers' new commits unanswered.
     pub(super) fn is_closed(&self) -> bool {
         matches!(self.retirement, Retirement::Closing(_) | Retirement::Depositing(_))
-            || self.has_ended()
+            || self.has_retired()
     }
 
-    /// Whether its replicas have stopped listening for good.
-    pub(super) fn has_ended(&self) -> bool {
-        matches!(self.retirement, Retirement::Ending(_) | Retirement::Over)
+    /// The stop marks to save once the node has retired. It must handle no input after this call.
+    pub fn stop_marks(&self) -> StopMarks {
+        let marks = self.replicas.iter().map(|(&host, it)| Some((host, it.replica.stop_mark()?)));
+        marks.flatten().collect()
     }
 
     pub(super) fn retire(&mut self, now: Time) {
@@ -77,28 +75,8 @@ impl Node {
                     self.reclaimer.deposit(&mut self.gateway, now);
                     Retirement::Depositing(now + timing::CLOSE_LIMIT)
                 }
-                Retirement::Depositing(_) => match self.announce_end() {
-                    true => Retirement::Ending(now + timing::LAST_WORD_DELAY),
-                    false => Retirement::Over,
-                },
                 _ => Retirement::Over,
             };
-        }
-    }
-
-    /// Tells the nodes that were told of the stop that this run has ended, and returns whether there are any.
-    fn announce_end(&mut self) -> bool {
-        let (map, news) = (self.map().clone(), PeerMessage::RunState(self.run(), RunState::Ended));
-        let hosts = self.replicas.keys().chain([&HostId::DIRECTORY]);
-        let mut peers = BTreeSet::from_iter(hosts.flat_map(|&it| map.holders(it)));
-        peers.retain(|&peer| peer != self.id && self.predecessors().is_empty());
-        peers.iter().for_each(|&peer| self.outbox.send(peer, news.clone()));
-        !peers.is_empty()
-    }
-
-    pub(super) fn handle_run_state(&mut self, from: NodeId, run: Run, state: RunState) {
-        if state == RunState::Ended && self.fence.run_of(from) == Some(run) {
-            self.replicas.values_mut().for_each(|hosted| hosted.replica.note_clean_stop(from));
         }
     }
 
@@ -116,7 +94,6 @@ impl Node {
             Retirement::Parting(limit) => (has_told(), limit),
             Retirement::Closing(limit) => (self.gateway.is_quiet() && has_told(), limit),
             Retirement::Depositing(limit) => (self.reclaimer.has_deposited(), limit),
-            Retirement::Ending(limit) => (false, limit),
         };
         if is_done { Time(0) } else { limit }
     }

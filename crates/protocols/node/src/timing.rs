@@ -44,8 +44,6 @@ pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
 pub const SHORTAGE_INTERVAL: Duration = part(LOST_AFTER, 1, 4);
 /// For how long the others then believe it.
 pub const SHORTAGE_MEMORY: Duration = times(LOST_AFTER, 3);
-/// How long a node waits to exit after its last message, since closing a socket may discard that.
-pub const LAST_WORD_DELAY: Duration = SWEEP_INTERVAL;
 /// A replica's question is not repeated within this long for each run that it carries.
 pub const QUESTION_INTERVAL_PER_RUN: Duration = part(LOST_AFTER, 1, 1000);
 

@@ -9,7 +9,8 @@
 //! 2. *Is each earlier folder of this node shut out?* Among three, two peers refuse it, and one of them may
 //!    forget. A pair has no second peer. A retired folder and a partner on an old disk are, byte for byte,
 //!    a pair that has restarted. So a replacement in a pair **needs an operator** to say that the earlier
-//!    process has stopped for good.
+//!    process has stopped for good. So does a member of a pair that has rebooted, unless it had stopped cleanly and the
+//!    third member is back (`stop_marks`).
 //! 3. *Does every quorum have a member whose log counts?* The log of a folder that is empty, damaged or a
 //!    copy does not count until it has caught up. Nor does a blank log, if the map shows that its node has
 //!    had entries. If such logs may have been a quorum, then they may have
@@ -84,6 +85,17 @@ impl Shown {
     }
 }
 
+/// What a replica knows of stop marks (`stop_marks`).
+pub struct Marks<'a> {
+    pub is_marked: bool,
+    /// Whether the host has gone on since this replica's mark was made.
+    pub is_passed: bool,
+    /// The nodes that have answered, even if they are logged out.
+    pub heard: &'a BTreeSet<NodeId>,
+    /// The nodes whose last answers said that they are marked.
+    pub marked: &'a BTreeSet<NodeId>,
+}
+
 /// All that the rule goes by.
 pub struct Knowledge<'a> {
     pub me: NodeId,
@@ -97,6 +109,7 @@ pub struct Knowledge<'a> {
     pub others: BTreeMap<NodeId, Shown>,
     /// The nodes that an operator has given up, accepting the loss of what only they had.
     pub waived: &'a BTreeSet<NodeId>,
+    pub marks: Marks<'a>,
     /// Whether some leader has kept its quorum for many election timeouts, without this replica.
     pub has_steady_leader: bool,
     /// Whether that leader still runs, and this replica has yet to join.
@@ -120,7 +133,10 @@ pub enum Verdict {
 impl Knowledge<'_> {
     pub fn verdict(&self) -> Verdict {
         let silent = self.others.iter().filter(|(_, shown)| **shown == Shown::Nothing);
-        let awaited = BTreeSet::from_iter(silent.map(|(&node, _)| node));
+        let mut awaited = BTreeSet::from_iter(silent.map(|(&node, _)| node));
+        if self.is_marked_pair() {
+            awaited.extend(self.unheard_outsiders().filter(|it| !self.waived.contains(it)));
+        }
         let (has_rival, risks_loss) = (self.has_rival(), self.risks_loss());
         if !awaited.is_empty() {
             Verdict::Wait(awaited)
@@ -136,7 +152,41 @@ impl Knowledge<'_> {
         let is_forked = || {
             self.credentials.has_live_original && self.is_quorum(|_, shown| shown == Shown::Copy)
         };
-        !self.credentials.is_unrivalled && (self.is_in_pair() || is_forked())
+        !self.credentials.is_unrivalled
+            && ((self.is_in_pair() && !self.is_back_from_planned_stop()) || is_forked())
+    }
+
+    /// The members that are logged out of this replica's pair, and have not answered it.
+    pub fn unheard_outsiders(&self) -> impl Iterator<Item = NodeId> {
+        self.assignment.visited.iter().copied().filter(|node| {
+            self.is_in_pair()
+                && !self.known.nodes.contains(node)
+                && !self.marks.heard.contains(node)
+        })
+    }
+
+    /// Whether clones may have gone on from a stop mark, and only the members that are logged out would know.
+    fn is_marked_pair(&self) -> bool {
+        let is_doubted = |(node, shown): (_, &Shown)| match shown {
+            Shown::Nothing => false,
+            _ if self.marks.marked.contains(node) => rules::MarkedPairsNeedThird.kept(),
+            Shown::Current => false,
+            _ => self.marks.is_marked && rules::MarkedPairsNeedThird.kept(),
+        };
+        self.others.iter().any(is_doubted)
+    }
+
+    /// Whether any other process of this node is marked, and every member would refuse it from now on.
+    fn is_back_from_planned_stop(&self) -> bool {
+        let Assignment { visited, gone, .. } = self.assignment;
+        let are_all_back = self.unheard_outsiders().next().is_none()
+            && self.others.values().all(|&shown| shown != Shown::Excused)
+            && visited.len() > 2
+            && gone.is_empty();
+        self.marks.is_marked
+            && !self.credentials.is_rebuilding
+            && (!self.marks.is_passed || !rules::PassedMarksProveNothing.kept())
+            && (are_all_back || !rules::RebootedPairsNeedThird.kept())
     }
 
     /// Whether the replicas that pass `test` may have been a quorum.
@@ -145,7 +195,7 @@ impl Knowledge<'_> {
         self.replicas().filter(|&(node, shown)| test(node, shown)).count() >= least
     }
 
-    fn is_in_pair(&self) -> bool {
+    pub fn is_in_pair(&self) -> bool {
         self.known.has_pair
             && self.known.nodes.contains(&self.me)
             && rules::PairNeedsEndedRuns.kept()

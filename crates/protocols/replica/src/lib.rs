@@ -6,6 +6,7 @@
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm, and `admission` is the
 //!   rule for when it may take part;
 //! - `logging_out` and `pairing` let it do that beside dead nodes, and `skipping` beside one of five that has just died;
+//! - `stop_marks` lets a pair come back from a planned stop on machines that have rebooted;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
 //! - `patience` waits longer for a leader while elections keep throwing large entries away;
@@ -57,6 +58,7 @@ mod skipping;
 mod slowness;
 mod snapshot_transfer;
 mod stall;
+mod stop_marks;
 #[cfg(test)]
 mod tests;
 mod timekeeping;
@@ -94,6 +96,7 @@ use self::shelving::Shelf;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
+use self::stop_marks::StopMarks;
 use self::timekeeping::Timekeeper;
 use self::unpack::Unpacker;
 use self::writer::Writer;
@@ -149,6 +152,7 @@ pub struct Replica {
     /// The node that the host was made for, while no run of it is known.
     unstarted: Option<NodeId>,
     stops: Stops,
+    stop_marks: StopMarks,
     /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     writer: Writer,
@@ -215,6 +219,7 @@ impl Replica {
             stuck_disks: BTreeSet::new(),
             unstarted: None,
             stops: Stops::default(),
+            stop_marks: StopMarks::default(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
             consensus: Consensus::new(me, stored.ballot, log, sizes.message_bytes),
@@ -277,6 +282,7 @@ impl Replica {
                     && codec::is_well_formed(term, &body)
                     && self.unpacker.can_read(&body)
                 {
+                    self.skip_marked_terms(from, term);
                     self.handle_linked(from, term, body);
                 }
                 self.call_back(from, now);
@@ -457,7 +463,7 @@ impl Replica {
         let has_heard = self.consensus.silent_ticks() < election::ELECTION_TIMEOUT_TICKS;
         self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.lag.tick();
-        self.tick_stops();
+        self.stops.retiring_ticks += usize::from(self.retiring);
         self.rejoin.tick();
         self.skip_if_due();
         self.ask_around();
@@ -481,6 +487,7 @@ impl Replica {
         if self.assignment.tells_footing() {
             known_replicas.footing = self.rejoin.footing();
         }
+        known_replicas.is_marked = self.is_marked();
         self.offer_estimate(from);
         self.send(
             from,

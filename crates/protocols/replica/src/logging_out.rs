@@ -8,8 +8,8 @@
 //! The leader does this by itself, and the map goes on naming every member. There is one rule for any number:
 //!
 //! - A member is **due** once it has been lost for 40 seconds, or was declared gone. It is due at once if it is
-//!   lost and another is told to stop, unless it has only just stopped cleanly itself. So a cluster that is shut
-//!   down node by node logs no one out. It is also due at once if it is lost and another has come back.
+//!   lost and another is told to stop, or has come back. So a cluster that is shut down node by node leaves pairs
+//!   behind, and `stop_marks` brings those back.
 //! - Due members are dropped one at a time, while those that stay are well and are a majority of the map's.
 //! - The result is logged twice, since only a later configuration shows a restarted replica that one was committed.
 //! - A member keeps its replica, and is a learner again as soon as it can take part. Until then it cannot stand in
@@ -28,15 +28,21 @@ use tessel_wire::{Format, NodeId, Replication};
 
 use super::consensus::Stance;
 use super::{Assignment, Replica};
-use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS, SHUTDOWN_TICKS};
+use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS};
 
 /// The stops that a replica knows of.
 #[derive(Default)]
 pub struct Stops {
-    /// The nodes that have only just stopped cleanly, and how many ticks ago.
-    pub recent: BTreeMap<NodeId, usize>,
+    /// The nodes that have said that they are stopping, and whether each goes before this one.
+    others: BTreeMap<NodeId, bool>,
     /// The ticks since this replica's node was told to stop.
-    retiring_ticks: usize,
+    pub retiring_ticks: usize,
+}
+
+impl Stops {
+    pub fn forget(&mut self, node: NodeId) {
+        self.others.remove(&node);
+    }
 }
 
 impl Assignment {
@@ -57,18 +63,17 @@ impl Assignment {
 }
 
 impl Replica {
-    /// Notes that the latest run of `node` has stopped cleanly.
-    pub fn note_clean_stop(&mut self, node: NodeId) {
-        self.stops.recent.insert(node, 0);
+    /// Notes that `node` is stopping. Of two that were told to at the same moment, the higher number goes first.
+    pub fn note_stopping(&mut self, node: NodeId) {
+        let goes_first = !self.retiring || (self.peers.owes_answer(node) && node > self.me);
+        self.stops.others.insert(node, goes_first);
     }
 
-    pub(super) fn tick_stops(&mut self) {
-        if self.retiring {
-            self.stops.retiring_ticks += 1;
-        } else {
-            self.stops.recent.values_mut().for_each(|ticks| *ticks += 1);
-            self.stops.recent.retain(|_, ticks| *ticks < SHUTDOWN_TICKS);
-        }
+    /// Whether the host is a pair, or its leader might propose one as this replica stops.
+    pub(super) fn may_become_pair(&self) -> bool {
+        let is_away = |node| self.may_be_lost(node) || self.stops.others.contains_key(&node);
+        let mut others = self.configuration().nodes().filter(|&node| node != self.me);
+        self.is_replicated() && (self.is_short() || others.any(is_away))
     }
 
     /// Whether the node, which is to stop, should wait for a lost member to be logged out.
@@ -77,9 +82,11 @@ impl Replica {
         let others = || configuration.nodes().filter(|&node| node != self.me);
         let is_saved = (log.is_repeated() || configuration.at <= log.base())
             && configuration.at.index <= self.consensus.flushed();
-        let patience = match others().filter(|&node| self.may_be_lost(node)).count() {
+        let is_away =
+            |node: &_| self.may_be_lost(*node) || self.stops.others.get(node) == Some(&true);
+        let patience = match others().filter(is_away).count() {
             _ if !self.is_replicated() || !self.has_joined() => 0,
-            _ if others().any(|node| self.stops.recent.contains_key(&node)) => 0,
+            _ if others().all(|node| self.stops.others.contains_key(&node)) => 0,
             _ if self.is_short() && !is_saved => RETIRING_TICKS,
             0 => 0,
             silent if self.assignment.can_spare(silent, configuration.nodes().count()) => {
@@ -138,11 +145,10 @@ impl Replica {
     fn is_due(&self, node: NodeId) -> bool {
         let follower = self.leader_state.as_ref().and_then(|it| it.followers.get(&node));
         follower.is_some_and(|follower| {
-            let delays_stop =
-                || self.has_retiring_member() && !self.stops.recent.contains_key(&node);
             let is_overdue = follower.lost_ticks() >= LOG_OUT_TICKS;
             self.assignment.gone.contains(&node)
-                || (follower.is_lost() && (is_overdue || delays_stop() || self.has_member_back()))
+                || (follower.is_lost()
+                    && (is_overdue || self.has_retiring_member() || self.has_member_back()))
         })
     }
 

@@ -34,7 +34,7 @@
 //! # What it costs
 //!
 //! A survivor that is replaced, or whose machine reboots, has no proof, and waits for an operator's word
-//! even if C is back. If a survivor is lost for good, C cannot take its place until it has been replaced.
+//! even if C is back. `stop_marks` has the one exception, for planned stops. If a survivor is lost for good, C cannot take its place until it has been replaced.
 //!
 //! A survivor that was declared gone can never be replaced. An operator's override then lets C **stand in**:
 //! the other survivor counts C's vote again, and logs that once it leads. All its quorums include itself, as

@@ -293,6 +293,7 @@ impl Replica {
             let is_waived = self.rejoin.is_waived(node);
             let answer = if is_waived { Answer::Waived } else { Answer::Awaited };
             self.rejoin.answers.entry(node).and_modify(|it| *it = answer);
+            self.stop_marks.forget_answer(node);
         }
     }
 
@@ -306,7 +307,7 @@ impl Replica {
         if rules::LaterRunsTakeLinksDown.kept() {
             self.peers.unlink(node);
         }
-        self.stops.recent.remove(&node);
+        self.stops.forget(node);
         self.unstarted.take_if(|it| *it == node && rules::OnlyUnstartedJoinersAreSkipped.kept());
         self.discount_earlier_run(node);
         self.unannounced.insert(node);
@@ -318,6 +319,7 @@ impl Replica {
     pub fn ask_afresh(&mut self, seed: u64, now: Time) {
         self.peers = Peers::new(seed, self.me);
         self.rejoin.those(|_| true).into_iter().for_each(|node| self.forget_answer(node));
+        self.stop_marks.forget_answers();
         self.next_tick = now;
     }
 
@@ -342,6 +344,9 @@ impl Replica {
         nodes.extend(acquainted.filter(|&node| node != self.me && self.peers.owes_answer(node)));
         if self.rejoin.phase != Phase::CaughtUp {
             nodes.extend(self.rejoin.answers.keys());
+        }
+        if self.rejoin.is_asking() {
+            nodes.extend(self.knowledge().unheard_outsiders());
         }
         for node in nodes {
             self.send(node, self.peers.question(node));
@@ -400,6 +405,7 @@ impl Replica {
             self.checker.note_blank(from);
         }
         self.rejoin.silent_ticks.remove(&from);
+        self.stop_marks.note_answer(from, known_replicas.is_marked);
         // An incarnation that has led stays current, though its answers may be unable to say so.
         if self.rejoin.shown.get(&from) != Some(&Shown::Current) {
             self.rejoin.shown.insert(from, Shown::of(known_replicas.footing, end.index));
@@ -434,6 +440,7 @@ impl Replica {
             assignment: &self.assignment,
             others: rejoin.answers.keys().map(|&node| (node, rejoin.shown(node))).collect(),
             waived: &rejoin.waived,
+            marks: self.marks(rejoin.term, rejoin.known_replicas.since <= self.end()),
             has_steady_leader,
             is_done_without: has_steady_leader
                 && rejoin.is_asking()
@@ -477,6 +484,7 @@ impl Replica {
         }
         let lost = self.last_lost_term();
         self.start_after(self.rejoin.term.max(lost.unwrap_or_default()));
+        self.plan_skip(self.knowledge().is_in_pair());
         self.rejoin.phase = Phase::Behind;
         for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
             self.peers.renew_question(node);

@@ -79,6 +79,14 @@ tessel_base::rules! {
     ShrinkingWaitsForRuns,
     /// In a pair, a restarted replica takes no part while an earlier run of its node could count.
     PairNeedsEndedRuns,
+    /// A stop mark excuses it from that only once the members that are logged out have answered.
+    RebootedPairsNeedThird,
+    /// A stop mark excuses nothing once the host has gone on.
+    PassedMarksProveNothing,
+    /// A pair waits for those members if it has a stop mark, unless the mark's owner is beside a partner that has kept running.
+    MarkedPairsNeedThird,
+    /// A replica that rejoins a pair skips a term, so that the host passes any mark that the replica has forgotten.
+    PairsSkipATerm,
     /// After an override, the last of a pair counts each node that may have voted with its lost partner.
     EveryPossibleVoterStandsIn,
 

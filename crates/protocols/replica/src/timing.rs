@@ -52,8 +52,6 @@ pub const LOST_TICKS: usize = 2 * ELECTION_TICKS as usize;
 pub const SKIP_TICKS: usize = 100;
 /// A leader has kept a quorum without a replica once it has sent it this many heartbeats, at most one in each tick.
 pub const STEADY_LEADER_TICKS: usize = 10 * ELECTION_TICKS as usize;
-/// Clean stops that are under 5 seconds apart are taken for a shutdown of the cluster.
-pub const SHUTDOWN_TICKS: usize = 100;
 /// A leader logs a member out once it has been lost for 40 seconds. The manual promises 45, which leaves time for
 /// an election before, and for the entries after.
 pub const LOG_OUT_TICKS: usize = 800;

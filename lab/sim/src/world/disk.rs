@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_io::disk::{DiskEvent, Snapshot, Stored, StoredReplica};
 use tessel_state::State;
 use tessel_wire::log::{Point, Record};
-use tessel_wire::{ClusterMap, HostId, Predecessors, Runs, frame};
+use tessel_wire::{ClusterMap, HostId, Predecessors, Runs, StopMarks, frame};
 
 use crate::dice::Dice;
 
@@ -19,6 +19,7 @@ pub struct DurableState {
     pub map: Arc<ClusterMap>,
     pub runs: Runs,
     pub predecessors: Predecessors,
+    pub stop_marks: StopMarks,
     pub replicas: BTreeMap<HostId, Files>,
 }
 

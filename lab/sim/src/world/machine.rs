@@ -154,8 +154,9 @@ impl World {
         let machine = &mut self.machines[id.0 as usize - 1];
         machine.life += 1;
         let began = WallClock { reading, at: clock.read(now) };
-        let DurableState { map, runs, predecessors, .. } = &machine.disk.durable_state;
-        let fence = Fence::new(id, runs.clone(), began, seed).after(predecessors.clone());
+        let DurableState { map, runs, predecessors, stop_marks, .. } = &machine.disk.durable_state;
+        let fence = Fence::new(id, runs.clone(), began, seed)
+            .after(predecessors.clone(), stop_marks.clone());
         let map = map.clone();
         machine.process = Some(Process {
             node: Node::start(id, map, machine.disk.recover(), fence, None, seed, clock.read(now))

@@ -196,14 +196,17 @@ impl World {
     }
 
     pub(super) fn stop_if_retired(&mut self, id: NodeId) {
-        if self.node(id).is_some_and(|node| node.has_retired()) {
+        if let Some(marks) = self.node(id).filter(|it| it.has_retired()).map(|it| it.stop_marks()) {
+            self.machine(id).disk.durable_state.stop_marks = marks;
             self.probes.hit(if self.map.has_dismissed(id) {
                 "node removed"
             } else {
                 "node retired"
             });
             self.crash(id, true);
-            self.inflict_after(ms(1000), Fault::Restart(id, Comeback::Intact));
+            if !self.stay_stopped {
+                self.inflict_after(ms(1000), Fault::Restart(id, Comeback::Intact));
+            }
             self.review_health();
         }
     }

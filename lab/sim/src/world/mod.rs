@@ -111,6 +111,8 @@ pub struct World {
     pub(crate) has_overridden: bool,
     /// Whether half of the nodes that start read a wall clock of zero.
     pub(crate) loses_clocks: bool,
+    /// Whether a node that has stopped cleanly stays down. Otherwise its supervisor restarts it after a second.
+    pub stay_stopped: bool,
     dice: Dice,
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
@@ -163,6 +165,7 @@ impl World {
             has_lost_two: false,
             has_overridden: false,
             loses_clocks: false,
+            stay_stopped: false,
             hardware,
             dice: Dice::new(seed),
             agenda: Agenda::new(),

@@ -15,7 +15,7 @@ use tessel_node::Origin;
 use tessel_wire::NodeId;
 
 use super::agenda::Schedule;
-use super::disk::Disk;
+use super::disk::{Disk, DurableState};
 use super::machine::Process;
 use super::{Comeback, Event, World};
 use crate::dice::ms;
@@ -32,6 +32,9 @@ pub struct Twin {
     /// The work that its disk has yet to report.
     pending: Vec<Event>,
 }
+
+/// A copy of a whole disk.
+pub struct Image(DurableState);
 
 impl World {
     /// Whether the node has a process that has been replaced, and has not exited.
@@ -51,6 +54,18 @@ impl World {
             _ => Origin::Copied,
         };
         self.replace(node, comeback, origin);
+    }
+
+    /// What the node's disk holds now.
+    pub fn image_of(&mut self, node: NodeId) -> Image {
+        Image(self.machine(node).disk.durable_state.clone())
+    }
+
+    /// The node's process is paused, and another starts on a clone of its disk as it was in `image`.
+    pub fn clone_from_image(&mut self, node: NodeId, image: Image) {
+        let backup = mem::replace(&mut self.machine(node).backup, image.0);
+        self.replace(node, Comeback::Old, Origin::Moved);
+        self.machine(node).backup = backup;
     }
 
     /// Even a copy of the disk is an old disk, since the original may go on after it was made.

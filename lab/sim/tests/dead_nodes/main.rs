@@ -4,6 +4,7 @@ mod blanks;
 mod five;
 mod lost_majority;
 mod pairs;
+mod planned_stops;
 
 use tessel_base::Rule;
 use tessel_sim::Step::*;
@@ -59,6 +60,11 @@ fn happen(world: &mut World, faults: impl IntoIterator<Item = Fault>, then_ms: u
 
 fn restart(node: NodeId, comeback: Comeback) -> [Fault; 2] {
     [Fault::Kill(node), Fault::Restart(node, comeback)]
+}
+
+fn stop(world: &mut World, node: NodeId) -> Verdict {
+    world.inflict(Fault::Retire(node));
+    world.run_until("the node to exit", |world| world.node(node).is_none())
 }
 
 /// Ends every cut, and then cuts `group` off from the other nodes.

@@ -7,17 +7,12 @@ use tessel_wire::worker::Request;
 
 use super::*;
 
-fn three() -> Hardware {
+pub fn three() -> Hardware {
     Hardware::plain(3, 1)
 }
 
-fn stop(world: &mut World, node: NodeId) -> Verdict {
-    world.inflict(Fault::Retire(node));
-    world.run_until("the node to exit", |world| world.node(node).is_none())
-}
-
 /// Kills C, and has it logged out by a clean restart of B.
-fn pair_up(world: &mut World) -> Verdict {
+pub fn pair_up(world: &mut World) -> Verdict {
     world.inflict(Fault::Kill(C));
     stop(world, B)?;
     world.run_for(ms(2000));
@@ -83,41 +78,30 @@ fn beside_a_partner_that_has_kept_running_an_empty_folder_needs_no_loss_accepted
 }
 
 #[test]
-fn both_survivors_stop_together_and_come_back_on_other_machines() {
+fn both_survivors_stop_together_and_come_back_on_other_machines_once_the_third_is_back() {
     holds(&three(), |world| {
         happen(world, [Fault::PowerOff(C), Fault::Retire(A), Fault::Retire(B)], 0);
         world
             .run_until("both to exit", |world| [A, B].iter().all(|&it| world.node(it).is_none()))?;
         happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::Moved)), 1000);
         for node in [A, B] {
-            assert!(world.needs_word(node) && !world.needs_consent(node));
-            world.stop_predecessors(node);
+            assert_eq!(replica(world, node).role, Role::Waiting(vec![C]));
         }
+        happen(world, [Fault::Restart(C, Comeback::Intact)], 0);
         write(world, B)
     });
 }
 
 #[test]
-fn a_cluster_that_is_stopped_node_by_node_logs_no_one_out() {
-    holds(&three(), |world| {
-        stop(world, C)?;
-        world.inflict(Fault::Isolate(C));
-        world.run_for(ms(800));
-        stop(world, B)?;
-        assert_eq!(replica(world, A).voters, [A, B, C]);
-        Ok(())
-    });
-}
-
-#[test]
-fn a_node_restarts_beside_one_that_was_stopped_some_seconds_before() {
-    for node in [A, B] {
+fn a_node_restarts_beside_one_that_was_stopped_at_any_time_before() {
+    for (node, gap_ms) in [A, B].into_iter().flat_map(|it| [0, 5, 50, 800, 5500].map(|ms| (it, ms)))
+    {
         holds(&three(), |world| {
-            stop(world, C)?;
-            happen(world, [Fault::Isolate(C)], 5500);
+            world.stay_stopped = true;
+            happen(world, [Fault::Retire(C)], gap_ms);
             stop(world, node)?;
-            world.run_for(ms(2000));
-            assert!(!is_waiting(world, node), "{:?}", [A, B].map(|it| replica(world, it)));
+            happen(world, [Fault::Restart(node, Comeback::Intact)], 2000);
+            assert!(!is_waiting(world, node), "{gap_ms} ms: {:?}", replica(world, node));
             write(world, node)
         });
     }
@@ -207,7 +191,7 @@ fn write_and_wake_the_original(world: &mut World) {
 }
 
 /// B's disk goes back, and only A's original answers it.
-fn wake_the_original(world: &mut World) {
+pub fn wake_the_original(world: &mut World) {
     happen(world, [Fault::Kill(B), Fault::Swap(A), Fault::Restart(B, Comeback::Old)], 1000);
     attempt(world, B, Read(KEY), 1000);
 }

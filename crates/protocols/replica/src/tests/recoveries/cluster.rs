@@ -10,7 +10,7 @@ use tessel_wire::log::{Configuration, Point};
 use tessel_wire::replica::{Footing, KnownReplicas};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, Standing, Term};
 
-use crate::admission::{Knowledge, Shown, Verdict};
+use crate::admission::{Knowledge, Marks, Shown, Verdict};
 use crate::{Assignment, Credentials, rules};
 
 const HOST: HostId = HostId::DIRECTORY;
@@ -23,6 +23,8 @@ pub struct Folder {
     end: u64,
     /// How often each node has been replaced, as far as this folder knows.
     lineages: BTreeMap<NodeId, u32>,
+    /// Whether it has a stop mark. The next write passes that.
+    is_marked: bool,
 }
 
 #[derive(Clone)]
@@ -45,6 +47,8 @@ pub struct Cluster {
     disks: usize,
     /// The nodes that the operator has given up.
     pub waived: BTreeSet<NodeId>,
+    /// The nodes that have started under another boot, and have yet to take part.
+    rebooted: BTreeSet<NodeId>,
 }
 
 pub struct Judgement {
@@ -56,12 +60,13 @@ pub struct Judgement {
 impl Cluster {
     /// Founds a host that has a replica for each letter, on the machine of that name.
     pub fn found(layout: &str) -> Self {
-        let (map, configuration, lineages, nodes, waived) = Default::default();
+        let (map, configuration, lineages, nodes, waived, rebooted) = Default::default();
         let mut cluster = Self {
             nodes,
             waived,
+            rebooted,
             disks: 2,
-            latest: Folder { map, configuration, end: 1, lineages },
+            latest: Folder { map, configuration, end: 1, lineages, is_marked: false },
         };
         let voters = Vec::from_iter(layout.chars().map(|machine| cluster.add_node(machine)));
         cluster.map().record_kind();
@@ -201,7 +206,7 @@ impl Cluster {
         }
         let configuration =
             Configuration { voters: map.hosts[&HOST].clone(), ..Configuration::default() };
-        let folder = Folder { map, configuration, end: 0, lineages: [(id, u32::MAX)].into() };
+        let folder = Folder { map, configuration, end: 0, lineages: [(id, u32::MAX)].into(), is_marked: false };
         self.start(id, folder.into(), footing);
     }
 
@@ -226,6 +231,52 @@ impl Cluster {
         }
         *self.latest.lineages.entry(id).or_default() += 1;
         Some(())
+    }
+
+    /// Stops these voters cleanly, and starts them again in place.
+    pub fn restart_cleanly(&mut self, stopped: &[NodeId]) {
+        let is_marked = self.known_to(self.voters()[0]).has_pair;
+        for (id, node) in &mut self.nodes {
+            if stopped.contains(id) && node.footing.is_some() {
+                node.folder = Rc::new(Folder { is_marked, ..Folder::clone(&node.folder) });
+                node.footing = Some(Footing::Unchecked);
+            }
+            node.past.push(node.folder.clone());
+        }
+    }
+
+    /// Starts every member that is down, and was not declared gone.
+    pub fn start_all(&mut self) {
+        for (_, node) in self.nodes.iter_mut().filter(|it| !self.latest.map.has_dismissed(*it.0)) {
+            node.footing.get_or_insert(Footing::Unchecked);
+        }
+    }
+
+    /// Boots every machine again.
+    pub fn reboot_all(&mut self) {
+        self.rebooted = self.nodes.keys().copied().collect();
+    }
+
+    /// Freezes `id`, and boots a clone of its disk as that was at its last clean stop, or else as it is.
+    /// No operator is asked, so the original may wake.
+    pub fn clone_machine(&mut self, id: NodeId) -> Option<()> {
+        let Node { folder, past, .. } = self.nodes[&id].clone();
+        let image = past.into_iter().rfind(|it| it.is_marked).unwrap_or(folder.clone());
+        self.start(id, image, Footing::Unchecked);
+        self.rebooted = [id].into();
+        self.have_all_joined().then_some(())?;
+        self.rebooted.clear();
+        self.node(id).retired.push(folder);
+        *self.latest.lineages.entry(id).or_default() += 1;
+        Some(())
+    }
+
+    /// Whether every running voter takes part.
+    pub fn have_all_joined(&self) -> bool {
+        self.running_voters().into_iter().all(|id| {
+            self.nodes[&id].footing == Some(Footing::Current)
+                || self.judge(id).verdict == Verdict::TakePart
+        })
     }
 
     /// Whether `peer` would refuse the process that runs as `id`.
@@ -256,24 +307,36 @@ impl Cluster {
     /// What the rule says to the restarted node `me`.
     pub fn judge(&self, me: NodeId) -> Judgement {
         let (node, known) = (&self.nodes[&me], self.known_to(me));
-        let asked = || known.nodes.iter().copied().chain(node.folder.configuration.nodes());
+        let assignment = Assignment::of(&node.folder.map, HOST, me);
+        let outsiders = assignment.visited.iter().filter(|_| known.has_pair);
+        let asked = || {
+            let named = known.nodes.iter().chain(outsiders.clone()).copied();
+            named.chain(node.folder.configuration.nodes())
+        };
         let is_refused = |id| asked().any(|peer| self.refuses(peer, id));
         let answers = |id: &NodeId| self.is_up(*id) && !is_refused(*id) && !is_refused(me);
-        let heard = self.nodes.iter().filter(|(id, _)| answers(id));
-        let floor =
-            heard.filter(|(id, _)| known.nodes.contains(id)).map(|(_, it)| it.folder.end).max();
+        let heard = BTreeSet::from_iter(self.nodes.keys().copied().filter(answers));
+        let marked = heard.iter().copied().filter(|id| self.nodes[id].folder.is_marked).collect();
+        let floor = heard.intersection(&known.nodes).map(|id| self.nodes[id].folder.end).max();
         let shown = |id| (id, if answers(&id) { self.shown(id) } else { Shown::Nothing });
         let mut knowledge = Knowledge {
             me,
             own: self.shown(me),
             credentials: Credentials {
-                is_unrivalled: node.footing != Some(Footing::Rebuilding),
+                is_unrivalled: node.footing != Some(Footing::Rebuilding) && !self.rebooted.contains(&me),
+                is_rebuilding: node.footing == Some(Footing::Rebuilding),
                 ..Credentials::IN_PLACE
             },
             known: &known,
-            assignment: &Assignment::of(&node.folder.map, HOST, me),
+            assignment: &assignment,
             others: known.nodes.iter().copied().filter(|&id| id != me).map(shown).collect(),
             waived: &self.waived,
+            marks: Marks {
+                is_marked: node.folder.is_marked,
+                is_passed: floor > Some(node.folder.end),
+                heard: &heard,
+                marked: &marked,
+            },
             has_steady_leader: false,
             is_done_without: false,
         };

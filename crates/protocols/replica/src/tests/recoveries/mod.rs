@@ -4,6 +4,7 @@
 //! in all combinations. [`is_covered`] says which of those no rule could survive.
 
 mod cluster;
+mod planned_stops;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +26,16 @@ enum Step {
     RemoveGone,
     /// New machines take over replicas.
     Repair,
+    /// The members that are logged out start, and answer.
+    Wake,
+    /// Every voter stops cleanly, and starts again in place.
+    Restart,
+    /// A node is cloned from its last clean stop, or else as it runs.
+    Clone(u32),
+    /// The same, just after that node has stopped cleanly.
+    StopAndClone(u32),
+    /// The same, just after every voter has.
+    StopAllAndClone(u32),
 }
 
 /// What becomes of the nodes of a machine. A number picks one of their earlier folders.
@@ -45,6 +56,7 @@ enum Fate {
 type Fates = BTreeMap<char, Fate>;
 
 fn take(step: Step, mut cluster: Cluster) -> Option<Cluster> {
+    let voters = cluster.voters().to_vec();
     match step {
         Step::Die(id) => _ = cluster.node(NodeId(id)).footing.take()?,
         Step::Return(id) => {
@@ -56,6 +68,20 @@ fn take(step: Step, mut cluster: Cluster) -> Option<Cluster> {
         Step::LogIn => cluster.log_in()?,
         Step::RemoveGone => cluster.log_out(true)?,
         Step::Repair => cluster.repair()?,
+        Step::Wake => cluster.start_all(),
+        Step::Restart => {
+            cluster.restart_cleanly(&voters);
+            cluster.have_all_joined().then_some(())?;
+        }
+        Step::Clone(id) => cluster.clone_machine(NodeId(id))?,
+        Step::StopAndClone(id) => {
+            cluster.restart_cleanly(&[NodeId(id)]);
+            cluster.clone_machine(NodeId(id))?;
+        }
+        Step::StopAllAndClone(id) => {
+            cluster.restart_cleanly(&voters);
+            cluster.clone_machine(NodeId(id))?;
+        }
     }
     cluster.write();
     cluster.has_majority().then_some(cluster)

@@ -1,0 +1,165 @@
+//! A whole cluster is stopped cleanly, and comes back on machines that have rebooted, or on clones of them.
+
+use tessel_sim::rules;
+use tessel_wire::Replication;
+use tessel_wire::worker::Request;
+
+use super::pairs::{pair_up, three, wake_the_original};
+use super::*;
+
+/// Stops `nodes` in turn, with `gap_ms` between the signals, and waits until all have exited.
+fn shut_down(world: &mut World, nodes: &[NodeId], gap_ms: u64) -> Verdict {
+    world.stay_stopped = true;
+    nodes.iter().for_each(|&node| happen(world, [Fault::Retire(node)], gap_ms));
+    world.run_until("all to exit", |world| nodes.iter().all(|&it| world.node(it).is_none()))
+}
+
+/// Stops a cluster and starts it again, twice. The orders and the gaps differ with the seed.
+fn comes_back_unaided(hardware: &Hardware, seeds: u64) {
+    for seed in 0..seeds {
+        let verdict = tell(hardware, seed, |world| {
+            let mut dice = fastrand::Rng::with_seed(seed);
+            for _ in 0..2 {
+                let mut nodes = world.nodes();
+                dice.shuffle(&mut nodes);
+                for &node in &nodes {
+                    let longest = dice.choice([1, 20, 200, 1500, 1500, 7000]).unwrap();
+                    world.stay_stopped = true;
+                    happen(world, [Fault::Retire(node)], dice.u64(..longest));
+                }
+                shut_down(world, &nodes, 0)?;
+                dice.shuffle(&mut nodes);
+                for &node in &nodes {
+                    let comeback = dice.choice([Comeback::Rebooted, Comeback::Moved]).unwrap();
+                    let longest = dice.choice([1, 200, 7000]).unwrap();
+                    happen(world, [Fault::Restart(node, comeback)], dice.u64(..longest));
+                }
+                world.run_until("every replica to be back", |world| world.is_healthy())?;
+                write(world, nodes[0])?;
+            }
+            Ok(())
+        });
+        verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
+}
+
+fn n(d: u64) -> u64 {
+    std::env::var("N").map_or(d, |it| it.parse().unwrap())
+}
+
+#[test]
+fn three_nodes_come_back_unaided_in_any_order_and_at_any_pace() {
+    comes_back_unaided(&three(), n(60));
+}
+
+#[test]
+fn so_do_five_replicas() {
+    comes_back_unaided(
+        &Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) },
+        n(20),
+    );
+}
+
+#[test]
+fn so_does_a_cluster_that_begins_to_replace_the_first_nodes_to_stop() {
+    comes_back_unaided(&Hardware::plain(6, 1), n(20));
+}
+
+#[test]
+fn a_start_that_is_itself_stopped_before_the_third_is_back_needs_no_one_either() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        for _ in 0..3 {
+            shut_down(world, &[B, A], 500)?;
+            happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::Moved)), 1000);
+        }
+        happen(world, [Fault::Restart(C, Comeback::Empty)], 0);
+        write(world, A)
+    });
+}
+
+#[test]
+fn a_pair_that_was_stopped_cleanly_starts_without_the_third_on_an_override() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        shut_down(world, &[B, A], 500)?;
+        happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::Intact)), 1000);
+        assert_eq!(replica(world, A).role, Role::Waiting(vec![C]));
+        world.tell_nodes(&Request::Override { host: HOST, gone: C });
+        write(world, A)
+    });
+}
+
+#[test]
+fn one_of_a_pair_that_reboots_beside_the_dead_third_needs_only_the_word() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        shut_down(world, &[A], 0)?;
+        happen(world, [Fault::Restart(A, Comeback::Rebooted)], 1000);
+        assert!(world.needs_word(A) && !world.needs_consent(A));
+        world.stop_predecessors(A);
+        write(world, A)
+    });
+}
+
+/// A stops, and starts again in place, but hears from no one. It is frozen, and a clone of its disk starts.
+fn stop_and_clone(world: &mut World, third_returns: bool) -> Verdict {
+    pair_up(world)?;
+    shut_down(world, &[A], 0)?;
+    happen(world, [Fault::Isolate(A), Fault::Restart(A, Comeback::Intact), Fault::BackUp(B)], 100);
+    happen(world, [Fault::CloneDisk(A), Fault::Heal], 0);
+    happen(world, third_returns.then_some(Fault::Restart(C, Comeback::Intact)), 2000);
+    Ok(())
+}
+
+#[test]
+fn an_original_does_not_go_on_with_an_old_disk_of_its_partner() {
+    needs(rules::MarkedPairsNeedThird, &three(), |world| {
+        stop_and_clone(world, true)?;
+        write(world, B)?;
+        happen(world, [Fault::Kill(C)], 0);
+        wake_the_original(world);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_clone_does_not_join_before_the_third_has_heard_of_it() {
+    needs(rules::RebootedPairsNeedThird, &three(), |world| {
+        stop_and_clone(world, false)?;
+        attempt(world, B, Set(KEY), 1000);
+        happen(world, [Fault::Kill(B), Fault::Swap(A), Fault::Restart(C, Comeback::Intact)], 0);
+        happen(world, [Fault::Restart(B, Comeback::Old)], 2000);
+        attempt(world, B, Read(KEY), 1000);
+        Ok(())
+    });
+}
+
+/// The original starts on `comeback`, and goes on with B. A clone then starts from the disk of the clean stop.
+fn clone_an_earlier_stop(world: &mut World, comeback: Comeback) -> Verdict {
+    pair_up(world)?;
+    happen(world, [Fault::BackUp(A)], 0);
+    shut_down(world, &[A], 0)?;
+    let image = world.image_of(A);
+    happen(world, [Fault::Restart(A, comeback)], 2000);
+    write(world, A)?;
+    happen(world, [Fault::BackUp(B)], 100);
+    world.clone_from_image(A, image);
+    happen(world, [Fault::Restart(C, Comeback::Intact)], 2000);
+    attempt(world, B, Set(KEY), 1000);
+    happen(world, [Fault::Kill(C)], 0);
+    wake_the_original(world);
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_join_once_the_original_has_gone_on() {
+    needs(rules::PassedMarksProveNothing, &three(), |it| {
+        clone_an_earlier_stop(it, Comeback::Intact)
+    });
+}
+
+#[test]
+fn nor_if_the_original_went_on_from_before_its_mark() {
+    needs(rules::PairsSkipATerm, &three(), |it| clone_an_earlier_stop(it, Comeback::Old));
+}
