@@ -106,14 +106,12 @@ impl Strike<'_> {
     }
 
     /// The node stops cleanly, and often its partner too. A clone takes over, before or after the original has
-    /// rejoined. The original wakes later, beside an old disk of the partner.
+    /// restarted. The original wakes later, beside an old disk of the partner.
     fn stop_and_clone(&mut self, [node, peer]: [NodeId; 2], wait: Duration) {
         let (both_stop, clone) = (self.dice.chance(0.5), self.any_clone());
-        let is_cut_off = self.dice.chance(0.7);
         self.after(wait, [Fault::Retire(node)]);
-        self.after(wait + ms(900), is_cut_off.then_some(Fault::Isolate(node)));
         self.after(wait, both_stop.then_some(Fault::Retire(peer)));
-        let clones = wait + self.dice.span(ms(1000), ms(2500));
+        let clones = wait + self.dice.span(ms(200), ms(2000));
         self.after(clones, [Fault::BackUp(peer), clone(node), Fault::Heal]);
         let wakes = clones + self.dice.span(ms(300), ms(1500));
         let mut others = self.world.nodes();

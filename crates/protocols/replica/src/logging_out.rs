@@ -82,16 +82,14 @@ impl Replica {
         let others = || configuration.nodes().filter(|&node| node != self.me);
         let is_saved = (log.is_repeated() || configuration.at <= log.base())
             && configuration.at.index <= self.consensus.flushed();
-        let is_away =
-            |node: &_| self.may_be_lost(*node) || self.stops.others.get(node) == Some(&true);
-        let patience = match others().filter(is_away).count() {
+        let can_spare = |count| self.assignment.can_spare(count, configuration.nodes().count());
+        let going = others().filter(|node| self.stops.others.get(node) == Some(&true)).count();
+        let patience = match others().filter(|&node| self.may_be_lost(node)).count() {
             _ if !self.is_replicated() || !self.has_joined() => 0,
             _ if others().all(|node| self.stops.others.contains_key(&node)) => 0,
             _ if self.is_short() && !is_saved => RETIRING_TICKS,
-            0 => 0,
-            silent if self.assignment.can_spare(silent, configuration.nodes().count()) => {
-                RETIRING_TICKS
-            }
+            0 if going == 0 || !can_spare(going) => 0,
+            silent if can_spare(silent) => RETIRING_TICKS,
             _ if !self.is_short() => LOST_TICKS,
             _ if self.leader().is_some() => RETIRING_TICKS,
             _ => 0,

@@ -292,7 +292,7 @@ fn a_survivor_that_was_catching_up_says_that_it_needs_an_operator() {
         happen(world, [Fault::PowerOff(B)], 0);
         attempt(world, A, Set(KEY), 30);
         happen(world, [Fault::Restart(B, Comeback::Intact)], 0);
-        world.hold(|it| is_for(it, B) && !matches!(it.body(), Some(Body::Heartbeat { .. })));
+        world.hold(|it| is_for(it, B) && matches!(it.body(), Some(Body::Append { .. })));
         world.run_until("B to follow A", |world| replica(world, B).role == Role::CatchingUp)?;
         happen(world, [Fault::PowerOff(A)], 10);
         world.held().clear();

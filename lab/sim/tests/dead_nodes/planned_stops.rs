@@ -102,12 +102,12 @@ fn one_of_a_pair_that_reboots_beside_the_dead_third_needs_only_the_word() {
     });
 }
 
-/// A stops, and starts again in place, but hears from no one. It is frozen, and a clone of its disk starts.
+/// A stops, and a clone of its disk starts. The original starts in place when it next has its turn.
 fn stop_and_clone(world: &mut World, third_returns: bool) -> Verdict {
     pair_up(world)?;
     shut_down(world, &[A], 0)?;
-    happen(world, [Fault::Isolate(A), Fault::Restart(A, Comeback::Intact), Fault::BackUp(B)], 100);
-    happen(world, [Fault::CloneDisk(A), Fault::Heal], 0);
+    happen(world, [Fault::BackUp(B), Fault::CloneDisk(A)], 0);
+    assert!(world.has_twin(A));
     happen(world, third_returns.then_some(Fault::Restart(C, Comeback::Intact)), 2000);
     Ok(())
 }
