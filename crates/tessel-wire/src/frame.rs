@@ -6,6 +6,8 @@
 //! A preamble names the newest format that its sender knows. Only the newer side can tell whether the
 //! two are too far apart, so the older side accepts any newer one.
 
+use std::ops::Range;
+
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -56,6 +58,49 @@ pub fn check_preamble(bytes: [u8; PREAMBLE_BYTES]) -> Result<Format, FrameError>
 pub fn encode_into<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
     postcard::serialize_with_flavor(message, Appender(out, usize::MAX))
         .expect("wire types always encode")
+}
+
+/// A long run of bytes that was copied into an encoding.
+#[derive(Clone, Debug)]
+pub struct Copied {
+    /// The address that it was copied from. That identifies a [`Value`](crate::Value) for as long as it lives.
+    pub address: usize,
+    pub to: Range<usize>,
+}
+
+impl Copied {
+    /// A shorter run is not noted.
+    pub const MIN_BYTES: usize = 256;
+}
+
+/// Like [`encode_into`], and adds to `copied` where each long run of bytes went.
+pub fn encode_noting<T: Serialize>(message: &T, out: &mut Vec<u8>, copied: &mut Vec<Copied>) {
+    postcard::serialize_with_flavor(message, Noter(Appender(out, usize::MAX), copied))
+        .expect("wire types always encode")
+}
+
+struct Noter<'a>(Appender<'a>, &'a mut Vec<Copied>);
+
+impl Flavor for Noter<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.try_push(byte)
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() >= Copied::MIN_BYTES {
+            let at = self.0.0.len();
+            self.1.push(Copied { address: bytes.as_ptr().addr(), to: at..at + bytes.len() });
+        }
+        self.0.try_extend(bytes)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Appends to a buffer. It fails rather than copy a run of bytes that would take it past a length.

@@ -111,7 +111,7 @@ impl LeaderModel {
         }
         let mut step = Step { speculative: &mut self.speculative, now: self.now };
         leader.poll(self.checked, &mut Detector::default(), &mut step, out);
-        if let Some((entry, position)) = step.speculative.take_batch() {
+        if let Some((entry, position, _)) = step.speculative.take_batch() {
             let mutations = frame::decode(&entry).expect("a batch decodes");
             if self.cut_off {
                 self.unflushed.push(mutations);

@@ -247,11 +247,12 @@ impl Replica {
     /// Proposes the oldest batch, and says whether there was one.
     pub(super) fn append_batch(&mut self, now: Time) -> bool {
         let Some(leader_state) = &mut self.leader_state else { return false };
-        let Some((data, position)) = self.speculative.take_batch() else { return false };
+        let Some((data, position, copied)) = self.speculative.take_batch() else { return false };
         assert!(leader_state.is_open, "a leader makes mutations only once its term is open");
         #[cfg(next_format)]
         let data = super::unpack::pack(data, self.assignment.format);
         let bytes = data.len();
+        leader_state.loads.note_entry(self.consensus.end().index + 1, &data, &copied);
         leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(bytes));
         let (index, round) = (self.consensus.propose(data), self.wanted_round);
         leader_state.uncommitted.push_back(Proposed { index, position, round, at: now, bytes });

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use tessel_wire::frame::Copied;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Key, VarId, frame};
 
@@ -21,6 +22,9 @@ pub const FULL_BATCH_BYTES: usize = 1 << 20;
 /// A count of the mutations made through a speculative state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
+
+/// An encoded `Vec<Mutation>`, the position that it reaches, and where its long values are.
+pub type Batch = (Vec<u8>, Position, Vec<Copied>);
 
 /// What a mutation has given a new version.
 pub enum Changed<'a> {
@@ -41,11 +45,12 @@ pub struct SpeculativeState {
     settled: Position,
     durable: Position,
     /// The batches that are full and have not been handed to the log, oldest first, and their size.
-    full: VecDeque<(Vec<u8>, Position)>,
+    full: VecDeque<Batch>,
     full_bytes: usize,
-    /// The encoded mutations after the full batches, and their number.
+    /// The encoded mutations after the full batches, their number, and where their long values are.
     batch: Vec<u8>,
     batched: usize,
+    copied: Vec<Copied>,
     /// The dormant variables for the next fetch. Only one fetch is under way at a time.
     wanted: BTreeSet<VarId>,
     is_fetching: bool,
@@ -78,7 +83,7 @@ impl SpeculativeState {
             self.shown.iter_mut().for_each(|shown| shown.push((*id, outcome.clone())));
         }
         debug_assert!(!self.state.would_miss(&mutation), "the feed records every change");
-        frame::encode_into(&mutation, &mut self.batch);
+        frame::encode_noting(&mutation, &mut self.batch, &mut self.copied);
         self.batched += 1;
         self.undo.push_back(self.state.exchange(mutation));
     }
@@ -131,21 +136,23 @@ impl SpeculativeState {
         self.full_bytes + self.batch.len()
     }
 
-    /// The oldest batch, as an encoded `Vec<Mutation>`, and the position that it reaches.
-    pub fn take_batch(&mut self) -> Option<(Vec<u8>, Position)> {
-        let full = self.full.pop_front().inspect(|(data, _)| self.full_bytes -= data.len());
+    /// The oldest batch.
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        let full = self.full.pop_front().inspect(|(data, ..)| self.full_bytes -= data.len());
         full.or_else(|| self.close_batch())
     }
 
-    fn close_batch(&mut self) -> Option<(Vec<u8>, Position)> {
+    fn close_batch(&mut self) -> Option<Batch> {
         if self.batched == 0 {
             return None;
         }
         let count = std::mem::take(&mut self.batched);
         let mut data = Vec::with_capacity(frame::encoded_len(&count) + self.batch.len());
         frame::encode_into(&count, &mut data);
+        let mut copied = std::mem::take(&mut self.copied);
+        copied.iter_mut().for_each(|it| it.to = data.len() + it.to.start..data.len() + it.to.end);
         data.append(&mut self.batch);
-        Some((data, self.head()))
+        Some((data, self.head(), copied))
     }
 
     /// Notes that the batch that reached `position` is durable, though perhaps not on this
@@ -169,6 +176,7 @@ impl SpeculativeState {
         self.durable = self.settled;
         self.undo.drain(..).rev().for_each(|undo| self.state.undo(undo));
         self.batch.clear();
+        self.copied.clear();
         self.full.clear();
         (self.batched, self.full_bytes) = (0, 0);
     }

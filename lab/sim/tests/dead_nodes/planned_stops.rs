@@ -16,7 +16,7 @@ fn shut_down(world: &mut World, nodes: &[NodeId], gap_ms: u64) -> Verdict {
 
 /// Stops a cluster and starts it again, twice. The orders and the gaps differ with the seed.
 fn comes_back_unaided(hardware: &Hardware, seeds: u64) {
-    for seed in 0..seeds {
+    for seed in std::env::var("S").map_or(0, |it| it.parse().unwrap())..seeds {
         let verdict = tell(hardware, seed, |world| {
             let mut dice = fastrand::Rng::with_seed(seed);
             for _ in 0..2 {

@@ -4,7 +4,7 @@ use tessel_base::{Pace, Rule, Time};
 use tessel_sim::Hardware;
 use tessel_sim::rules;
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{Format, Term, limits, preload};
+use tessel_wire::{Term, limits, preload};
 
 use super::*;
 
@@ -24,14 +24,18 @@ pub fn largest(first: Key, nth: u64) -> Vec<Step> {
     (1..=8).map(|place| Fill(first.var.at(8 * nth + place), size(place))).collect()
 }
 
-/// A wakeup takes under a second beside a large commit: before finalising, when its values are preloaded, and when its
-/// entry travels whole after all. Before finalising, when every entry does, it takes longer without `rule`.
+/// A wakeup takes under a second beside a large commit, whether its values are preloaded or its entry travels whole, as
+/// one of short values does. In the second case it takes longer without `rule`.
 #[track_caller]
-fn wakeup_needs(rule: Rule, delay_in: impl Fn(Format) -> Duration) {
-    let whole = rules::LargeValuesArePreloaded.broken_in(|| delay_in(Format::NEWEST));
-    let delays = [delay_in(Format::V0_3), delay_in(Format::NEWEST), whole];
+fn wakeup_needs(rule: Rule, delay: impl Fn() -> Duration) {
+    let whole = || rules::LargeValuesArePreloaded.broken_in(&delay);
+    let delays = [delay(), whole()];
     assert!(delays.iter().all(|&it| it < ms(1000)), "{delays:?}");
-    let without = rule.broken_in(|| delay_in(Format::V0_3));
+    let without = rule.broken_in(whole);
+    eprintln!(
+        "XX {rule:?} {delays:?} without: preloaded {:?} whole {without:?}",
+        rule.broken_in(&delay)
+    );
     assert!(without > ms(1000), "{without:?}");
 }
 
@@ -168,10 +172,9 @@ fn known_issue_a_wakeup_after_a_failover_does_not_wait_for_a_large_commit() {
 /// The link takes over a second to carry the decision, which logs the commit's writes again.
 #[test]
 fn decisions_go_ahead() {
-    let delay_of_wakeup = |format| {
+    let delay_of_wakeup = || {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
-        let mut world =
-            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         let parked = world.call(2, [AwaitChange(flag)]);
         world.run_for(ms(100));
@@ -186,10 +189,9 @@ fn decisions_go_ahead() {
 /// That is usual for a consumer, whose watch is set some time after it parks.
 #[test]
 fn new_watches_hear_of_decisions() {
-    let delay_of_wakeup = |is_consumer, format| {
+    let delay_of_wakeup = |is_consumer| {
         let (mbit_per_second, flag) = (Some(50), A.var.at(100));
-        let mut world =
-            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         let bag = Items::Bag(world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0]);
         let (wait, write) =
@@ -214,7 +216,7 @@ fn new_watches_hear_of_decisions() {
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
     for is_consumer in [false, true] {
-        wakeup_needs(rules::NewWatchesHearOfDecisions, |it| delay_of_wakeup(is_consumer, it));
+        wakeup_needs(rules::NewWatchesHearOfDecisions, || delay_of_wakeup(is_consumer));
     }
 }
 
@@ -251,10 +253,9 @@ fn a_late_watcher_that_has_read_the_change_sleeps_until_the_next() {
 /// still open.
 #[test]
 fn large_parts_start_an_entry() {
-    let delay_of_wakeup = |format| {
+    let delay_of_wakeup = || {
         let (mbit_per_second, flag) = (Some(50), A.var.at(100));
-        let mut world =
-            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         world.complete(0, [Set(A)]).unwrap();
         let parked = world.call(2, [AwaitChange(flag)]);
@@ -284,10 +285,9 @@ fn large_parts_start_an_entry() {
 /// which changes the key again.
 #[test]
 fn a_new_watch_waits_only_for_its_keys_first_change() {
-    let delay_of_wakeup = |format| {
+    let delay_of_wakeup = || {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
-        let mut world =
-            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(3, 3) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
         // A session's first commit would wait for its enrolment to be logged.
         world.complete(0, [Set(A)]).unwrap();
@@ -628,10 +628,9 @@ fn known_issue_a_large_commit_crosses_a_link_that_keeps_breaking() {
 /// elsewhere. Its worker has not used that host before, and the flag is set at once.
 #[test]
 fn a_wakeup_does_not_wait_for_its_calls_enrolment() {
-    let delay_of_wakeup = |format| {
+    let delay_of_wakeup = || {
         let mbit_per_second = Some(50);
-        let mut world =
-            World::new(Hardware { mbit_per_second, format, ..Hardware::plain(6, 6) }, 1);
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(6, 6) }, 1);
         world.run_for(ms(1000));
         let (entry, flag) = (VarId::names(HostId(1)).at(7), VarId::root(HostId(4)).at(0));
         world.complete(3, [Set(flag)]).unwrap();

@@ -5,9 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tessel_wire::preload::{Message, Run};
-use tessel_wire::{NodeId, TxId};
-
-use super::dictionary::{Dictionary, Match};
+use tessel_wire::{NodeId, TxId, Value};
 
 const SLICE_BYTES: usize = 64 << 10;
 /// The most slices of one load that a follower may leave unacknowledged.
@@ -22,8 +20,18 @@ pub struct Load {
     pub is_awaited: bool,
     /// The ticks since its commit last waited, or was undecided.
     pub idle_ticks: usize,
-    dictionary: Dictionary,
+    /// Its values, which it keeps so that their addresses stay theirs, and all their bytes in a row.
+    pub values: Vec<Value>,
+    bytes: Bytes,
+    /// The values that each entry has, by the entry's index.
+    uses: BTreeMap<u64, Vec<Use>>,
     deliveries: BTreeMap<NodeId, Delivery>,
+}
+
+/// The bytes of an entry that start `at` this place are the load's `source`.
+struct Use {
+    at: usize,
+    source: Range<usize>,
 }
 
 #[derive(Default)]
@@ -33,24 +41,27 @@ struct Delivery {
 }
 
 impl Load {
-    pub fn new(commit: TxId, first_number: u64, bytes: Bytes) -> Self {
+    pub fn new(commit: TxId, first_number: u64, values: Vec<Value>) -> Self {
+        let bytes = Bytes::from(Vec::from_iter(values.iter().map(Value::bytes)).concat());
         Self {
             commit,
             numbers: first_number..first_number + bytes.len().div_ceil(SLICE_BYTES) as u64,
             is_awaited: true,
             idle_ticks: 0,
-            dictionary: Dictionary::new(bytes),
+            values,
+            bytes,
+            uses: BTreeMap::new(),
             deliveries: BTreeMap::new(),
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.dictionary.bytes.len()
+        self.bytes.len()
     }
 
     /// The next slice to send to `node`, if its window has room.
     pub fn next_slice(&mut self, node: NodeId) -> Option<Message> {
-        let (bytes, delivery) = (&self.dictionary.bytes, self.deliveries.entry(node).or_default());
+        let (bytes, delivery) = (&self.bytes, self.deliveries.entry(node).or_default());
         let (number, start) =
             (self.numbers.start + delivery.sent as u64, delivery.sent * SLICE_BYTES);
         if start >= bytes.len() || delivery.sent >= delivery.acknowledged.len() + SLICES_IN_FLIGHT {
@@ -76,28 +87,53 @@ impl Load {
         self.deliveries.remove(&node);
     }
 
-    /// The same bytes as `run`, with references to the slices that `node` has.
-    pub fn shorten(&self, node: NodeId, run: Run) -> Vec<Run> {
-        let (Run::Literal(data), Some(delivery)) = (&run, self.deliveries.get(&node)) else {
-            return vec![run];
+    /// Notes that the entry with this `index` has, `at` this place, the `value` that starts at `start` here.
+    pub fn note_use(&mut self, index: u64, at: usize, value: &[u8], start: usize) {
+        // The address alone would not do, since the entry's value may have died before this load took it.
+        let source = start..start + value.len();
+        if self.bytes.get(source.clone()) == Some(value) {
+            self.uses.entry(index).or_default().push(Use { at, source });
+        }
+    }
+
+    /// Adds a reference for each part of the entry with this `index` that `node` has in a slice.
+    pub fn add_references(&self, node: NodeId, index: u64, references: &mut Vec<Reference>) {
+        let (Some(uses), Some(delivery)) = (self.uses.get(&index), self.deliveries.get(&node))
+        else {
+            return;
         };
-        let (mut runs, mut covered) = (Vec::new(), 0);
-        for Match { mut at, mut source } in self.dictionary.matches(data) {
+        for (mut at, mut source) in uses.iter().map(|it| (it.at, it.source.clone())) {
             while !source.is_empty() {
                 let number = self.numbers.start + (source.start / SLICE_BYTES) as u64;
                 let start = source.start % SLICE_BYTES;
                 let len = source.len().min(SLICE_BYTES - start);
                 if delivery.acknowledged.contains(&number) {
-                    runs.extend((covered < at).then(|| Run::Literal(data.slice(covered..at))));
-                    runs.push(Run::InSlice(number, start..start + len));
-                    covered = at + len;
+                    references.push(Reference { at, number, range: start..start + len });
                 }
                 (at, source.start) = (at + len, source.start + len);
             }
         }
-        runs.extend((covered < data.len()).then(|| Run::Literal(data.slice(covered..))));
-        runs
     }
+}
+
+/// The bytes of an entry that start `at` this place are this `range` of the slice with this `number`.
+pub struct Reference {
+    at: usize,
+    number: u64,
+    range: Range<usize>,
+}
+
+/// The runs that stand for `data`, with these `references` in it.
+pub fn shorten(data: &Bytes, mut references: Vec<Reference>) -> Vec<Run> {
+    references.sort_by_key(|it| it.at);
+    let (mut runs, mut covered) = (Vec::new(), 0);
+    for Reference { at, number, range } in references {
+        runs.extend((covered < at).then(|| Run::Literal(data.slice(covered..at))));
+        covered = at + range.len();
+        runs.push(Run::InSlice(number, range));
+    }
+    runs.extend((covered < data.len()).then(|| Run::Literal(data.slice(covered..))));
+    runs
 }
 
 /// The bytes that `runs` stand for, unless `slices` lacks some of them.
@@ -107,64 +143,4 @@ pub fn expand(runs: &[Run], slices: &BTreeMap<u64, Bytes>) -> Option<Bytes> {
         Run::InSlice(number, range) => slices.get(number)?.get(range.clone()),
     });
     Some(parts.collect::<Option<Vec<_>>>()?.concat().into())
-}
-
-#[cfg(test)]
-mod tests {
-    use fastrand::Rng;
-
-    use super::*;
-
-    const FOLLOWER: NodeId = NodeId(2);
-
-    /// Random bytes, which may repeat with a short period.
-    fn bytes(rng: &mut Rng, len: Range<usize>) -> Vec<u8> {
-        let len = rng.usize(len);
-        let period = if rng.bool() { len } else { rng.usize(1..200) };
-        let pattern = Vec::from_iter((0..period).map(|_| rng.u8(..)));
-        pattern.into_iter().cycle().take(len).collect()
-    }
-
-    /// Preloads `values`, of whose slices those that `arrives` selects get through, and then sends `entry`.
-    /// Returns how many of its bytes had to travel.
-    fn send(values: &[Vec<u8>], entry: Vec<u8>, mut arrives: impl FnMut() -> bool) -> usize {
-        let (born, session) = (Default::default(), tessel_wire::SessionId(1));
-        let mut load = Load::new(TxId { born, session, seal: 0 }, 7, values.concat().into());
-        let mut slices = BTreeMap::new();
-        while let Some(Message::Slice { number, data }) = load.next_slice(FOLLOWER) {
-            if arrives() && load.note_arrived(FOLLOWER, number) {
-                slices.insert(number, data);
-            }
-        }
-        let runs = load.shorten(FOLLOWER, Run::Literal(entry.clone().into()));
-        assert!(expand(&runs, &slices).is_some_and(|it| it == entry), "the entry has changed");
-        tessel_wire::frame::encoded_len(&runs)
-    }
-
-    #[test]
-    fn an_entry_arrives_unchanged_whatever_it_shares_with_the_slices_that_arrived() {
-        for seed in 0..300 {
-            let rng = &mut Rng::with_seed(seed);
-            let values = Vec::from_iter((0..rng.usize(1..8)).map(|_| bytes(rng, 0..100_000)));
-            let mut entry = Vec::new();
-            for _ in 0..rng.usize(0..8) {
-                let value = &values[rng.usize(..values.len())];
-                let end = if rng.bool() { value.len() } else { rng.usize(..=value.len()) };
-                entry.extend(&value[if rng.bool() { 0 } else { rng.usize(..=end) }..end]);
-                entry.extend(bytes(rng, 0..1 << rng.clone().usize(..12)));
-            }
-            send(&values, entry, || rng.u8(..4) > 0);
-        }
-    }
-
-    #[test]
-    fn values_that_were_preloaded_do_not_travel_again() {
-        for (seed, len) in (0..).zip([256..300, 1000..5000, 500_000..1_000_000]) {
-            let rng = &mut Rng::with_seed(seed);
-            let values = Vec::from_iter((0..4_000_000 / len.end).map(|_| bytes(rng, len.clone())));
-            let logged = values.iter().flat_map(|it| [bytes(rng, 20..30), it.clone()].concat());
-            let sent = send(&values, logged.collect(), || true);
-            assert!(sent < 2000 + 60 * values.len(), "{sent} bytes for values of {len:?}");
-        }
-    }
 }

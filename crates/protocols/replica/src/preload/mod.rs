@@ -8,30 +8,30 @@
 //! - A follower expands a reference only from a slice that the same incarnation sent it in the same term.
 //!   A leader never gives two slices one number in a term. So the entry is the leader's, byte for byte.
 //! - Slices are only in memory. An append that names a missing one is dropped, as if it had been lost.
+//! - No entry is searched. Its encoder notes where each long value went, and a load knows its values by their addresses.
 //! - A load that makes no headway is given up, and its commit is replicated whole.
 
-mod dictionary;
 mod load;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tessel_wire::frame::Copied;
 use tessel_wire::host::Proposal;
 use tessel_wire::log::{Entry, Outcome};
 use tessel_wire::preload::{Message, Run};
 use tessel_wire::replica::Body;
-use tessel_wire::{Content, Format, NodeId, Part, Shape, Term, TxId, Write, limits};
+use tessel_wire::{Content, NodeId, Part, Shape, Term, TxId, Value, Write, limits};
 
 use self::load::Load;
 use crate::timing::{LOAD_KEPT_TICKS, LOAD_STALL_TICKS, SLICES_KEPT_TICKS};
 use crate::{Replica, rules};
 
-/// A shorter value is not preloaded, since a reference to it would save little.
-const MIN_VALUE_BYTES: usize = 256;
 /// A commit is preloaded if its longer values come to this much.
 const MIN_LOAD_BYTES: usize = 256 << 10;
-/// A smaller entry is sent as it is.
-const MIN_ENTRY_BYTES: usize = 32 << 10;
 /// Beyond this, the oldest loads that no commit waits for are dropped early.
 const KEPT_BYTES: usize = 2 * limits::TRANSACTION_BYTES;
 
@@ -39,6 +39,8 @@ const KEPT_BYTES: usize = 2 * limits::TRANSACTION_BYTES;
 #[derive(Default)]
 pub struct Loads {
     all: VecDeque<Load>,
+    /// For the address of each of their values, the first slice of its latest load, and where in that load it starts.
+    places: FxHashMap<usize, (u64, usize)>,
     next_number: u64,
     /// For how long commits have waited with no slice being acknowledged.
     stalled_ticks: usize,
@@ -48,6 +50,51 @@ impl Loads {
     /// Forgets which slices `node` has.
     pub fn forget(&mut self, node: NodeId) {
         self.all.iter_mut().for_each(|load| load.forget(node));
+    }
+
+    fn add(&mut self, commit: TxId, values: Vec<Value>) {
+        let (load, mut start) = (Load::new(commit, self.next_number, values), 0);
+        for bytes in load.values.iter().map(Value::bytes) {
+            self.places.insert(bytes.as_ptr().addr(), (load.numbers.start, start));
+            start += bytes.len();
+        }
+        self.next_number = load.numbers.end;
+        self.all.push_back(load);
+    }
+
+    /// Drops the oldest loads that are no longer worth keeping. Returns the first slice that is left, if any went.
+    fn drop_old(&mut self) -> Option<u64> {
+        let (mut bytes, mut end) = (self.all.iter().map(Load::bytes).sum::<usize>(), None);
+        while let Some(load) = self.all.pop_front_if(|load| {
+            !load.is_awaited && (load.idle_ticks >= LOAD_KEPT_TICKS || bytes > KEPT_BYTES)
+        }) {
+            (bytes, end) = (bytes - load.bytes(), Some(load.numbers.end));
+            for address in load.values.iter().map(|value| value.bytes().as_ptr().addr()) {
+                if self.places.get(&address).is_some_and(|it| it.0 == load.numbers.start) {
+                    self.places.remove(&address);
+                }
+            }
+        }
+        end
+    }
+
+    /// Notes which of the values that were `copied` into the entry with this `index` have been preloaded.
+    pub fn note_entry(&mut self, index: u64, data: &[u8], copied: &[Copied]) {
+        for Copied { address, to } in copied {
+            if let Some(&(number, start)) = self.places.get(address)
+                && let Ok(place) = self.all.binary_search_by_key(&number, |it| it.numbers.start)
+                && let Some(value) = data.get(to.clone())
+            {
+                self.all[place].note_use(index, to.start, value, start);
+            }
+        }
+    }
+
+    /// The same bytes as `entry` has, with references to the slices that `node` has.
+    fn shorten(&self, node: NodeId, entry: &Entry) -> Vec<Run> {
+        let mut references = Vec::new();
+        self.all.iter().for_each(|it| it.add_references(node, entry.point.index, &mut references));
+        load::shorten(&entry.data, references)
     }
 }
 
@@ -60,7 +107,7 @@ pub struct Slices {
     idle_ticks: usize,
 }
 
-fn long_values(part: &Part) -> impl Iterator<Item = &[u8]> {
+fn long_values(part: &Part) -> impl Iterator<Item = &Value> {
     let created = part.creates.iter().filter_map(|(_, shape)| match shape {
         Shape::One(Content::Value(value))
         | Shape::Array { fill: Content::Value(value), .. }
@@ -68,16 +115,16 @@ fn long_values(part: &Part) -> impl Iterator<Item = &[u8]> {
         _ => None,
     });
     let values = created.chain(part.writes.iter().filter_map(Write::value));
-    values.map(|value| value.bytes()).filter(|bytes| bytes.len() >= MIN_VALUE_BYTES)
+    // A reference to a shorter value would save little.
+    values.filter(|value| value.bytes().len() >= Copied::MIN_BYTES)
 }
 
 /// The leader's side.
 impl Replica {
     /// Whether this part should be preloaded before it is logged.
     pub fn should_preload(&self, part: &Part) -> bool {
-        long_values(part).map(<[u8]>::len).sum::<usize>() >= MIN_LOAD_BYTES
+        long_values(part).map(|value| value.bytes().len()).sum::<usize>() >= MIN_LOAD_BYTES
             && self.leader_state.as_ref().is_some_and(|it| it.needed > 0)
-            && self.format() >= Format::V0_4
             && rules::LargeValuesArePreloaded.kept()
     }
 
@@ -85,10 +132,7 @@ impl Replica {
     pub fn preload(&mut self, proposal: &Proposal) {
         self.drop_old_loads();
         let Some(loads) = self.loads() else { return };
-        let bytes = Vec::from_iter(long_values(&proposal.part)).concat();
-        let load = Load::new(proposal.id, loads.next_number, bytes.into());
-        loads.next_number = load.numbers.end;
-        loads.all.push_back(load);
+        loads.add(proposal.id, long_values(&proposal.part).cloned().collect());
         self.send_slices();
     }
 
@@ -143,14 +187,7 @@ impl Replica {
     }
 
     fn drop_old_loads(&mut self) {
-        let Some(Loads { all, .. }) = self.loads() else { return };
-        let (mut bytes, mut end) = (all.iter().map(Load::bytes).sum::<usize>(), None);
-        while let Some(load) = all.pop_front_if(|load| {
-            !load.is_awaited && (load.idle_ticks >= LOAD_KEPT_TICKS || bytes > KEPT_BYTES)
-        }) {
-            (bytes, end) = (bytes - load.bytes(), Some(load.numbers.end));
-        }
-        if let Some(end) = end {
+        if let Some(end) = self.loads().and_then(Loads::drop_old) {
             self.tell_all(&Body::Preload(Message::DropBelow(end)));
         }
     }
@@ -162,14 +199,7 @@ impl Replica {
         else {
             return body;
         };
-        let shorten = |entry: &Entry| {
-            let loads = leader_state.loads.all.iter().rev();
-            let mut runs = vec![Run::Literal(entry.data.clone())];
-            for load in loads.filter(|_| entry.data.len() >= MIN_ENTRY_BYTES) {
-                runs = runs.into_iter().flat_map(|run| load.shorten(to, run)).collect();
-            }
-            (entry.point, runs)
-        };
+        let shorten = |entry: &Entry| (entry.point, leader_state.loads.shorten(to, entry));
         let entries = Vec::from_iter(entries.iter().map(shorten));
         if entries.iter().flat_map(|(_, runs)| runs).all(|run| matches!(run, Run::Literal(_))) {
             return body;
