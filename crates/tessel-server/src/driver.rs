@@ -68,7 +68,8 @@ impl Driver {
             });
         })?;
         let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
-        let fence = Fence::new(id, runs, began, system::random()).after(store.predecessors()?, tenure.stop_marks()?);
+        let fence = Fence::new(id, runs, began, system::random())
+            .after(store.predecessors()?, tenure.stop_marks()?);
         let core =
             Core::start(id, map.clone(), stored, fence, new_machine, system::random(), Time(0));
         Ok(Self {

@@ -50,7 +50,7 @@ impl Rule {
     #[inline]
     pub fn kept(self) -> bool {
         #[cfg(feature = "sabotage")]
-        if BROKEN.get() == Some(self) {
+        if BROKEN.get().contains(&Some(self)) {
             return false;
         }
         true
@@ -61,27 +61,27 @@ impl Rule {
     #[inline]
     pub fn all_kept() -> bool {
         #[cfg(feature = "sabotage")]
-        if BROKEN.get().is_some() {
+        if BROKEN.get()[0].is_some() {
             return false;
         }
         true
     }
 
-    /// Runs `test` with this rule switched off on this thread.
+    /// Runs `test` with this rule switched off on this thread. Two such calls may be nested.
     #[cfg(feature = "sabotage")]
     pub fn broken_in<T>(self, test: impl FnOnce() -> T) -> T {
-        struct Restore(Option<Rule>);
+        struct Restore([Option<Rule>; 2]);
         impl Drop for Restore {
             fn drop(&mut self) {
                 BROKEN.set(self.0);
             }
         }
-        let _restore = Restore(BROKEN.replace(Some(self)));
+        let _restore = Restore(BROKEN.replace([Some(self), BROKEN.get()[0]]));
         test()
     }
 }
 
 #[cfg(feature = "sabotage")]
 thread_local! {
-    static BROKEN: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+    static BROKEN: std::cell::Cell<[Option<Rule>; 2]> = const { std::cell::Cell::new([None; 2]) };
 }

@@ -463,7 +463,7 @@ impl Replica {
         let has_heard = self.consensus.silent_ticks() < election::ELECTION_TIMEOUT_TICKS;
         self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.lag.tick();
-        self.stops.retiring_ticks += usize::from(self.retiring);
+        self.tick_stop();
         self.rejoin.tick();
         self.skip_if_due();
         self.ask_around();

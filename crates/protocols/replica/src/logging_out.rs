@@ -28,7 +28,7 @@ use tessel_wire::{Format, NodeId, Replication};
 
 use super::consensus::Stance;
 use super::{Assignment, Replica};
-use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS};
+use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS, ROLL_TICKS};
 
 /// The stops that a replica knows of.
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub struct Stops {
     /// The nodes that have said that they are stopping, and whether each goes before this one.
     others: BTreeMap<NodeId, bool>,
     /// The ticks since this replica's node was told to stop.
-    pub retiring_ticks: usize,
+    retiring_ticks: usize,
 }
 
 impl Stops {
@@ -65,15 +65,28 @@ impl Assignment {
 impl Replica {
     /// Notes that `node` is stopping. Of two that were told to at the same moment, the higher number goes first.
     pub fn note_stopping(&mut self, node: NodeId) {
-        let goes_first = !self.retiring || (self.peers.owes_answer(node) && node > self.me);
-        self.stops.others.insert(node, goes_first);
+        let is_tie = self.stops.retiring_ticks < ROLL_TICKS && self.peers.owes_answer(node);
+        self.stops.others.insert(node, !self.retiring || (is_tie && node > self.me));
+    }
+
+    /// A replica that is stopping keeps calling the roll, so it misses a member before its leader can.
+    pub(super) fn tick_stop(&mut self) {
+        self.stops.retiring_ticks += usize::from(self.retiring);
+        if self.retiring
+            && self.stops.retiring_ticks.is_multiple_of(ROLL_TICKS)
+            && !self.misses_member()
+        {
+            self.call_roll();
+        }
     }
 
     /// Whether the host is a pair, or its leader might propose one as this replica stops.
     pub(super) fn may_become_pair(&self) -> bool {
-        let is_away = |node| self.may_be_lost(node) || self.stops.others.contains_key(&node);
-        let mut others = self.configuration().nodes().filter(|&node| node != self.me);
-        self.is_replicated() && (self.is_short() || others.any(is_away))
+        self.is_replicated() && (self.is_short() || self.misses_member())
+    }
+
+    fn misses_member(&self) -> bool {
+        self.configuration().nodes().any(|node| node != self.me && self.may_be_lost(node))
     }
 
     /// Whether the node, which is to stop, should wait for a lost member to be logged out.

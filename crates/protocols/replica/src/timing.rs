@@ -55,6 +55,8 @@ pub const STEADY_LEADER_TICKS: usize = 10 * ELECTION_TICKS as usize;
 /// A leader logs a member out once it has been lost for 40 seconds. The manual promises 45, which leaves time for
 /// an election before, and for the entries after.
 pub const LOG_OUT_TICKS: usize = 800;
+/// A stopping replica asks the others this often whether they are still there.
+pub const ROLL_TICKS: usize = LOST_TICKS / 3;
 /// The longest that a stopping node waits for a silent member to be logged out.
 pub const RETIRING_TICKS: usize = 80;
 /// A leader stops keeping entries for a follower that has been silent for this long.

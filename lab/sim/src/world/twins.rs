@@ -71,7 +71,8 @@ impl World {
     /// Even a copy of the disk is an old disk, since the original may go on after it was made.
     pub(super) fn replace(&mut self, node: NodeId, comeback: Comeback, origin: Origin) {
         // An original that has yet to take part may outbid its replacement, as if it had restarted.
-        let is_outranked = origin == Origin::Moved && self.node(node).is_none();
+        let is_outranked =
+            origin == Origin::Moved && self.node(node).is_none() && !self.machine(node).suspect;
         if self.has_twin(node) || (self.ails(node) && !is_outranked) || !self.may_lose_disk(node) {
             return;
         }

@@ -32,10 +32,6 @@ fn wakeup_needs(rule: Rule, delay: impl Fn() -> Duration) {
     let delays = [delay(), whole()];
     assert!(delays.iter().all(|&it| it < ms(1000)), "{delays:?}");
     let without = rule.broken_in(whole);
-    eprintln!(
-        "XX {rule:?} {delays:?} without: preloaded {:?} whole {without:?}",
-        rule.broken_in(&delay)
-    );
     assert!(without > ms(1000), "{without:?}");
 }
 

@@ -138,10 +138,13 @@ impl Cluster {
     pub fn write(&mut self) {
         self.latest.end += u64::from(self.is_quorum(&self.running_voters(), self.voters()));
         for (id, node) in &mut self.nodes {
-            if node.footing.is_some() {
-                let end = if self.latest.configuration.names(*id) { self.latest.end } else { 0 };
-                node.folder = Rc::new(Folder { end, ..self.latest.clone() });
-                node.footing = Some(if end > 0 { Footing::Current } else { Footing::Unchecked });
+            if node.footing.is_some() && self.latest.configuration.names(*id) {
+                (node.folder, node.footing) =
+                    (Rc::new(self.latest.clone()), Some(Footing::Current));
+            } else if node.footing.is_some() {
+                // A member that is logged out gets no entries, but hears of the others' runs.
+                let lineages = self.latest.lineages.clone();
+                node.folder = Rc::new(Folder { lineages, ..Folder::clone(&node.folder) });
             }
             node.past.push(node.folder.clone());
         }
@@ -206,7 +209,13 @@ impl Cluster {
         }
         let configuration =
             Configuration { voters: map.hosts[&HOST].clone(), ..Configuration::default() };
-        let folder = Folder { map, configuration, end: 0, lineages: [(id, u32::MAX)].into(), is_marked: false };
+        let folder = Folder {
+            map,
+            configuration,
+            end: 0,
+            lineages: [(id, u32::MAX)].into(),
+            is_marked: false,
+        };
         self.start(id, folder.into(), footing);
     }
 
@@ -323,7 +332,8 @@ impl Cluster {
             me,
             own: self.shown(me),
             credentials: Credentials {
-                is_unrivalled: node.footing != Some(Footing::Rebuilding) && !self.rebooted.contains(&me),
+                is_unrivalled: node.footing != Some(Footing::Rebuilding)
+                    && !self.rebooted.contains(&me),
                 is_rebuilding: node.footing == Some(Footing::Rebuilding),
                 ..Credentials::IN_PLACE
             },

@@ -8,7 +8,8 @@ const THREE_OF_FIVE: &[Step] = &[Step::Die(4), Step::Die(5), Step::LogOut];
 /// Each history that goes on from `start` by up to `more` steps that clone a node or restart it.
 fn with_clones(layout: &str, start: &[Step], more: usize) -> Vec<(Vec<Step>, Cluster)> {
     let woken = [start, &[Step::Wake]].concat();
-    let mut all = Vec::from_iter([start.to_vec(), woken].map(|it| (it.clone(), after(layout, &it))));
+    let mut all =
+        Vec::from_iter([start.to_vec(), woken].map(|it| (it.clone(), after(layout, &it))));
     let clones = |id| [Step::Clone(id), Step::StopAndClone(id), Step::StopAllAndClone(id)];
     let steps = Vec::from_iter([1, 2].into_iter().flat_map(clones).chain([Step::Restart]));
     let mut last = all.clone();
@@ -58,7 +59,9 @@ fn after_any_history_a_planned_stop_with_reboots_needs_no_operator() {
 #[test]
 fn the_search_finds_a_loss_without_each_rule_of_stop_marks() {
     use rules::*;
-    for rule in [PairNeedsEndedRuns, RebootedPairsNeedThird, PassedMarksProveNothing, MarkedPairsNeedThird] {
+    for rule in
+        [PairNeedsEndedRuns, RebootedPairsNeedThird, PassedMarksProveNothing, MarkedPairsNeedThird]
+    {
         let losses = rule.broken_in(|| losses(with_clones("abc", PAIR, 2)));
         assert!(!losses.is_empty(), "{rule:?}");
     }
