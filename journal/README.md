@@ -37,6 +37,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [membership](membership.md) | moving replicas when a disk may be old | current |
 | [admission](admission.md) | one rule for when a restarted replica takes part, its exhaustive search, and what no rule can tell apart | current |
 | [dead-nodes](dead-nodes.md) | restarting beside a dead node: five replicas, and logging a member of three out | current |
+| [planned-stops](planned-stops.md) | bringing a pair back after reboots, though another boot may be a clone's | current |
 | [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | history: [the note was unsafe](bugs/spent-stop-note.md), and is gone |
 | [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bugs/two-processes-as-one-node.md) now keep two copies apart |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |

@@ -40,7 +40,7 @@ C stops, and then B stops and starts again while A runs. Now let A be paused as 
 paused A wakes and reaches only B. A and B cannot tell the two histories apart. So if B may rejoin without C, then a replacement of A must need an operator's word, which is what a pair is.
 
 As B stops, no one knows whether it will restart or the cluster is being shut down. A pair at every shutdown would have each cluster in containers ask for that word when it starts again.
-So stops under 5 s apart count as a shutdown, and B then waits for C. Having A vouch for C's last words was considered, and fails in the second history.
+So in release 0.4 stops under 5 s apart counted as a shutdown, and B then waited for C. [Stop marks](planned-stops.md) have replaced that. Having A vouch for C's last words was considered, and fails in the second history.
 
 ### A disk that has just hung
 
@@ -68,6 +68,5 @@ A disk that is rolled back in place looks like one that was not. Each case below
 | An override is given to an old disk, which has forgotten a replacement. | an override to a sound disk | The host did wait, and the operator ended the wait. Only the skipped node knew. The command now names this risk. |
 | Two of five disks are rolled back in place to when they were a pair. | a pair's power cut | Every such power cut would need an operator. A pair does not wait for its third member, so it hears of no later one. |
 | A pair's machine is resumed twice from a memory snapshot. | a pause | No process starts, so there is no moment at which to wait. |
-| A pair's machine is cloned with its firmware's id, and the partner is then rolled back. | a reboot | The clone's start is a reboot to both members, and the original's return is a power cut. A wait at either is a wait at every reboot of a pair. That would be safe, but it would break the promise that a power cut 45 seconds after a death needs no person, which is all that pairs are for. A node that cannot read its firmware's id does wait, so an operator who clones machines can choose that. This is a known issue. |
 
 Replacements had no safeguard while a node could run release 0.2. This release does not run in such a cluster.

@@ -63,7 +63,7 @@ defeats that, and no design that mends a power cut by itself can do better. Let 
 
 Until the write, the clone and B see in the third history exactly what A and B see in the first, so they acknowledge it. Afterwards A and B
 see exactly what they see in the second, so they serve without it. To refuse the first is to need an operator after each reboot of a pair. To refuse the second is to
-have no pairs. A witness would be a third live machine, which would have replaced C. The story is an expected failure in `dead_nodes/pairs.rs`.
+have no pairs. A witness would be a third live machine, which would have replaced C. Release 0.5 [refuses the first](planned-stops.md).
 
 Two different machines could also pass for one, since a nonce has room for only 22 bits of each id. A story now uses two such ids. A wider
 nonce would have changed every question and answer of format 0.2. So the members of a pair tell each other their whole ids, and save them with

@@ -6,8 +6,11 @@
 
 **The cause.** The unreadable id was skipped in silence.
 
-**The fix.** A reboot ends the earlier process only if the firmware's id was read. The unit copies it to where the node can read it. That line has not been run under systemd. A clone with the same id [is still open](../admission.md#what-is-left).
+**The first fix.** A reboot ended the earlier process only if the firmware's id was read. An outside test then cloned a frozen member of a pair with that id too, rolled its partner back, and lost a commit.
+The same clone freed a frozen worker's variable, and equal network cards were still enough for that.
 
-**The cost.** Without the id, a member of a pair needs `tessel override --stopped` after a reboot, and so does an override.
+**The fix.** Another boot never ends a node's earlier process, and network cards prove nothing. [Planned stops](../planned-stops.md) have a rule of their own.
 
-**The tests.** `only_the_firmwares_id_tells_a_reboot_from_a_clone_with_the_same_network_card`.
+**What is left.** Two running machines with one firmware id are outside the promises, since the clone still takes the original's workers for dead. Otherwise every reboot would keep its workers' garbage.
+
+**The tests.** `nor_does_it_on_a_clone_of_the_originals_machine`, `test_one_of_a_pair_that_crashes_and_boots_again_may_be_a_clone` and `with_no_firmware_id_another_boot_may_be_a_clone`.

@@ -16,4 +16,4 @@ has rebooted, by this rule or any other.
 **Cost.** After such a node's machine has really rebooted, what the earlier workers held stays on
 disk until `tessel gone`.
 
-**Tests.** `a_folder_that_moves_between_containers_proves_no_worker_gone`.
+**Tests.** `with_no_firmware_id_another_boot_may_be_a_clone`.

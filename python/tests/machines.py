@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+import uuid
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -53,6 +54,16 @@ class Node:
 
     def start(self):
         self.process = subprocess.Popen(self.command)
+
+    def boot(self, firmware_id: str) -> None:
+        """Starts the node under a new boot, of a machine that has this firmware id or none."""
+        ids = self.folder / "ids"
+        ids.mkdir(exist_ok=True)
+        (ids / "boot").write_text(f"{uuid.uuid4()}\n")
+        (ids / "tessel-firmware-id").write_text(firmware_id)
+        script = """mount --bind "$0/boot" /proc/sys/kernel/random/boot_id; mount --bind "$0" /run
+            mount -t tmpfs tmpfs /sys/class; exec "$@" """
+        self.process = subprocess.Popen([*PRIVATE_MOUNTS, "sh", "-ec", script, ids, *self.command])
 
     def stop(self, how=signal.SIGKILL):
         self.process.send_signal(how)

@@ -16,16 +16,54 @@ import tessel
 GRACE = 45
 
 
-@known_issue
-def test_known_issue_a_node_restarts_just_after_another_was_stopped(tmp_path):
+def test_a_node_restarts_just_after_another_was_stopped(tmp_path):
     with machines(3, tmp_path) as cluster:
         _, second, third = cluster.nodes
         third.process.send_signal(signal.SIGTERM)
         second.stop(signal.SIGTERM)
         third.process.wait()
         second.start()
-        time.sleep(GRACE)
-        expect_within(5, "it is served", lambda: cluster.says("served"))
+        expect_within(30, "it is served", lambda: cluster.says("served"))
+
+
+@needs_small_disks
+@pytest.mark.parametrize("has_firmware_id", [True, False])
+def test_a_whole_cluster_comes_back_from_planned_stops_and_reboots(tmp_path, has_firmware_id):
+    with machines(3, tmp_path) as cluster:
+        for stock, (gap, first) in enumerate([(0, 0), (0.3, 1), (2, 2)]):
+            cluster.ask("set", "stock", str(stock))
+            nodes = cluster.nodes[first:] + cluster.nodes[:first]
+            for node in nodes:
+                node.process.send_signal(signal.SIGTERM)
+                time.sleep(gap)
+            for node in reversed(nodes):
+                node.process.wait()
+            for node in reversed(nodes):
+                node.boot(f"a{cluster.nodes.index(node)}" if has_firmware_id else "")
+                time.sleep(gap)
+            expect_within(30, "it is healthy", lambda: cluster.says("healthy"))
+            assert cluster.ask("get", "stock") == stock
+
+
+@needs_small_disks
+def test_one_of_a_pair_that_crashes_and_boots_again_may_be_a_clone(tmp_path):
+    with machines(3, tmp_path) as cluster:
+        first, second, third = cluster.nodes
+        first.stop(signal.SIGTERM)
+        first.boot("a1")
+        expect_within(30, "it is healthy", lambda: cluster.says("healthy"))
+        third.stop()
+        second.stop(signal.SIGTERM)
+        second.start()
+        expect_within(30, "it is served", lambda: cluster.says("served"))
+        first.stop()
+        first.boot("a1")
+        expect_within(
+            30,
+            "it waits for an operator",
+            lambda: "earlier process may be running" in str(cluster.says("problems")),
+        )
+        assert not cluster.says("served")
 
 
 def test_a_node_crashes_just_after_another_was_declared_gone(tmp_path):

@@ -135,8 +135,8 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
         if other == node {
             return format!(
                 "Node {node} has rebooted, or is on another folder or machine, and takes no part in {} \
-                 while its earlier process may be running. Run `tessel override`, which names that \
-                 process.",
+                 while its earlier process may be running. If it had stopped cleanly, start every \
+                 other node. Otherwise run `tessel override`, which names that process.",
                 listed("host", hosts)
             );
         }
