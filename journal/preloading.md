@@ -11,10 +11,32 @@ five ways to go ahead of such an entry, but [a deferred take ends with a commit]
 | **Send the values first, outside the log, and shorten the appends.** | Chosen. Neither the log nor the disk changes. |
 
 The leader sees a commit only once a majority has its values, so to the kernel this is a slow network. An append
-is then shortened by matching its bytes against those values. That needs no knowledge of which mutations hold a value, and
-serves the decision too. A follower puts the entry together again before Raft sees it.
+is then shortened by references to those values. The encoder notes where each long value went, and a load knows its values by their
+addresses. That needs no knowledge of which mutations hold a value, and serves the decision too. A follower puts the entry together again before Raft sees it.
 
 Beside a commit of 8 MiB at 10 Mbit/s, the slowest of a hundred small commits took over 5 s in the simulator, and now takes under 0.5 s.
+
+## No search by content
+
+Release 0.4 (`3eb9b55d`) found the values by searching each large entry for pieces of every load that it kept, once for each follower, on the event loop. It had been tried only on random
+bytes, where a search takes long steps. Text has common phrases, so it went byte by byte, and [nodes stood still for seconds](bugs/search-for-preloads-stops-a-node.md).
+
+Dropping preloading would have deleted more. But a deferred take beside a large commit would again wake late, which P4 forbids.
+
+## Which of the two mechanisms is needed
+
+Five older rules let a wakeup pass a large entry. Each story in `lab/sim/tests/stories/large.rs` was run with its rule broken, at 50 Mbit/s:
+
+| rule that is broken | wakeup with preloading | with the entry sent whole | the same, with the rule |
+| --- | ---: | ---: | ---: |
+| `DecisionsGoAhead` | 109 ms | 1,444 ms | 100 ms |
+| `NewWatchesHearOfDecisions` | 189 ms | 1,345 ms | 131 to 546 ms |
+| `LargePartsStartAnEntry` | 294 ms | 1,370 ms | 236 ms |
+| `DurableVersionsGoAhead` | 172 ms | 1,353 ms | 156 ms |
+| `ParksAwaitNoEnrolment` | 1 ms | 1,245 ms | 0.3 ms |
+
+So none is needed beside a commit that is preloaded, and each is needed beside one that is not. A bulk load of short values is not, and is the commonest large commit.
+Only preloading helps a deferred take. Both mechanisms therefore stay.
 
 ## The cost
 
@@ -27,4 +49,4 @@ Beside a commit of 8 MiB at 10 Mbit/s, the slowest of a hundred small commits to
 ## What is left
 
 Values of under 256 bytes are not preloaded, since references to them would save little, and a bulk load would be sent
-nearly twice. Nor is anything before the upgrade to 0.4 is finalised, or while the host is short of room.
+nearly twice. Nor is anything while the host is short of room.

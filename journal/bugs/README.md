@@ -522,6 +522,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The outside check had lost three scenarios, and excused too much](outside-check-excused-too-much.md).
 - [A commit was released while its session still asked about it](released-while-being-asked-about.md).
 - [A commit's timestamp was later than the state that it had read](timestamp-later-than-its-reads.md), which is harmless.
+- [A search for preloaded values stopped a node](search-for-preloads-stops-a-node.md).
 - [On slow machines, a large entry deposed every leader that sent it](large-entry-deposes-every-leader.md).
 - [A slow large entry went on deposing leaders while quick ones of its size got through](slow-entry-among-quick-ones.md).
 - [The simulator took the replay of a large log for a spin](replay-taken-for-a-spin.md).

@@ -1,6 +1,7 @@
 """Restarts beside a node that stays dead.
 
-A pair on its own folders must come back with no operator.
+A pair on its own folders must come back from a crash with no operator, and from a clean stop of
+both once the third node is back.
 
 The scenario `pairs` is for three nodes, and `five` for five or more.
 """
@@ -42,7 +43,8 @@ def stop_both_beside_dead(f: Trouble) -> None:
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(f.terminate, f.nodes[1:3]))
         f.start(f.nodes[1:3])
-        expect_service(f, "O4")
+        f.wait(1, 3)
+    expect_service(f, "O4")
 
 
 def stop_and_lose_folder_beside_dead(f: Trouble) -> None:
