@@ -1,7 +1,7 @@
 # One rule for taking part
 
 New orders of faults beat the rules for rejoining three times. Those rules were spread over ten files, and each leaned on a proof that was made for three
-replicas on three machines. They are now one pure function, in `replica/src/admission.rs`, whose header states it.
+replicas on three machines. They are now one pure function, in `replica/src/rejoin/verdict.rs`, whose header states it.
 
 ## The search
 
@@ -30,7 +30,7 @@ The third node's answer is no substitute, since A's old folder knows only the pa
 
 ## Logging out
 
-A leader drops lost members down to a majority of the map's replicas, by the steps of an ordered move (`replica/src/logging_out.rs`). Three voters that are left of five have quorums
+A leader drops lost members down to a majority of the map's replicas, by the steps of an ordered move (`replica/src/rejoin/logging_out.rs`). Three voters that are left of five have quorums
 of two, and five replicas are promised to survive two lost disks. So their commits wait for all three, just as they did before the two were dropped. The search finds the loss without that.
 It also found that a first draft let two lost disks forget a replacement among those three, so they need an operator's word as a pair does.
 

@@ -28,7 +28,7 @@ the rules with elections, old disks and twins, which are replaced processes that
 | **the same, and that node is told of the restart first** | safe with one old disk at a time; chosen |
 | among five, wait for all but two | loses data |
 
-The proofs are in `replica/pairing.rs` and `replica/skipping.rs`. Release 0.4 [narrowed both choices](admission.md): a partner no longer vouches for a
+The proofs are in `replica/rejoin/pairing.rs` and `replica/rejoin/skipping.rs`. Release 0.4 [narrowed both choices](admission.md): a partner no longer vouches for a
 replacement, and a node is skipped only beside replicas that have kept running. The rest of this page describes 0.3.
 
 ## Choices that the models left open

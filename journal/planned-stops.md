@@ -23,7 +23,7 @@ Let A and B be a pair, and C be logged out.
 | Mark every clean stop. | The next election ends a mark, so each rolling restart would depose the leaders of all the node's hosts. |
 | **Mark the term, if the host is or may soon be a pair.** | Chosen. Whether a replica is marked follows from its own folder, and nothing is ever erased. |
 
-`replica/src/stop_marks.rs` has the rules and the proof. The 5 seconds went, with the last stage of a stop and its message. Commit `3eb9b55d` has them.
+`replica/src/rejoin/stop_marks.rs` has the rules and the proof. The 5 seconds went, with the last stage of a stop and its message. Commit `3eb9b55d` has them.
 
 ## Wrong guesses
 

@@ -105,7 +105,7 @@ The cost is one command after a loss that the table of failures already left to 
 With `--reshape` as well, one seed in 4,000 still reported different digests, and it was taken for the false alarm above. That guess was wrong for seed 1867 of
 `--pairs --twins --machines --reshape` at `72bd9908`. Node 2 led term 5 and its machine was destroyed. Node 4 then led term 5 too, and a folder from before
 the loss came back. Raft assumes that no term has two leaders, and that nothing committed is lost, and the loss of a majority breaks both. Stories in
-`lab/sim/tests/dead_nodes/lost_machine.rs` show three kinds of harm, and `replica/src/lost_terms.rs` has a rule for each:
+`lab/sim/tests/dead_nodes/lost_machine.rs` show three kinds of harm, and `replica/src/rejoin/lost_terms.rs` has a rule for each:
 
 | the copy has | harm | rule |
 | --- | --- | --- |
@@ -136,7 +136,7 @@ few of them by the false alarm above. The other three rules have stories in `lab
 
 ## What the leap of terms missed
 
-A review of `replica/src/lost_terms.rs` found three gaps by reading. Each needs a folder of the lost machine to come back, and each now
+A review of `replica/src/rejoin/lost_terms.rs` found three gaps by reading. Each needs a folder of the lost machine to come back, and each now
 has a test, in `replica/src/tests/lost_machine.rs` or `lab/sim/tests/dead_nodes/lost_machine.rs`.
 
 | the gap | harm, by reading | now |

@@ -8,7 +8,7 @@ The second started empty, with its usual `--join`. They served old values, and c
 **The cause.** [The rules for emptied witnesses](emptied-witness-vouches.md) covered a host that is all on one machine. For this layout they only waited for strangers in the emptied node's own `--peers`, and it named none.
 The search of recoveries gave a joiner every peer, and took a rolled-back machine beside a lost disk for a fault that no rule could survive.
 
-**The fix.** One restarted machine neither serves nor rebuilds anyone without an operator, if all that answers it from elsewhere is a lost log (`rests_on_one_disk` in `replica/src/admission.rs`).
+**The fix.** One restarted machine neither serves nor rebuilds anyone without an operator, if all that answers it from elsewhere is a lost log (`rests_on_one_disk` in `replica/src/rejoin/verdict.rs`).
 That replaces the wait for strangers. Three things that looked optional are not:
 
 - The old machine's replicas must wait too. Otherwise they elect a leader, which then counts as having kept running.

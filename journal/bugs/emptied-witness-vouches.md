@@ -8,7 +8,7 @@ a on an early copy and b on an empty folder. They served old values. Once the ne
 **The causes.** The empty folder took its map from a, and showed it back, which counted as a witness's word. And a's three copies counted as lost logs, so they leapt over a million terms.
 A leap tells other replicas that an operator has accepted the loss of their history. But copies on one machine start unasked.
 
-**The fix.** All three rules are in `replica/src/admission.rs` and `lost_terms.rs`.
+**The fix.** All three rules are in `replica/src/rejoin/verdict.rs` and `lost_terms.rs`.
 
 - A host on one machine needs an operator if every witness elsewhere is on a folder that is being rebuilt.
 - A replica that was to be rebuilt from one restarted machine first heard the strangers in its own `--peers`. [A stricter rule](emptied-joiner-follows-an-old-disk.md) has replaced that.

@@ -10,7 +10,7 @@ were served, and nothing was lost.
 have committed, that the other follower has missed it all, and that the first then loses its disk. Told not to wait, the two followers would serve an empty host.
 
 **The fix.** A joiner takes no part until both followers have saved its run. So if neither knows of any run of it, it has been in no quorum, and after 5 s they go on
-without it (`replica/src/skipping.rs`). They must be on different machines, and on their own folders.
+without it (`replica/src/rejoin/skipping.rs`). They must be on different machines, and on their own folders.
 
 **What is left.** A joiner that has spoken to a follower, and dies before it has answered both, is like any node that dies while another restarts. The follower that has heard nothing may be on an old disk, and may have confirmed a write with the joiner.
 `they_wait_for_a_joiner_that_either_has_heard` loses that write if they go on, so the host must wait. It is served once it is

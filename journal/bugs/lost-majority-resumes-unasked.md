@@ -8,7 +8,7 @@ it also lost commits if the survivor was on a retired folder, or had missed a jo
 **The cause.** A blank answer counted as an answer.
 
 **The fix.** A folder that is empty, damaged or a copy records that it is rebuilding, and its answers say so. If such replicas may have been a quorum, they wait until an operator
-accepts the loss (`replica/src/admission.rs`). They then leap their terms, in a new or growing host too. The rule holds until a replica has caught up, and not only until it has joined.
+accepts the loss (`replica/src/rejoin/verdict.rs`). They then leap their terms, in a new or growing host too. The rule holds until a replica has caught up, and not only until it has joined.
 
 **An earlier attempt.** `7a7181b1` went by whether a blank replica had predecessors. That missed damaged folders, which have none, and old copies, which are not blank.
 An outside test of the fix then found that a copy of only `store` passed for the node's own folder. A folder that has run, and has no record of where, now counts as a copy.

@@ -12,7 +12,7 @@
 //!   itself in the file `running`, which a copy of its folder has too. A folder with such a replica
 //!   starts only if the process in that file is shown to be dead. The same goes for a host with a
 //!   majority of its replicas among the siblings of `--nodes`, whose folders are copied together. Other
-//!   nodes find out from each other's answers that they were copied together (`replica/admission.rs`).
+//!   nodes find out from each other's answers that they were copied together (`replica/rejoin/verdict.rs`).
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -7,7 +7,7 @@
 //! Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage" (2017).
 //!
 //! A replica takes no part until all its host's other replicas have answered its question
-//! (`replica/rejoin.rs`). Questions and answers carry runs, and are subject to these rules:
+//! (`replica/rejoin/asking.rs`). Questions and answers carry runs, and are subject to these rules:
 //!
 //! 1. A question or an answer from an earlier run than the greatest known is dropped. No link
 //!    between replicas comes up without an answer, and the later run's question takes the earlier
@@ -48,7 +48,7 @@
 //! So each briefing passes A2 on to the next voter, and every later voter refuses A1. A run that starts while its
 //! node has no replica needs no new briefing. It can join only after a change of configuration has named the node.
 //!
-//! `replica/skipping.rs` extends this to a replica that skips one node of five, and `replica/pairing.rs`
+//! `replica/rejoin/skipping.rs` extends this to a replica that skips one node of five, and `replica/rejoin/pairing.rs`
 //! to a host whose third member is logged out.
 //!
 //! # Which run is the greater
@@ -67,7 +67,7 @@
 //! Nor can retired folders vouch for each other. If B was replaced after A2 had joined, then B's old
 //! folder answered A2 or was told of it, and refuses A1 as well. So the folders that let A1 join would
 //! all have to be old or empty disks, and that is two of them at once. In a pair it is one, so there
-//! A2 joins only on an operator's word that A1's folder will not be started again (`replica/admission.rs`).
+//! A2 joins only on an operator's word that A1's folder will not be started again (`replica/rejoin/verdict.rs`).
 //!
 //! A replacement may hear of no claim but its own folder's, and have a clock that is behind. Its claim
 //! may then be too low, and it stops before it has taken part, since its peers know better.

@@ -4,14 +4,14 @@
 //! A node that is skipped, or logged out, is never told of this run, so nothing would keep an earlier one
 //! from counting. The node therefore keeps, on its disk, its **predecessors**: the earlier processes that
 //! the driver could not prove to have ended. A run is **unrivalled** in a host if it has none, or if the
-//! host is fenced against them. An override and a pair (`replica/pairing.rs`) both need that. `fencing.rs`
+//! host is fenced against them. An override and a pair (`replica/rejoin/pairing.rs`) both need that. `fencing.rs`
 //! has the proof for overrides. A host is fenced in one of two ways:
 //!
 //! - A replica on this folder has joined it.
 //! - Another replica has answered, and an operator says that the predecessors have stopped.
 //!
 //! The same file says whether the folder is **rebuilding**: it was empty, damaged or a copy, and some replica
-//! on it has yet to catch up. Its logs do not count until then (`replica/admission.rs`).
+//! on it has yet to catch up. Its logs do not count until then (`replica/rejoin/verdict.rs`).
 //!
 //! None of this trusts the disk to be new. The predecessors are saved before the folder's claim is, and
 //! only grow fewer under one claim. So a disk that goes back has more of them, or has a claim that its

@@ -9,7 +9,7 @@
 //!    node.
 //! 4. The gateway ends its workers' connections, and deposits their holds with other nodes.
 //!
-//! The driver then saves the replicas' stop marks (`replica/stop_marks.rs`), and exits.
+//! The driver then saves the replicas' stop marks (`replica/rejoin/stop_marks.rs`), and exits.
 
 use tessel_base::Time;
 use tessel_wire::StopMarks;

@@ -3,10 +3,7 @@
 //! Raft decides who leads and what is committed, behind the adapter in `consensus`. Around it:
 //!
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
-//! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm, and `admission` is the
-//!   rule for when it may take part;
-//! - `logging_out` and `pairing` let it do that beside dead nodes, and `skipping` beside one of five that has just died;
-//! - `stop_marks` lets a pair come back from a planned stop on machines that have rebooted;
+//! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
 //! - `patience` waits longer for a leader while elections keep throwing large entries away;
@@ -15,7 +12,6 @@
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
 //! - `keeping_up` judges which followers are slow or lost;
 //! - `saving` has a commit wait for more than a majority, where that would be too few disks;
-//! - `lost_terms` keeps what only a lost machine had from counting, if a copy of its folder returns;
 //! - `fanout` decides which follower is sent what, and when;
 //! - `preload` sends a large commit's values ahead, so that its entries hold up no others;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
@@ -30,7 +26,6 @@
 //! and that entry is both committed and flushed here. Only a leader that has applied its own first
 //! entry has mutations beyond that.
 
-mod admission;
 mod apply;
 mod codec;
 mod configuration;
@@ -43,9 +38,6 @@ mod lag;
 mod leader_state;
 mod leader_transfer;
 mod log;
-mod logging_out;
-mod lost_terms;
-mod pairing;
 mod patience;
 mod peers;
 mod preload;
@@ -54,11 +46,9 @@ mod room;
 pub mod rules;
 mod saving;
 mod shelving;
-mod skipping;
 mod slowness;
 mod snapshot_transfer;
 mod stall;
-mod stop_marks;
 #[cfg(test)]
 mod tests;
 mod timekeeping;
@@ -78,25 +68,23 @@ use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{Format, HostId, NodeId, Runs, Term, VarId};
 
-pub use self::admission::Credentials;
 pub use self::configuration::Assignment;
 use self::consensus::{Consensus, Stance};
 use self::consistency::Checker;
 use self::lag::Lag;
 use self::leader_state::LeaderState;
 use self::log::Log;
-use self::logging_out::Stops;
 use self::patience::Patience;
 use self::peers::Peers;
 use self::preload::Slices;
 use self::rejoin::Rejoin;
+pub use self::rejoin::verdict::Credentials;
 use self::room::Memory;
 use self::saving::Spread;
 use self::shelving::Shelf;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
-use self::stop_marks::StopMarks;
 use self::timekeeping::Timekeeper;
 use self::unpack::Unpacker;
 use self::writer::Writer;
@@ -137,22 +125,14 @@ pub struct Replica {
     /// The configuration that Raft was last told of.
     applied_configuration: Option<Point>,
     spread: Spread,
-    /// See `lost_terms`.
-    has_lost_commits: bool,
     retiring: bool,
     sizes: Sizes,
     consensus: Consensus,
     speculative: SpeculativeState,
     peers: Peers,
     rejoin: Rejoin,
-    /// The nodes with a later run that some linked peer may not have been told of.
-    unannounced: BTreeSet<NodeId>,
     /// See `keeping_up`.
     stuck_disks: BTreeSet<NodeId>,
-    /// The node that the host was made for, while no run of it is known.
-    unstarted: Option<NodeId>,
-    stops: Stops,
-    stop_marks: StopMarks,
     /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     writer: Writer,
@@ -215,11 +195,7 @@ impl Replica {
             speculative: SpeculativeState::new(state),
             peers: Peers::new(seed, me),
             rejoin: Rejoin::new(me, assignment.known_with(&log)),
-            unannounced: BTreeSet::new(),
             stuck_disks: BTreeSet::new(),
-            unstarted: None,
-            stops: Stops::default(),
-            stop_marks: StopMarks::default(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
             consensus: Consensus::new(me, stored.ballot, log, sizes.message_bytes),
@@ -245,7 +221,6 @@ impl Replica {
             assignment: assignment.clone(),
             applied_configuration: None,
             spread: Spread::default(),
-            has_lost_commits: false,
             retiring: false,
         };
         replica.checker.note_restart(me);
@@ -517,7 +492,7 @@ impl Replica {
             self.lag.hear_of(commit);
         }
         match body {
-            _ if self.is_contradicted_by(term, &body) => self.has_lost_commits = true,
+            _ if self.is_contradicted_by(term, &body) => self.note_lost_commits(),
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
             Body::Slowness { delays, probation_ticks } if current => {

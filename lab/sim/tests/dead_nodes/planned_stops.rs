@@ -50,10 +50,7 @@ fn three_nodes_come_back_unaided_in_any_order_and_at_any_pace() {
 
 #[test]
 fn so_do_five_replicas() {
-    comes_back_unaided(
-        &Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) },
-        20,
-    );
+    comes_back_unaided(&Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) }, 20);
 }
 
 #[test]

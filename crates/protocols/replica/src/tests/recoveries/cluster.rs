@@ -10,7 +10,7 @@ use tessel_wire::log::{Configuration, Point};
 use tessel_wire::replica::{Footing, KnownReplicas};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, Standing, Term};
 
-use crate::admission::{Knowledge, Marks, Shown, Verdict};
+use crate::rejoin::verdict::{Knowledge, Marks, Shown, Verdict};
 use crate::{Assignment, Credentials, rules};
 
 const HOST: HostId = HostId::DIRECTORY;

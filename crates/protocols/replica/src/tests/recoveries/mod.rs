@@ -13,7 +13,7 @@ use tessel_wire::NodeId;
 use tessel_wire::replica::Footing;
 
 use self::cluster::Cluster;
-use crate::admission::Verdict;
+use crate::rejoin::verdict::Verdict;
 use crate::rules;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,5 +1,5 @@
 //! The rule that decides whether a restarted replica may take part. It is a pure function of what the
-//! replica knows, its [`Knowledge`]. `rejoin` gathers that, and `tests/recoveries` searches the rule.
+//! replica knows, its [`Knowledge`]. `asking` gathers that, and `tests/recoveries` searches the rule.
 //!
 //! The invariant is that **a host serves only from a quorum that has every confirmed commit, unless an
 //! operator has accepted a loss**. A replica takes part once it can answer three questions.
@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_wire::replica::{Footing, KnownReplicas};
 use tessel_wire::{NodeId, Replication};
 
-use super::Assignment;
+use crate::Assignment;
 use crate::rules;
 
 /// What a replica's node has established about its own run.

@@ -1,6 +1,5 @@
-//! Rejoining after a start. A replica cannot tell from its own disk whether that disk is old, so
-//! after every start it assumes that it has forgotten votes and entries. This module gathers the answers, and
-//! `admission` says when they are enough.
+//! After every start, a replica assumes that it has forgotten votes and entries. This module gathers the answers, and
+//! `verdict` says when they are enough.
 //!
 //! Every vote or acknowledgement that it gave went to another replica. So it asks them all for
 //! their terms and the ends of their logs, and takes no part until all have answered. Then:
@@ -38,10 +37,13 @@ use tessel_wire::replica::{Footing, Incarnation, KnownReplicas};
 use tessel_wire::status::Role;
 use tessel_wire::{NodeId, Term};
 
-use super::Replica;
-use super::admission::{Credentials, Knowledge, Shown, Verdict};
-use super::peers::Peers;
-use crate::{lost_terms, rules, timing};
+use super::logging_out::Stops;
+use super::lost_terms;
+use super::stop_marks::StopMarks;
+use super::verdict::{Credentials, Knowledge, Shown, Verdict};
+use crate::Replica;
+use crate::peers::Peers;
+use crate::{rules, timing};
 
 /// Where a founded log starts.
 pub const FIRST: Point = Point { term: Term(1), index: 1 };
@@ -72,6 +74,14 @@ pub struct Rejoin {
     shown: BTreeMap<NodeId, Shown>,
     /// Whether more logs were lost after this replica joined, and before it caught up, than its host can spare.
     risks_loss: bool,
+    /// The nodes with a later run that some linked peer may not have been told of.
+    pub(super) unannounced: BTreeSet<NodeId>,
+    /// The node that the host was made for, while no run of it is known.
+    pub(super) unstarted: Option<NodeId>,
+    pub(super) stops: Stops,
+    pub(super) stop_marks: StopMarks,
+    /// See `lost_terms`.
+    pub(super) has_lost_commits: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -117,6 +127,11 @@ impl Rejoin {
             heartbeats: Default::default(),
             shown: BTreeMap::new(),
             risks_loss: false,
+            unannounced: BTreeSet::new(),
+            unstarted: None,
+            stops: Stops::default(),
+            stop_marks: StopMarks::default(),
+            has_lost_commits: false,
         }
     }
 
@@ -259,7 +274,7 @@ impl Replica {
 
     /// Whether this replica has joined others, or would if its node's claim were confirmed.
     pub fn is_accepted(&self) -> bool {
-        self.has_peers() && (self.has_joined() || self.is_admitted())
+        self.has_peers() && (self.has_joined() || self.may_take_part())
     }
 
     /// Uses what the node has established about its run from now on.
@@ -293,7 +308,7 @@ impl Replica {
             let is_waived = self.rejoin.is_waived(node);
             let answer = if is_waived { Answer::Waived } else { Answer::Awaited };
             self.rejoin.answers.entry(node).and_modify(|it| *it = answer);
-            self.stop_marks.forget_answer(node);
+            self.rejoin.stop_marks.forget_answer(node);
         }
     }
 
@@ -307,10 +322,12 @@ impl Replica {
         if rules::LaterRunsTakeLinksDown.kept() {
             self.peers.unlink(node);
         }
-        self.stops.forget(node);
-        self.unstarted.take_if(|it| *it == node && rules::OnlyUnstartedJoinersAreSkipped.kept());
+        self.rejoin.stops.forget(node);
+        self.rejoin
+            .unstarted
+            .take_if(|it| *it == node && rules::OnlyUnstartedJoinersAreSkipped.kept());
         self.discount_earlier_run(node);
-        self.unannounced.insert(node);
+        self.rejoin.unannounced.insert(node);
         self.announce_runs();
     }
 
@@ -319,12 +336,12 @@ impl Replica {
     pub fn ask_afresh(&mut self, seed: u64, now: Time) {
         self.peers = Peers::new(seed, self.me);
         self.rejoin.those(|_| true).into_iter().for_each(|node| self.forget_answer(node));
-        self.stop_marks.forget_answers();
+        self.rejoin.stop_marks.forget_answers();
         self.next_tick = now;
     }
 
     /// Notes whether this replica's own log has caught up.
-    pub(super) fn observe_own_log(&mut self) {
+    pub(crate) fn observe_own_log(&mut self) {
         if self.rejoin.phase != Phase::Behind || self.rejoin.risks_loss {
             return;
         }
@@ -338,7 +355,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn ask_around(&mut self) {
+    pub(crate) fn ask_around(&mut self) {
         let mut nodes = std::mem::take(&mut self.rejoin.callers);
         let acquainted = self.configuration().nodes().chain(self.wanted().iter().copied());
         nodes.extend(acquainted.filter(|&node| node != self.me && self.peers.owes_answer(node)));
@@ -354,7 +371,7 @@ impl Replica {
     }
 
     /// Notes that `node` leads. That shows it to be current, even where the format does not let it say so.
-    pub(super) fn note_leading(&mut self, node: NodeId, term: Term) {
+    pub(crate) fn note_leading(&mut self, node: NodeId, term: Term) {
         if self.rejoin.is_asking() {
             let (_, last, count) = self.rejoin.heartbeats;
             self.rejoin.heartbeats = (node, term, if term == last { count + 1 } else { 1 });
@@ -367,7 +384,7 @@ impl Replica {
 
     /// Asks `node` too. It may be a leader that this replica has never heard of, and that knows an
     /// earlier incarnation of it.
-    pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
+    pub(crate) fn call_back(&mut self, node: NodeId, now: Time) {
         if self.peers.owes_answer(node) {
             self.rejoin.callers.insert(node);
             self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
@@ -380,7 +397,7 @@ impl Replica {
     }
 
     /// If `incarnation` is new, `node` may have restarted, so its earlier answers no longer count.
-    pub(super) fn meet(&mut self, node: NodeId, incarnation: Incarnation) {
+    pub(crate) fn meet(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.peers.meet(node, incarnation) {
             let was_current = self.rejoin.shown.get_mut(&node).filter(|it| **it == Shown::Current);
             was_current.into_iter().for_each(|shown| *shown = Shown::Unchecked);
@@ -394,7 +411,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_answer(
+    pub(crate) fn handle_answer(
         &mut self,
         from: NodeId,
         term: Term,
@@ -405,7 +422,7 @@ impl Replica {
             self.checker.note_blank(from);
         }
         self.rejoin.silent_ticks.remove(&from);
-        self.stop_marks.note_answer(from, known_replicas.is_marked);
+        self.rejoin.stop_marks.note_answer(from, known_replicas.is_marked);
         // An incarnation that has led stays current, though its answers may be unable to say so.
         if self.rejoin.shown.get(&from) != Some(&Shown::Current) {
             self.rejoin.shown.insert(from, Shown::of(known_replicas.footing, end.index));
@@ -429,7 +446,7 @@ impl Replica {
         self.try_to_join();
     }
 
-    pub(super) fn knowledge(&self) -> Knowledge<'_> {
+    pub(crate) fn knowledge(&self) -> Knowledge<'_> {
         let (rejoin, (leader, _, heartbeats)) = (&self.rejoin, self.rejoin.heartbeats);
         let has_steady_leader = heartbeats >= timing::STEADY_LEADER_TICKS;
         Knowledge {
@@ -449,11 +466,11 @@ impl Replica {
         }
     }
 
-    fn is_admitted(&self) -> bool {
+    fn may_take_part(&self) -> bool {
         self.knowledge().verdict() == Verdict::TakePart
     }
 
-    pub(super) fn try_to_join(&mut self) {
+    pub(crate) fn try_to_join(&mut self) {
         self.join_if_able();
         self.watch_for_loss();
     }
@@ -476,9 +493,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn join_if_able(&mut self) {
+    pub(crate) fn join_if_able(&mut self) {
         let is_known = self.rejoin.credentials.is_confirmed && !self.assignment.is_misplaced;
-        let may_join = || self.is_admitted() && (is_known || !self.has_peers());
+        let may_join = || self.may_take_part() && (is_known || !self.has_peers());
         if !self.rejoin.is_asking() || (!may_join() && rules::AskBeforeVoting.kept()) {
             return;
         }
@@ -505,7 +522,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn role_as_non_leader(&self) -> Role {
+    pub(crate) fn role_as_non_leader(&self) -> Role {
         let (end, knowledge) = (self.end(), self.knowledge());
         // No word of an operator's could give the host a log.
         let is_blank = knowledge.risks_loss() && !knowledge.has_log();

@@ -26,8 +26,8 @@ use std::collections::BTreeSet;
 
 use tessel_wire::{Format, NodeId, Term};
 
-use super::Replica;
-use super::admission::Marks;
+use super::verdict::Marks;
+use crate::Replica;
 use crate::rules;
 
 /// What a restarted replica knows of its own mark and of the others'.
@@ -62,7 +62,7 @@ impl StopMarks {
 impl Replica {
     /// Takes the stop mark that this replica's folder has. Call this before the first message.
     pub fn set_stop_mark(&mut self, mark: Term) {
-        self.stop_marks.own = Some(mark);
+        self.rejoin.stop_marks.own = Some(mark);
     }
 
     /// The stop mark to leave in the folder, if this replica now stops for good.
@@ -70,18 +70,18 @@ impl Replica {
         let may_mark =
             self.has_joined() && !self.is_ahead_of_map() && self.format() >= Format::V0_5;
         match may_mark && self.may_become_pair() {
-            true => Some(next(self.term().max(next(self.stop_marks.skipped)))),
-            false => self.stop_marks.own.filter(|_| self.is_marked()),
+            true => Some(next(self.term().max(next(self.rejoin.stop_marks.skipped)))),
+            false => self.rejoin.stop_marks.own.filter(|_| self.is_marked()),
         }
     }
 
-    pub(super) fn is_marked(&self) -> bool {
-        self.stop_marks.own.is_some_and(|mark| self.end().term <= mark)
+    pub(crate) fn is_marked(&self) -> bool {
+        self.rejoin.stop_marks.own.is_some_and(|mark| self.end().term <= mark)
     }
 
     /// What the rule for taking part needs, given the highest `term` and the newest configuration that were heard of.
-    pub(super) fn marks(&self, term: Term, is_newest_here: bool) -> Marks<'_> {
-        let StopMarks { own, heard, marked, .. } = &self.stop_marks;
+    pub(crate) fn marks(&self, term: Term, is_newest_here: bool) -> Marks<'_> {
+        let StopMarks { own, heard, marked, .. } = &self.rejoin.stop_marks;
         Marks {
             is_marked: self.is_marked(),
             is_passed: !is_newest_here || *own < Some(term),
@@ -91,15 +91,16 @@ impl Replica {
     }
 
     /// Chooses the terms that rule 3 skips. Call this on joining.
-    pub(super) fn plan_skip(&mut self, is_in_pair: bool) {
+    pub(crate) fn plan_skip(&mut self, is_in_pair: bool) {
         let is_due = is_in_pair && self.format() >= Format::V0_5 && rules::PairsSkipATerm.kept();
-        let own = self.stop_marks.own.filter(|_| self.is_marked());
-        self.stop_marks.skipped = own.max(is_due.then(|| next(self.term()))).unwrap_or_default();
+        let own = self.rejoin.stop_marks.own.filter(|_| self.is_marked());
+        self.rejoin.stop_marks.skipped =
+            own.max(is_due.then(|| next(self.term()))).unwrap_or_default();
     }
 
     /// Keeps rule 3. A message shows that its sender has joined, and so no longer needs its own mark to stand.
-    pub(super) fn skip_marked_terms(&mut self, from: NodeId, term: Term) {
-        let skipped = self.stop_marks.skipped;
+    pub(crate) fn skip_marked_terms(&mut self, from: NodeId, term: Term) {
+        let skipped = self.rejoin.stop_marks.skipped;
         if term.max(self.term()) <= skipped
             && self.configuration().voters.contains(&from)
             && self.rejoin.nodes_asked().contains(&self.me)

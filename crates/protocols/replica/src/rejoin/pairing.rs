@@ -44,12 +44,12 @@ use std::collections::BTreeSet;
 
 use tessel_wire::NodeId;
 
-use super::Replica;
+use crate::Replica;
 use crate::rules;
 
 impl Replica {
     /// Lets the third member stand in, if this replica's partner is `gone` and was declared so.
-    pub(super) fn replace_partner(&mut self, gone: NodeId) {
+    pub(crate) fn replace_partner(&mut self, gone: NodeId) {
         let (now, assignment) = (self.configuration(), &self.assignment);
         // Until the pair is committed, the third member's quorums may still count. Once it is, the partner may
         // have given the next learner a vote. If those are two nodes, every quorum must have both.

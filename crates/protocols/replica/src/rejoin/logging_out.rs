@@ -18,7 +18,7 @@
 //! The invariant is that **logging out leaves a commit on as many disks as before**. Any quorum of a pair is two, and
 //! any of four voters is three. If only three of five are left, a commit waits for all of them (`saving`).
 //!
-//! Each step is one that an ordered move may take too, under the same conditions, so `rejoin` and `skipping` hold
+//! Each step is one that an ordered move may take too, under the same conditions, so `asking` and `skipping` hold
 //! as they are. But a bare majority has too few disks to fence an earlier run, and `pairing` has the rule for that.
 
 use std::collections::BTreeMap;
@@ -26,9 +26,9 @@ use std::collections::BTreeMap;
 use tessel_wire::log::Configuration;
 use tessel_wire::{Format, NodeId, Replication};
 
-use super::consensus::Stance;
-use super::{Assignment, Replica};
+use crate::consensus::Stance;
 use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS, ROLL_TICKS};
+use crate::{Assignment, Replica};
 
 /// The stops that a replica knows of.
 #[derive(Default)]
@@ -47,13 +47,13 @@ impl Stops {
 
 impl Assignment {
     /// A majority of the replicas that the host is to keep, if it has more than one.
-    pub(super) fn fewest_members(&self) -> usize {
+    pub(crate) fn fewest_members(&self) -> usize {
         let kept = self.replicas.iter().filter(|node| !self.gone.contains(node)).count();
         kept.min(self.settled.voters.len()).max(Replication::Three.count()) / 2 + 1
     }
 
     /// Whether `count` of a configuration's `members` may be logged out.
-    pub(super) fn can_spare(&self, count: usize, members: usize) -> bool {
+    pub(crate) fn can_spare(&self, count: usize, members: usize) -> bool {
         let three = Replication::Three.count();
         // A leader of release 0.3 takes a member back only into a pair.
         self.replicas.len() >= three
@@ -65,15 +65,15 @@ impl Assignment {
 impl Replica {
     /// Notes that `node` is stopping. Of two that were told to at the same moment, the higher number goes first.
     pub fn note_stopping(&mut self, node: NodeId) {
-        let is_tie = self.stops.retiring_ticks < ROLL_TICKS && self.peers.owes_answer(node);
-        self.stops.others.insert(node, !self.retiring || (is_tie && node > self.me));
+        let is_tie = self.rejoin.stops.retiring_ticks < ROLL_TICKS && self.peers.owes_answer(node);
+        self.rejoin.stops.others.insert(node, !self.retiring || (is_tie && node > self.me));
     }
 
     /// A replica that is stopping keeps calling the roll, so it misses a member before its leader can.
-    pub(super) fn tick_stop(&mut self) {
-        self.stops.retiring_ticks += usize::from(self.retiring);
+    pub(crate) fn tick_stop(&mut self) {
+        self.rejoin.stops.retiring_ticks += usize::from(self.retiring);
         if self.retiring
-            && self.stops.retiring_ticks.is_multiple_of(ROLL_TICKS)
+            && self.rejoin.stops.retiring_ticks.is_multiple_of(ROLL_TICKS)
             && !self.misses_member()
         {
             self.call_roll();
@@ -81,7 +81,7 @@ impl Replica {
     }
 
     /// Whether the host is a pair, or its leader might propose one as this replica stops.
-    pub(super) fn may_become_pair(&self) -> bool {
+    pub(crate) fn may_become_pair(&self) -> bool {
         self.is_replicated() && (self.is_short() || self.misses_member())
     }
 
@@ -96,10 +96,11 @@ impl Replica {
         let is_saved = (log.is_repeated() || configuration.at <= log.base())
             && configuration.at.index <= self.consensus.flushed();
         let can_spare = |count| self.assignment.can_spare(count, configuration.nodes().count());
-        let going = others().filter(|node| self.stops.others.get(node) == Some(&true)).count();
+        let going =
+            others().filter(|node| self.rejoin.stops.others.get(node) == Some(&true)).count();
         let patience = match others().filter(|&node| self.may_be_lost(node)).count() {
             _ if !self.is_replicated() || !self.has_joined() => 0,
-            _ if others().all(|node| self.stops.others.contains_key(&node)) => 0,
+            _ if others().all(|node| self.rejoin.stops.others.contains_key(&node)) => 0,
             _ if self.is_short() && !is_saved => RETIRING_TICKS,
             0 if going == 0 || !can_spare(going) => 0,
             silent if can_spare(silent) => RETIRING_TICKS,
@@ -107,11 +108,11 @@ impl Replica {
             _ if self.leader().is_some() => RETIRING_TICKS,
             _ => 0,
         };
-        self.stops.retiring_ticks < patience
+        self.rejoin.stops.retiring_ticks < patience
     }
 
     /// Asks the other replicas afresh. That shows whether one is dead.
-    pub(super) fn call_roll(&mut self) {
+    pub(crate) fn call_roll(&mut self) {
         let others = self.configuration().nodes().filter(|&it| it != self.me);
         for node in Vec::from_iter(others.filter(|_| self.is_replicated())) {
             self.peers.renew_question(node);
@@ -131,7 +132,7 @@ impl Replica {
     }
 
     /// Whether some member is logged out.
-    pub(super) fn is_short(&self) -> bool {
+    pub(crate) fn is_short(&self) -> bool {
         let (now, Assignment { replicas, settled, order, .. }) =
             (self.configuration(), &self.assignment);
         let has_begun_order = order.is_none_or(|order| order == now.order);
@@ -142,7 +143,7 @@ impl Replica {
 
     /// The configuration that this leader should log now, to log a member out or to show that it has. Or else
     /// the one in which a member stands in (`pairing`).
-    pub(super) fn next_log_out(&self) -> Option<Configuration> {
+    pub(crate) fn next_log_out(&self) -> Option<Configuration> {
         let (now, log) = (self.configuration(), self.consensus.log());
         if let Some(stand_in) = log.stand_in() {
             Some(stand_in.clone())
@@ -189,7 +190,7 @@ impl Replica {
     }
 
     /// The configuration in which the members that are back since they were logged out are learners.
-    pub(super) fn next_log_in(&self) -> Option<Configuration> {
+    pub(crate) fn next_log_in(&self) -> Option<Configuration> {
         let is_back =
             |node: &NodeId| self.can_take_part(*node) && !self.assignment.gone.contains(node);
         let back = Vec::from_iter(self.outsiders().filter(is_back));
@@ -201,7 +202,7 @@ impl Replica {
     }
 
     /// Whether an order can begin without `node`, because that is a member which is logged out.
-    pub(super) fn may_stay_out(&self, node: NodeId) -> bool {
+    pub(crate) fn may_stay_out(&self, node: NodeId) -> bool {
         self.assignment.format >= Format::V0_4
             && self.is_replicated()
             && self.assignment.settled.names(node)
@@ -209,7 +210,7 @@ impl Replica {
 
     /// Whether `configuration` has a member logged out, and the map's order changes at most which member leads.
     /// Such an order need not wait for all of them.
-    pub(super) fn is_only_reordered(&self, configuration: &Configuration) -> bool {
+    pub(crate) fn is_only_reordered(&self, configuration: &Configuration) -> bool {
         let (wanted, settled) = (&self.assignment.replicas, &self.assignment.settled);
         (2..wanted.len()).contains(&configuration.voters.len())
             && configuration.learners.is_empty()
@@ -219,7 +220,7 @@ impl Replica {
     }
 
     /// Takes a leader's links with members that are logged out down, so that only a new answer shows one to be back.
-    pub(super) fn unlink_logged_out(&mut self) {
+    pub(crate) fn unlink_logged_out(&mut self) {
         if self.consensus.stance() == Stance::Leader {
             Vec::from_iter(self.outsiders()).into_iter().for_each(|node| self.peers.unlink(node));
         }

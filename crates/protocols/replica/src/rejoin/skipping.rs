@@ -17,7 +17,7 @@
 //! 4. A leader shrinks the host only once each voter that stays has answered its latest question.
 //!
 //! Take a quorum that counts R's earlier run, and a member X of it that answered R. If X gave its part
-//! before its answer, the answer showed that term or entry, and `rejoin` goes on as ever. If X gives it
+//! before its answer, the answer showed that term or entry, and `asking` goes on as ever. If X gives it
 //! afterwards, then by rules 1 and 2 whoever collects it has discarded R's part. X keeps rule 1 across a
 //! restart, since it saved R's run before it answered. If X loses its disk once R has caught up, three
 //! of the other four answer it, and only S can be unaware of R's run. So X learns of it before it joins.
@@ -28,7 +28,7 @@
 //! rules 1 and 4, S is then told before a further voter goes.
 //!
 //! X's answer shows its part only if X's own disk is not old. So R skips no one unless the three that answer
-//! have caught up, and have run ever since (`admission`). It also waits five seconds for everyone first.
+//! have caught up, and have run ever since (`verdict`). It also waits five seconds for everyone first.
 //! Answers cannot say that before format 0.4, so R then goes by a leader that has kept its quorum meanwhile. That
 //! quorum lacks R, and so has S, or else an X that has joined, and thus has learnt what it forgot.
 //!
@@ -44,17 +44,17 @@ use std::collections::BTreeSet;
 use tessel_wire::replica::{Body, KnownReplicas, Message};
 use tessel_wire::{NodeId, Replication};
 
-use super::Replica;
+use crate::Replica;
 use crate::rules;
 
 impl Replica {
     /// Notes that this replica's node knows of no run of the `joiner`, for which its host was made.
     pub fn note_unstarted(&mut self, joiner: NodeId) {
-        self.unstarted = Some(joiner);
+        self.rejoin.unstarted = Some(joiner);
     }
 
     /// Keeps rule 2. Among three voters there is no need, since the later run will ask this replica.
-    pub(super) fn discount_earlier_run(&mut self, node: NodeId) {
+    pub(crate) fn discount_earlier_run(&mut self, node: NodeId) {
         if self.configuration().voters.len() > Replication::Three.count() {
             if rules::LaterRunsVoidAcks.kept() {
                 self.forget_follower(node);
@@ -66,8 +66,8 @@ impl Replica {
     }
 
     /// Keeps rule 1. Call this on learning of a run, and before each answer.
-    pub(super) fn announce_runs(&mut self) {
-        if !self.unannounced.is_empty()
+    pub(crate) fn announce_runs(&mut self) {
+        if !self.rejoin.unannounced.is_empty()
             && let KnownReplicas { has_five: true, nodes, .. } = self.known_replicas()
         {
             self.announce_runs_of(&nodes);
@@ -76,15 +76,15 @@ impl Replica {
 
     /// Keeps rule 1 for the answers that this replica may have forgotten. The host may have begun to
     /// shrink since it gave them.
-    pub(super) fn announce_runs_on_joining(&mut self) {
+    pub(crate) fn announce_runs_on_joining(&mut self) {
         if self.rejoin.nodes_asked().len() >= Replication::Five.count() {
             self.announce_runs_of(&self.rejoin.nodes_asked().clone());
         }
     }
 
     fn announce_runs_of(&mut self, nodes: &BTreeSet<NodeId>) {
-        if !nodes.is_disjoint(&self.unannounced) && rules::RepliesWaitForRuns.kept() {
-            self.unannounced.clear();
+        if !nodes.is_disjoint(&self.rejoin.unannounced) && rules::RepliesWaitForRuns.kept() {
+            self.rejoin.unannounced.clear();
             for node in self.peers.begin_withholding() {
                 self.send(node, self.peers.question(node));
             }
@@ -92,13 +92,13 @@ impl Replica {
     }
 
     /// Keeps rule 4: whether `node`, which stays, is ready for another voter to be removed.
-    pub(super) fn is_ready_to_shrink(&self, node: NodeId, is_caught_up: bool) -> bool {
+    pub(crate) fn is_ready_to_shrink(&self, node: NodeId, is_caught_up: bool) -> bool {
         let may_be_untold = self.assignment.may_have_five && self.peers.owes_answer(node);
         if may_be_untold { !rules::ShrinkingWaitsForRuns.kept() } else { is_caught_up }
     }
 
     /// Gives `message` back, unless rule 1 has it wait.
-    pub(super) fn withhold(&mut self, to: NodeId, message: Message) -> Option<Message> {
+    pub(crate) fn withhold(&mut self, to: NodeId, message: Message) -> Option<Message> {
         match message {
             Message::Ask { .. }
             | Message::Answer { .. }
@@ -109,14 +109,14 @@ impl Replica {
     }
 
     /// Stops waiting for the node that has long been silent, if the rules allow that.
-    pub(super) fn skip_if_due(&mut self) {
+    pub(crate) fn skip_if_due(&mut self) {
         while let Some(silent) = self.rejoin.skippable()
             && self.knowledge().can_do_without(silent)
         {
             tracing::info!(host = %self.host, node = %silent, "going on without a silent replica");
             self.rejoin.skip(silent);
         }
-        if let Some(joiner) = self.unstarted
+        if let Some(joiner) = self.rejoin.unstarted
             && self.rejoin.has_long_awaited(joiner)
             && self.knowledge().can_do_without_joiner(joiner)
         {

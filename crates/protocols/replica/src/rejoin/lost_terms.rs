@@ -13,16 +13,16 @@
 //! 3. A replica from before a leap is discarded once a leader from after it has another entry in the place of
 //!    one that the replica took for committed. Raft would never replace that entry.
 //!
-//! Such a recovery begins only once an operator has accepted the loss (`admission`). Copies of a host that is all on one
+//! Such a recovery begins only once an operator has accepted the loss (`verdict`). Copies of a host that is all on one
 //! machine start unasked, so they never leap. If they were old, rule 3 would have the true replicas discard their logs.
 
 use tessel_wire::log::Point;
 use tessel_wire::replica::{Body, Footing};
 use tessel_wire::{NodeId, Term};
 
-use super::Replica;
-use super::admission::Shown;
-use super::rejoin::FIRST;
+use super::asking::FIRST;
+use super::verdict::Shown;
+use crate::Replica;
 use crate::rules;
 
 /// Over twice as many elections as one machine is taken to hold while no other hears of them.
@@ -39,7 +39,7 @@ pub fn may_be_lost(at: Point, term: Term) -> bool {
 
 impl Replica {
     /// Keeps rule 1: the last term that this replica's machine may have used and lost.
-    pub(super) fn last_lost_term(&self) -> Option<Term> {
+    pub(crate) fn last_lost_term(&self) -> Option<Term> {
         let last = self.rejoin.furthest_end().max(self.end()).term;
         (self.has_lost_log_with_another() && rules::LostTermsAreLeapt.kept())
             .then(|| Term(last.0.saturating_add(LEAP)))
@@ -84,7 +84,7 @@ impl Replica {
 
     /// Keeps rule 3: whether `body`, from the leader of `term`, shows that what this replica took for
     /// committed was lost.
-    pub(super) fn is_contradicted_by(&self, term: Term, body: &Body) -> bool {
+    pub(crate) fn is_contradicted_by(&self, term: Term, body: &Body) -> bool {
         let (log, end) = (self.consensus.log(), self.end());
         if !is_leap(end.term, term) || term < self.term() || log.is_blank() {
             return false;
@@ -111,8 +111,12 @@ impl Replica {
         is_contradicted && rules::LostCommitsAreDiscarded.kept()
     }
 
+    pub(crate) fn note_lost_commits(&mut self) {
+        self.rejoin.has_lost_commits = true;
+    }
+
     /// Whether the node must discard this replica, and start a blank one.
     pub fn has_lost_commits(&self) -> bool {
-        self.has_lost_commits
+        self.rejoin.has_lost_commits
     }
 }
