@@ -129,14 +129,14 @@ The numbers are those of the second table in [the list of promises](../lab/check
 | 24 | waiting behind a large commit | A known issue, for calls and for [wakeups after a failover](bugs/wakeups-behind-a-large-entry.md). |
 | 25 | slow machines and slow workers | It cannot be removed. [Many connections](bugs/many-calls-hold-one-lock.md) are a known issue. |
 | 26 | links in a large cluster | [Fixed in part](bugs/slow-redial-in-a-large-cluster.md), and the rest is a known issue. No promise sets the time for a rebuild. |
-| 27 | unknown fields, and 2.0 | Fixed, except where no design can tell two programs apart: see [the first](unknown-fields.md) and [the second](bugs/whole-float-rewritten.md). |
+| 27 | unknown fields, and 2.0 | Fixed, except where no design can tell two programs apart: see [the first](lossy-types.md) and [the second](bugs/whole-float-rewritten.md). |
 | 28 | where a variable lives | It cannot be removed. |
 | 29 | two clean stops | A known issue, and [the alternative is worse](admission.md#two-clean-stops). |
 | 30 | two machines | It cannot be removed, and nor can P4's excuse for a host that cannot serve. |
 | 31, 48 | clusters of 0.2 | This release does not run in one. |
 | 32 | a clone of a stopped node | [It cannot be removed](admission.md#what-is-left), and is a known issue for a pair. |
 | 33 | two replicas on one machine | [A known issue](bugs/host-on-two-of-three-machines.md). |
-| 34 | work that a body did not wait for | [A known issue](bugs/late-thread.md). |
+| 34 | work that a body did not wait for | [A limit that no design can remove](bugs/late-thread.md), which the promises now state. |
 | 35 | a doubt's results | [Fixed](bugs/results-in-two-places.md): any process can ask. |
 | 36, 40, 46 | what a discarded attempt sees | It cannot be removed without removing copied variables, `deduct` and `check_field`. |
 | 37 | a result on another short host | [A known issue](bugs/result-on-another-short-host.md). |

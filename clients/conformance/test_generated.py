@@ -112,6 +112,25 @@ def test_a_value_is_the_same_after_each_language_has_rewritten_it(writer, everyo
         write_all(rewriter, COUNT, (["var.read", cell(i)] for i in range(COUNT)))
 
 
+def stock(draw, depth=2):
+    """A record for `older`, which may have fields that its type lacks."""
+    parts = [stock(draw, depth - 1) for _ in range(draw.randint(0, depth))]
+    unknown = {f"new{draw.randrange(9)}": generate(draw, 1)} if draw.random() < 0.3 else {}
+    fields = [("count", draw.randrange(2**40)), ("parts", parts), *unknown.items()]
+    draw.shuffle(fields)
+    return dict(fields)
+
+
+@pytest.mark.parametrize("language", ["python", "typescript"])
+def test_a_dataclass_or_a_plain_object_keeps_every_field(language, everyone):
+    (t, drivers), draw = everyone, random.Random(SEED)
+    t.register(name := f"stock in {language}", var := t.var(None))
+    for stored in (stock(draw) for _ in range(COUNT // 4)):
+        t.atomically(var.write, stored)
+        drivers[language].ask("atomically", ["older", ["name.lookup", name], ["name.lookup", name]])
+        assert exact(t.atomically(var.read)) == exact(stored | {"count": stored["count"] + 1})
+
+
 #: The ways in which a stored parcel may not fit the drivers' types, by the field that each is in.
 MISFITS = {
     "added": lambda draw: generate(draw, 1),
