@@ -51,6 +51,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed | current |
 | [cost-of-0.4](cost-of-0.4.md) | what the fixes since 0.3 cost in speed | current |
 | [upgrades](upgrades.md) | one format that only grows, finalising in two steps, a second build to test with, and dumps | current |
+| [dropping 0.3](dropping-0.3.md) | what was deleted with the formats before 0.4, and when a format is frozen | current |
 | [edited files](edited-files.md) | deriving or checking all that is in a dump, a settings file or a path | current |
 | [security](security.md) | TLS, and forged ids and timestamps | current |
 
