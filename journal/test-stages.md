@@ -63,3 +63,37 @@ over an hour and a half of two. The seeds are the largest part. Once everything 
 On 32 cores with nothing else running, `scripts/test` took 491 s from a new clone at `ca9fb082`, and 255 minutes of CPU. So on
 two cores it would take about two hours. That was not run. `scripts/check` took 228 s after a change to the host's crate,
 which had it build nearly everything again.
+
+## From twenty minutes towards twelve
+
+By release 0.4 the command took 20 minutes on 32 idle cores, and no run's table had been kept. Each is now in
+`target/stage-times`. The machine's load was 100 to 250 while the following was done, so the evidence is CPU time,
+which that load inflates. **No whole run of either script has been timed since.**
+
+**One test program held up every real process.** The optimiser took over 1,100 s of CPU on `crates/tessel/tests/library`, whose
+tests are large `async` functions, and 12 minutes passed meanwhile. No stage with real processes starts before that build ends.
+Unoptimised, it compiled in 136 s under twice the load, and its tests took 64 s of CPU in place of 52. Cargo sets a level only for a whole package, so
+`scripts/lib/rustc` sets it for each program in a `tests/` folder. To move those tests to packages of their own would do the same
+without a wrapper, but `cargo test -p tessel` would then miss them.
+
+**The seeds.** Their profile is flat. No function has over 4%, and the checkers have 1%. These are seconds of CPU for the first 200 seeds, as
+the range of two or three runs. The builds of one column ran at the same time.
+
+| the simulator's build | first | second | third | kept |
+| --- | --- | --- | --- | --- |
+| the tests' profile, incremental, some commits earlier | 19.9 to 21.4 | | | no |
+| the tests' profile | | 18.5 to 19.0 | 19.4 to 19.7 | for the short tests |
+| that with mimalloc | 18.8 to 19.9 | 19.3 to 20.1 | | no |
+| thin LTO | | | 18.5 to 19.1 | no |
+| fat LTO and one unit of code, with mimalloc | 14.6 to 14.9 | | 15.3 to 15.5 | without mimalloc, as the profile `seeds` |
+
+- Fat LTO saves about a quarter, or some 2,700 s of a run, for a build of 750 s. The end of that build uses one core for minutes, so it starts first.
+  Only `lab/sim/tests/seeds.rs` is built so, since each program pays for its own link. Assertions and overflow checks stay on.
+- The allocator was the wrong guess. glibc's takes about 6% of a seed, and mimalloc took 10%.
+- An incremental build does not inline even the smallest functions across crates, and its files took 11 GB. CI had it off already, and now the scripts do.
+
+**The order.** The four stages that run alone used to queue behind the longest of the others, with the other slots idle until that
+ended. They now go first, once the builds that they could suffer from have ended, and the longest of the rest follow. As many run at once as before.
+
+**`scripts/check`** gains from the same compiling. It also leaves the 1,000 seeds of `lab/sim/tests/timers.rs`, about 700 s of CPU, to `scripts/test`,
+since it runs 200 of that mode anyway.

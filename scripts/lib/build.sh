@@ -13,16 +13,26 @@ sabotaged_packages() {
     done
 }
 
+cargo_for_tests() {
+    RUSTC_WRAPPER="${RUSTC_WRAPPER:-$PWD/scripts/lib/rustc}" cargo "$@"
+}
+
 # Each of these runs a Cargo command on its set of packages. To name fewer packages would change
 # their features, and compile them all again.
 shipped() {
     verb=$1 && shift
-    cargo "$verb" --locked --workspace --exclude tessel-python $(sabotaged_packages --exclude) "$@"
+    cargo_for_tests "$verb" --locked --workspace --exclude tessel-python $(sabotaged_packages --exclude) "$@"
 }
 
 sabotaged() {
     verb=$1 && shift
-    CARGO_TARGET_DIR="$target/sabotage" cargo "$verb" --locked $(sabotaged_packages --package) "$@"
+    cargo_for_tests "$verb" --locked --target-dir "$target/sabotage" $(sabotaged_packages --package) "$@"
+}
+
+# The simulator's long runs, in a profile that is slow to build and quick to run.
+seeds() {
+    verb=$1 && shift
+    cargo "$verb" --locked --target-dir "$target/seeds" --profile seeds --package tessel-sim "$@"
 }
 
 # Sets $TESSEL_BUILD to the folder of the shipped programs. If it is set, they are built already.

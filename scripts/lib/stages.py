@@ -1,7 +1,8 @@
 """Runs the stages of scripts/test and scripts/check side by side, and reports on them.
 
 A stage is a shell command, which can use the functions of build.sh and tools.sh. It starts once the
-stages that it needs have passed. Its output goes to a file in target/stages.
+stages that it needs have passed. Its output goes to a file in target/stages, and the table of all
+their times to target/stage-times, which keeps one file for each run.
 """
 
 import asyncio
@@ -118,22 +119,31 @@ def test_programs(packages: str) -> Iterator[tuple[str, str]]:
             yield f"{folder.relative_to(ROOT)} {name}", command
 
 
-def build(packages: str, kind: Kind) -> Stage:
-    """Builds the programs and the tests of `shipped` or `sabotaged`."""
-    flags = "--all-targets --message-format json-render-diagnostics"
+def build(packages: str, kind: Kind, targets: str = "--all-targets") -> Stage:
+    """Builds the programs and the tests of `shipped`, `sabotaged` or `seeds`."""
+    flags = f"{targets} --message-format json-render-diagnostics"
     command = f'{packages} build {flags} >"$target/stages/{packages}.json"'
     return stage(f"build {packages}", kind, command)
 
 
-def after(need: Stage, add_stages: Callable[[], None]) -> None:
-    """Adds stages that are known only once `need` has passed."""
+def after(need: Stage, add_stages: Callable[[], None], *others: Stage) -> None:
+    """Adds stages once `need` has passed, and the `others` have ended."""
 
     async def run() -> bool:
+        await asyncio.gather(*others)
         if has_passed := await need:
             add_stages()
         return has_passed
 
     stages.append(asyncio.create_task(run()))
+
+
+def keep_table(total: str) -> Path:
+    path = TARGET / "stage-times" / f"{time.strftime('%F-%H%M%S')}-{Path(sys.argv[0]).name}.txt"
+    path.parent.mkdir(exist_ok=True)
+    load = f"The load was {os.getloadavg()[2]:.0f} in the last quarter of an hour."
+    path.write_text("".join(f"{line_of(*row)}\n" for row in rows) + f"{total} {load}\n")
+    return path
 
 
 def main(add_stages: Callable[[], None]) -> None:
@@ -147,12 +157,15 @@ def main(add_stages: Callable[[], None]) -> None:
     LOGS.mkdir(parents=True)
     os.environ["PATH"] = f"{TARGET}/venv/bin:{os.environ['PATH']}"
     os.environ["TESSEL_BUILD"] = f"{TARGET}/debug"
+    # Incremental builds inline less, so the tests would run slower. They also take over 10 GB.
+    os.environ["CARGO_INCREMENTAL"] = "0"
     asyncio.run(run())
     bad = [row for row in rows if row[0] != "ok"]
     for _, name, _ in (row for row in bad if row[0] == "FAILED"):
         print(f"\n{'=' * 20} {name} failed: {log_of(name)} {'=' * 20}")
         print(log_of(name).read_text(errors="replace"))
     print("", *(line_of(*row) for row in bad), sep="\n")
-    print(f"It took {time.monotonic() - began:.0f} s on {CORES} cores. The logs are in {LOGS}.")
+    total = f"It took {time.monotonic() - began:.0f} s on {CORES} cores."
+    print(f"{total} The logs are in {LOGS}, and the times in {keep_table(total)}.")
     print(f"stages: {len(rows) - len(bad)} passed, {len(bad)} failed")
     sys.exit(bool(bad))
