@@ -314,14 +314,14 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A new priority turned a delay into a date](priority-turns-a-delay-into-a-date.md).
 - [Three counts of jobs were wrong](wrong-counts-of-jobs.md).
 - [The lease of an unreachable queue never ran out](lease-of-an-unreachable-queue.md).
-- [A job that others kept looking up kept its lease](looked-up-job-keeps-its-lease.md). **Open** for claims.
+- [A job that others kept looking up kept its lease](looked-up-job-keeps-its-lease.md).
 - [`tessel jobs list` missed some jobs and repeated others](jobs-list-reads-four-states.md).
 - [A queue's depth hid a group's backlog](depth-hides-a-groups-backlog.md).
 - [The feed missed some changes to jobs](feed-misses-jobs.md).
 - [The feed gave jobs other ids](feed-gives-jobs-other-ids.md).
 - [Each step of a lease logged its job again, and a dead job was kept twice](extensions-log-their-jobs.md). **Open** for failures in the feed's backlog.
-- [A failover reversed two jobs of a strict group](failover-reorders-a-group.md). **Open** for jobs that have no group, until finalising.
-- [A leap of another host's clock reordered two jobs](leap-reorders-jobs.md). **Open** for two faults in a row.
+- [A failover reversed two jobs of a strict group](failover-reorders-a-group.md).
+- [A leap of another host's clock reordered two jobs](leap-reorders-jobs.md).
 - [A restore could reverse two jobs](restore-reverses-jobs.md).
 - [A job got a new id when it left its timer](job-leaves-its-timer.md).
 - [Some runs of claims take quadratic time](claims-ask-a-question-each.md). **Open.**

@@ -38,7 +38,4 @@ A held vote takes a second flush. No throughput was measured.
 
 **Groups keep their own rule.** It holds before finalising, and [needs no clock](leap-reorders-jobs.md).
 
-**Still open** until an upgrade is finalised, since a node of 0.3 cannot read the record.
-
-**The tests.** `a_group_keeps_its_order_through_a_failover`, `jobs_keep_their_order_through_a_failover`, `a_commit_with_logged_votes_has_one_timestamp`, and the expected failure
-`known_issue_jobs_keep_their_order_through_a_failover_before_finalising`.
+**Since 0.5,** only commits that may place a job [log their votes](../order-of-jobs.md). The tests are in `lab/sim/tests/stories/job_order.rs`.

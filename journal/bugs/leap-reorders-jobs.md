@@ -16,8 +16,8 @@ reached the timestamp (`gateway/src/coordinator/commit_wait.rs`). To ask a laggi
 **What it cost.** Usually nothing, since a vote's flush outlasts the difference between two clocks. Otherwise the caller waits for that difference, or for the host to
 acknowledge the decision, and at most a second. A gateway cannot tell a work queue's `put` from a bag's, so both wait.
 
-**Still open.** Two leaps in a row can outlast that second, and the queue's own next leader may start behind the clock that the gateway has counted on. A gateway that takes the commit over does not wait for a host that it has never heard. All these also need the
+**Replaced in 0.5** by [a wait for the decision](../order-of-jobs.md), since these cases were left. Two leaps in a row can outlast that second, and the queue's own next leader may start behind the clock that the gateway has counted on. A gateway that takes the commit over does not wait for a host that it has never heard. All these also need the
 decision to be held up. To wait for its durable record would add a flush to every such commit. Groups are not affected.
 
-**The test** is `jobs_keep_their_order_though_another_hosts_clock_leaps`. The expected failure after it has one leap of over a second, while the queue's host hears nothing.
+**The test** is `jobs_keep_their_order_though_another_hosts_clock_leaps`. It also has one leap of over a second, while the queue's host hears nothing.
 Up to seven leaps in a row did not reorder the jobs by themselves.

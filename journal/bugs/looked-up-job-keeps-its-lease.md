@@ -16,5 +16,4 @@ Timers already waited in the scheduler.
 
 **The test** is `a_lease_runs_out_while_commits_across_hosts_keep_looking_its_job_up` in `lab/sim/tests/stories/jobs.rs`.
 
-**Still open.** A claim passes over a ready job for as long as such readers overlap, and takes jobs of lower priority meanwhile.
-`known_issue_a_job_is_claimed_first_though_commits_across_hosts_keep_looking_it_up` shows that.
+**Claims** passed over a ready job for as long as such readers overlapped. Since 0.5 [they wait for them](../order-of-jobs.md).

@@ -66,6 +66,9 @@ pub enum Request {
     Snapshot(Box<snapshot::Message>),
     /// Passes on to a new host what the directory has said of the feed.
     Introduced(Box<feed::Reply>),
+    /// As [`Self::Commit`], for a transaction with other participants that does not need to have just one
+    /// timestamp. The vote is cast once the prepare is durable, and is not logged. Since format 0.5.
+    Prepare(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
 }
 
 impl From<snapshot::Message> for Request {
@@ -78,7 +81,9 @@ impl Request {
     /// The part of a transaction that it asks the host to accept, if it does.
     pub fn proposal(&self) -> Option<&Arc<Proposal>> {
         match self {
-            Self::Commit(proposal) | Self::CommitLast(proposal, _) => Some(proposal),
+            Self::Commit(proposal) | Self::Prepare(proposal) | Self::CommitLast(proposal, _) => {
+                Some(proposal)
+            }
             _ => None,
         }
     }
@@ -179,11 +184,13 @@ pub enum Reply {
     /// Unprompted: the host has been told that this transaction committed, but not with what results.
     NeedsResults(TxId),
     Snapshot(Box<snapshot::Reply>),
+    /// As [`Self::Done`], for a decision that bears on the order of jobs. A caller is waiting for it. Since format 0.5.
+    Placed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// Durably prepared. The timestamp is the host's proposal. Before format 0.4, the next leader may make another.
+    /// Durably prepared. The timestamp is the host's proposal. Unless it is logged, the next leader may make another.
     Yes(Timestamp),
     /// Durably committed, at this timestamp.
     Committed(Timestamp),
@@ -192,6 +199,8 @@ pub enum Vote {
     Absent,
     /// As `Absent`, but the host may have dropped the record, if the commit's session is gone.
     PerhapsForgotten,
+    /// As [`Self::Yes`], from a host at which the transaction has no bearing on the order of jobs. Since format 0.5.
+    YesWithoutJobs(Timestamp),
 }
 
 /// The keys whose watches have fired or whose items are offered. A new leader announces itself with

@@ -8,6 +8,7 @@ use crate::deferred::{TakeFirst, Unmet, Update};
 use crate::fields::Expected;
 use crate::inspect::{Inspect, Inspection};
 use crate::jobs::{About, JobKey, Question, Report, dead_letters_of};
+use crate::jobs::{Ending, Job};
 use crate::reclaim::Enrolment;
 use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
@@ -413,6 +414,22 @@ impl Write {
         match self {
             Self::Job(key, value) if JobKey::of(key.index) != JobKey::Item => Some((*key, value)),
             _ => None,
+        }
+    }
+
+    /// Whether it may make a job claimable, now or later, if its variable is a work queue.
+    pub fn may_offer_job(&self) -> bool {
+        matches!(self, Self::Put(..) | Self::PutResult(..) | Self::Job(..))
+    }
+
+    /// Whether it may give a job a place, if its variable is a work queue.
+    pub fn may_place_job(&self) -> bool {
+        match self.job() {
+            Some((key, value)) if JobKey::of(key.index) == JobKey::Lease => {
+                !matches!(Ending::of(value), Some(Ending::Finish | Ending::Extend(_)))
+            }
+            Some((_, record)) => Job::of(record).is_some_and(|it| it.stage.lease().is_none()),
+            None => matches!(self, Self::Put(..) | Self::PutResult(..)),
         }
     }
 

@@ -133,7 +133,8 @@ impl LeaderModel {
         for id in unnoted.collect::<Vec<_>>() {
             let mut copy = self.clone();
             copy.log.proposed = [Some(Timestamp::NEVER); _];
-            let Some(Reply::Vote(Vote::Yes(timestamp))) = copy.ask(Request::QueryAndFence(id))
+            let Some(Reply::Vote(Vote::Yes(timestamp) | Vote::YesWithoutJobs(timestamp))) =
+                copy.ask(Request::QueryAndFence(id))
             else {
                 unreachable!("a prepare that has just become durable has a yes");
             };

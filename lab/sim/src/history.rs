@@ -73,8 +73,8 @@ pub struct History {
     pub(crate) clock_faults: ClockFaults,
     /// The nodes that have ever been short of disk or memory.
     pub filled: BTreeSet<NodeId>,
-    /// When a node last ran in a format that cannot log votes.
-    pub unlogged_votes_until: Time,
+    /// Whether a node has run in a format that logs votes only for commits that place jobs.
+    pub has_late_votes: bool,
     /// Whether collections are spread anew.
     pub has_spreads: bool,
     /// What stands behind each copied variable.
@@ -225,7 +225,7 @@ pub struct Commit {
 }
 
 impl Commit {
-    /// Its position in the serial order, if a worker was told that it committed. Before format 0.4 a new
+    /// Its position in the serial order, if a worker was told that it committed. Unless votes are logged, a new
     /// leader votes afresh, so a cross-host commit may have several timestamps. It must fit in at the lowest.
     pub fn timestamp(&self) -> Option<Timestamp> {
         self.verdicts.first()?.1?;

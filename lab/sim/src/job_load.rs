@@ -137,7 +137,9 @@ impl JobLoad {
                 .await?;
             tx.write(name(this.queues[0].root.host), Value::default())
         })?;
-        jobs::check(&timers::committed_events(&world.history()))
+        let history = world.history();
+        let events = timers::committed_events(&history);
+        jobs::check_places(&history, &events).and_then(|()| jobs::check(&events))
     }
 
     fn choose(&self, dice: &mut Dice) -> JobOp {

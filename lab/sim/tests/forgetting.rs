@@ -187,7 +187,9 @@ fn forgotten_is_not_rerun() {
 fn a_worker_that_was_only_paused_reruns_a_commit_that_was_never_applied() {
     holds(|world| {
         world.complete(0, [Append(A)])?;
-        world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+        world.hold(|packet| {
+            matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_)))
+        });
         world.call(0, [Append(B)]);
         world.run_for(ms(20));
         world.inflict(Fault::PauseWorker(0));
@@ -260,7 +262,9 @@ fn forgetting_needs_every_host() {
 fn a_live_workers_doubt_is_never_called_forgotten() {
     holds(|world| {
         world.complete(0, [Append(A)])?;
-        world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+        world.hold(|packet| {
+            matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_)))
+        });
         world.call_with(0, [Set(B)], Patience::Deadline(ms(10)));
         world.run_for(ms(20));
         let doubt = last_commit(world);

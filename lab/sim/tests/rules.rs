@@ -112,7 +112,7 @@ fn commit_ahead_of_disk(world: &mut World) -> Verdict {
 
 /// A commit is so slow that its gateway gives up on it, and the call commits by another attempt.
 fn overtaken_commit(world: &mut World) -> Verdict<Packet> {
-    world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+    world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_))));
     begin(world, 0, [Set(B)]);
     let slow = world.held().remove(0);
     world.settle()?;
@@ -593,7 +593,7 @@ fn snapshot_is_one_state() {
 fn batch_validates_what_it_shows() {
     story_needs(rules::BatchValidatesWhatItShows, 3, |world| {
         world.hold(
-            |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty()),
+            |packet| matches!(packet.request(), Some(Request::Commit(it) | Request::Prepare(it)) if !it.members.is_empty()),
         );
         let first = vec![Append(A), Append(B)];
         let fickle = Catch(vec![OrElse(vec![AwaitChange(A), Fail], first)], vec![]);
@@ -611,7 +611,7 @@ fn batch_validates_what_it_shows() {
 fn speculative_values_come_alone() {
     story_needs(rules::SpeculativeValuesComeAlone, 3, |world| {
         world.hold(
-            |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty()),
+            |packet| matches!(packet.request(), Some(Request::Commit(it) | Request::Prepare(it)) if !it.members.is_empty()),
         );
         let fickle =
             Catch(vec![OrElse(vec![AwaitChange(A), Fail], vec![Append(A)])], vec![Read(A2)]);

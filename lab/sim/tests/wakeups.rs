@@ -851,7 +851,9 @@ fn nor_do_two_failovers_in_a_row() {
 fn inherited_decisions_are_told() {
     let story = || {
         let world = &mut ready(5);
-        let is_prepare = |packet: &Packet| matches!(packet.request(), Some(Request::Commit(_)));
+        let is_prepare = |packet: &Packet| {
+            matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_)))
+        };
         commit(world, 1, [Set(B)]);
         world.hold(move |packet| packet.to == NodeId(1) && is_prepare(packet));
         world.call(4, [Append(A), Set(B)]);

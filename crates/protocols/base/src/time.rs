@@ -83,11 +83,6 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// A clock that reads `timestamp` at this time.
-    pub fn showing(timestamp: Timestamp, at: Time) -> Self {
-        Self { timestamp: timestamp.min(Timestamp::LIMIT), at }
-    }
-
     /// The clock's reading. It is never less than a timestamp that the clock has observed.
     pub fn read(&self, now: Time) -> Timestamp {
         Timestamp(self.timestamp.0 + now.0.saturating_sub(self.at.0))

@@ -82,10 +82,10 @@ impl Gateway {
             }
             (Purpose::Snapshot(batch), Reply::Answer(it)) => combiner.on_snapshot(batch, host, it),
             (Purpose::Vote(id) | Purpose::Claim(id), Reply::Vote(vote)) => {
-                coordinator.on_vote(id, vote, transport, now)
+                coordinator.on_vote((id, host), vote, transport, now)
             }
             (Purpose::Vote(id) | Purpose::Claim(id), Reply::Returned(returns)) => {
-                coordinator.on_returned(id, returns, transport, now)
+                coordinator.on_returned((id, host), returns, transport, now)
             }
             (Purpose::Claim(id), Reply::Ready) => coordinator.on_awaited(id, None, transport, now),
             (Purpose::Results(id), Reply::Returned(it)) => {
@@ -99,7 +99,10 @@ impl Gateway {
             }
             (Purpose::Look(number), Reply::Sight(it)) => self.looks.on_sight(number, it, transport),
             (Purpose::Introduction(host), Reply::Answer(it)) => self.on_introduction(host, it),
-            (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),
+            (Purpose::Decide(id), Reply::Done | Reply::Placed) => coordinator.on_decided(id, now),
+            (Purpose::Place(id), Reply::Done | Reply::Placed) => {
+                coordinator.on_placed(id, host, now)
+            }
             (Purpose::Watch, Reply::Versions(changes)) => parking.on_versions(term, &changes, now),
             (Purpose::Tidy, Reply::Done) => {}
             (purpose, reply) => tracing::warn!(%host, ?purpose, ?reply, "a reply fits no request"),

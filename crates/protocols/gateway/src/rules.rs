@@ -5,8 +5,8 @@ tessel_base::rules! {
 
     /// A commit's decider is asked only once every other participant has voted yes.
     DeciderIsAskedLast,
-    /// A commit is reported only once the hosts at which it places jobs have reached its timestamp.
-    CommitsAwaitClocks,
+    /// A commit is reported only once the hosts at which it places jobs have durably recorded its decision.
+    SubmitsAwaitDecisions,
     /// A woken call shares only a read that was sent after its own last answer arrived.
     SharedReadsAreFresh,
 

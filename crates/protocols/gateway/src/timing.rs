@@ -68,6 +68,3 @@ pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
 pub const CLOCK_BURST: Duration = WAKE_DEADLINE;
 /// How often a gateway whose clock seems to be behind asks its home host for the time.
 pub const CLOCK_PROBE_INTERVAL: Duration = KEEPALIVE;
-
-/// The longest that a commit's caller waits for its hosts' clocks. One failover moves a clock on by no more than this.
-pub const MAX_COMMIT_WAIT: Duration = Duration::from_secs(1);

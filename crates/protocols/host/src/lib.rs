@@ -192,7 +192,10 @@ impl Leader {
     /// Sends the replies whose wait is over. It makes no mutation, so it may be called while the
     /// leadership is being transferred.
     pub fn release(&mut self, confirmed: u64, step: &Step, out: &mut Vec<Output>) {
-        self.participant.send_durable_votes(step);
+        while let Some(vote) = self.participant.next_durable_vote(step) {
+            let may_vote = |prepared: &_| self.scheduler.may_vote(vote, prepared, step.now);
+            self.participant.send_vote(vote, step, may_vote);
+        }
         for (asker, reply) in self.scheduler.take_messages() {
             self.participant.outbox().now(asker, reply);
         }
@@ -318,12 +321,15 @@ impl Leader {
         let Some(request) = self.participant.defer_if_batched(asker, request) else { return };
         let now = step.now;
         match request {
-            Request::Query(..) | Request::Commit(_) | Request::CommitLast(..)
+            Request::Query(..)
+            | Request::Commit(_)
+            | Request::Prepare(_)
+            | Request::CommitLast(..)
                 if self.is_overloaded(step) =>
             {
                 self.reply(asker, Reply::Busy)
             }
-            Request::Commit(_) | Request::CommitLast(..)
+            Request::Commit(_) | Request::Prepare(_) | Request::CommitLast(..)
                 if self.is_newborn(step.state()) && rules::NewHostsAwaitIntroduction.kept() =>
             {
                 self.reply(asker, Reply::Busy)
@@ -337,6 +343,10 @@ impl Leader {
             }
             Request::Commit(proposal) => {
                 self.submit(asker, Work::Commit(Commit::new(proposal, None)), step)
+            }
+            Request::Prepare(proposal) => {
+                let commit = Commit { logs_vote: false, ..Commit::new(proposal, None) };
+                self.submit(asker, Work::Commit(commit), step)
             }
             Request::CommitLast(proposal, votes) => {
                 self.submit(asker, Work::Commit(Commit::new(proposal, Some(votes))), step)
@@ -509,8 +519,9 @@ impl Leader {
         self.claims.uses.note_part(&proposal.part);
         if commit.is_prepare() {
             self.watches.inheritance.on_prepare(&proposal.part, step);
-            let vote = self.participant.prepare(asker, valid, step);
-            self.vote(vote, step);
+            if let Some(vote) = self.participant.prepare(asker, valid, commit.logs_vote, step) {
+                self.vote(vote, step);
+            }
             self.scheduler.large.on_logged(proposal, step.speculative.head());
         } else {
             let changed = self.participant.commit(asker, valid, Vec::new(), step);

@@ -41,11 +41,13 @@ pub struct Commit {
     pub stands_until: Option<Time>,
     /// Its timestamp, if it is a claim that takes effect as of a look at its guard.
     pub as_of: Option<Timestamp>,
+    /// Whether its vote is to be logged, if it is a prepare.
+    pub logs_vote: bool,
 }
 
 impl Commit {
     pub fn new(proposal: Arc<Proposal>, votes: Option<Timestamp>) -> Self {
-        Self { proposal, votes, stands_until: None, as_of: None }
+        Self { proposal, votes, stands_until: None, as_of: None, logs_vote: true }
     }
 
     /// Whether the transaction has no other participant.
@@ -64,7 +66,7 @@ impl Commit {
 pub struct Firing {
     pub timer: VarId,
     pub target: VarId,
-    /// The index of a job or entry of `target` that is [held up](crate::alarms).
+    /// The index of a job or entry of `target` that is [held up](crate::jobs::alarms).
     pub entry: Option<u64>,
     pub priority: Priority,
 }

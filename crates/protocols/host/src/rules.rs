@@ -22,7 +22,7 @@ tessel_base::rules! {
 
     /// A result or a vote waits until what it depends on is durable.
     VoteWaitsForDisk,
-    /// A yes is sent only with a logged timestamp, so a commit keeps its timestamp through any failover.
+    /// A commit that may place a job has its votes logged, so it keeps its timestamp through any failover.
     VotesAreLogged,
     /// No answer shows a decider's part of a transaction before it is durable.
     DecidersShowOnlyDurable,
@@ -210,10 +210,10 @@ tessel_base::rules! {
     GroupsUseEscrow,
     /// A job is not claimed while an undecided transaction may have put an earlier job in its group.
     GroupsAwaitEarlierJobs,
-    /// No job joins a group while an undecided transaction gives another a place there.
-    GroupsAwaitDecisions,
     /// A job's place in its queue is its commit's timestamp, and not the moment at which the host hears of that.
     JobsArePlacedByTimestamp,
+    /// A claim waits for the undecided transactions that have only looked its best job up.
+    ClaimsAwaitReaders,
 
     // Dropping the outcomes of sessions that are gone.
 

@@ -417,7 +417,9 @@ pub fn key_count(request: &Request) -> usize {
             Query::Enrol(enrolment) => enrolment.adopted.len(),
             other => other.asks().len(),
         },
-        Request::Commit(proposal) | Request::CommitLast(proposal, _) => {
+        Request::Commit(proposal)
+        | Request::Prepare(proposal)
+        | Request::CommitLast(proposal, _) => {
             let part = &proposal.part;
             part.conditions.len() + part.creates.len() + part.writes.len()
         }
@@ -433,9 +435,9 @@ pub fn key_count(request: &Request) -> usize {
 fn cells(request: &Request) -> impl Iterator<Item = Key> {
     let (asks, writes): (&[Ask], &[Write]) = match request {
         Request::Query(_, query) => (query.asks(), &[]),
-        Request::Commit(proposal) | Request::CommitLast(proposal, _) => {
-            (&[], &proposal.part.writes)
-        }
+        Request::Commit(proposal)
+        | Request::Prepare(proposal)
+        | Request::CommitLast(proposal, _) => (&[], &proposal.part.writes),
         _ => (&[], &[]),
     };
     let written =

@@ -14,6 +14,7 @@ use tessel_wire::Timestamp;
 use tessel_wire::jobs::State::{self, *};
 
 use super::timers::{CommittedEvent, MAX_TRIES, TimerEvent};
+use crate::history::History;
 pub use crate::job_events::*;
 use crate::verdict::{Promise, Verdict};
 
@@ -88,6 +89,29 @@ pub fn check(events: &[CommittedEvent]) -> Verdict {
     // Commits that share a timestamp must commute, but only as wholes.
     events.sort_by_key(|&(timestamp, call, _)| (timestamp, call));
     replay(events.into_iter().map(|(timestamp, _, event)| (timestamp, event)))
+}
+
+/// A job's place is its commit's timestamp. So that commit must have only one, and it must be above that of every
+/// submit to the same queue whose outcome was known before its attempt began.
+pub fn check_places(history: &History, events: &[CommittedEvent]) -> Verdict {
+    let submit = |it: &CommittedEvent| match it.timer_event {
+        TimerEvent::Job(JobEvent::Submitted { job, is_new: true, .. }) => Some((job % 2, *it)),
+        _ => None,
+    };
+    let submits = Vec::from_iter(events.iter().filter_map(submit));
+    for (queue, later) in &submits {
+        let mut verdicts = later.commit.iter().flat_map(|id| &history.commits[id].verdicts);
+        if verdicts.any(|&(_, told)| told.is_some_and(|it| it != later.timestamp)) {
+            return Promise::InOrder.broken(format!("{later:?} has two timestamps"));
+        }
+        let is_overtaken = |(other, earlier): &&(u64, CommittedEvent)| {
+            other == queue && earlier.known < later.began && earlier.timestamp >= later.timestamp
+        };
+        if let Some((_, earlier)) = submits.iter().find(is_overtaken) {
+            return Promise::InOrder.broken(format!("{later:?} was placed ahead of {earlier:?}"));
+        }
+    }
+    Ok(())
 }
 
 /// Checks events that are in their serial order, each with its commit's timestamp.

@@ -32,11 +32,10 @@ pub fn only_the_gone_are_forgotten(history: &History, alive: &[usize]) -> Verdic
 pub fn outcomes_agree(history: &History) -> Verdict {
     let mut applied = BTreeMap::new();
     for (id, commit) in &history.commits {
-        // Before format 0.4, a new leader votes afresh on a prepare. A one-host member is prepared too if its batch
-        // spans hosts.
+        // A new leader votes afresh on a prepare whose vote was not logged. A one-host member is prepared too if its
+        // batch spans hosts. `jobs::check_places` holds the commits that submit jobs to one timestamp.
         let was_prepared = commit.hosts.len() > 1 || history.members.contains_key(id);
-        let may_differ =
-            was_prepared && commit.sent <= history.elected.min(history.unlogged_votes_until);
+        let may_differ = was_prepared && commit.sent <= history.elected && history.has_late_votes;
         let agrees = |verdict: Option<Timestamp>| match may_differ {
             true => verdict.is_some() == commit.timestamp().is_some(),
             false => verdict == commit.timestamp(),

@@ -258,8 +258,8 @@ impl World {
             machine.been_ahead_ms[0] = (machine.wall_clock_ahead_ms, machine.wall_clock_ahead_ms);
         }
         let map = &machine.disk.durable_state.map;
-        if map.formats.in_use < tessel_wire::Format::V0_4 && map.members.contains_key(&id) {
-            self.history.borrow_mut().unlogged_votes_until = now;
+        if map.formats.in_use >= tessel_wire::Format::V0_5 && map.members.contains_key(&id) {
+            self.history.borrow_mut().has_late_votes = true;
         }
         self.run_node_at(id, timer.max(now + us(1)));
         self.stop_if_retired(id);

@@ -132,14 +132,18 @@ impl Packet {
             return Some("sent: configuration");
         }
         Some(match (self.request(), self.reply()) {
-            (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
+            (Some(Request::Commit(proposal) | Request::Prepare(proposal)), _)
+                if proposal.hosts.len() > 1 =>
+            {
+                "sent: prepare"
+            }
             (Some(Request::CommitLast(..)), _) => "sent: a decider's part",
             (Some(Request::Commit(_)), _) => "sent: one-host commit",
             (Some(Request::QueryAndFence(_)), _) => "sent: status query",
             (Some(Request::Decide(..)), _) => "sent: decision",
             (Some(Request::Forget(_)), _) => "sent: forget",
             (Some(Request::Watch(_)), _) => "sent: watch",
-            (_, Some(Reply::Vote(Vote::Yes(_)))) => "sent: yes",
+            (_, Some(Reply::Vote(Vote::Yes(_) | Vote::YesWithoutJobs(_)))) => "sent: yes",
             (_, Some(Reply::Vote(Vote::Committed(_)) | Reply::Returned(_))) => "sent: committed",
             (_, Some(Reply::Vote(Vote::No(Refusal::NotEnrolled)))) => "sent: not enrolled",
             (_, Some(Reply::Vote(Vote::Absent))) => "sent: absent",
@@ -231,7 +235,7 @@ impl World {
         if let PeerMessage::Envelope(envelope) = &message
             && (envelope.to == to && envelope.from != from)
             && let Carried::ToHost(ToHost {
-                request: Request::Commit(_) | Request::CommitLast(..),
+                request: Request::Commit(_) | Request::Prepare(_) | Request::CommitLast(..),
                 ..
             }) = envelope.carried
         {

@@ -53,7 +53,10 @@ fn deposit_waits_for_commits() {
     needs(rules::DepositWaitsForCommits, 3, |world| {
         make(world, 0, 2)?;
         world.hold(|packet| {
-            matches!(packet.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))
+            matches!(
+                packet.request(),
+                Some(Request::Commit(_) | Request::Prepare(_) | Request::QueryAndFence(_))
+            )
         });
         world.call_with(0, [Pass(0, B)], Patience::Deadline(ms(10)));
         world.run_for(ms(20));

@@ -5,7 +5,7 @@ use crate::*;
 /// A commit outlives its worker and its gateway, and arrives when its reference has been deleted.
 fn late_commit(world: &mut World, host: u32) -> Verdict {
     make(world, 0, host)?;
-    world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+    world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_))));
     world.call(0, [Pass(0, B)]);
     world.run_for(ms(20));
     let slow = world.held().remove(0);
@@ -29,7 +29,10 @@ fn commits_in_flight_are_roots() {
     needs(rules::CommitsInFlightAreRoots, 2, |world| {
         make(world, 0, 2)?;
         world.hold(|packet| {
-            matches!(packet.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))
+            matches!(
+                packet.request(),
+                Some(Request::Commit(_) | Request::Prepare(_) | Request::QueryAndFence(_))
+            )
         });
         world.call_with(0, [Pass(0, B)], Patience::Deadline(ms(10)));
         world.run_for(ms(20));
@@ -67,7 +70,7 @@ fn a_commit_from_an_earlier_connection_stores_no_reference() {
 /// Whether it is a commit from node 3, or a question that would fence one out.
 fn is_slow_commit(packet: &Packet) -> bool {
     let request = packet.request().filter(|_| packet.from == THREE);
-    matches!(request, Some(Request::Commit(_) | Request::QueryAndFence(_)))
+    matches!(request, Some(Request::Commit(_) | Request::Prepare(_) | Request::QueryAndFence(_)))
 }
 
 /// Leaves worker 2 with a handle on a variable of host 1, which it has got from `B`.
@@ -81,7 +84,9 @@ fn share_through_b(world: &mut World) -> Verdict {
 
 /// Lets only the held commit arrive.
 pub fn deliver_slow_commit(world: &mut World) -> Verdict {
-    let is_commit = |packet: &Packet| matches!(packet.request(), Some(Request::Commit(_)));
+    let is_commit = |packet: &Packet| {
+        matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_)))
+    };
     let slow = std::mem::take(world.held()).into_iter().find(is_commit).expect("one was sent");
     world.pass(slow);
     world.run_for(ms(200));

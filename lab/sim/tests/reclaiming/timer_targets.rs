@@ -103,7 +103,8 @@ fn a_timer_is_disarmed_if_the_creation_of_its_target_is_aborted() {
         let world = &mut World::ready(3, 3, 0).unwrap();
         // The other host's part is never delivered.
         world.hold(|packet| {
-            packet.to == TWO && matches!(packet.request(), Some(Request::Commit(_)))
+            packet.to == TWO
+                && matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_)))
         });
         world.call(2, [Create(A.host(), Shape::Queue { capacity: None }), Set(B)]);
         world.run_for(ms(20));

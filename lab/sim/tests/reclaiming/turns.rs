@@ -198,7 +198,10 @@ fn reports_prove_lead() {
         transact(world, doomed, [Grab(A)])?;
         let is_slow = |it: &Packet| {
             it.from == TWO
-                && matches!(it.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))
+                && matches!(
+                    it.request(),
+                    Some(Request::Commit(_) | Request::Prepare(_) | Request::QueryAndFence(_))
+                )
         };
         let asks_gateway = |it: &Packet| is_request(it, Party::Gateway(TWO), |_| true);
         let is_from_one =

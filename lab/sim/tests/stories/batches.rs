@@ -175,7 +175,7 @@ fn known_issue_a_member_of_a_batch_waits_only_for_its_own_hosts() {
     let (mut world, far) = (World::ready(7, 3, 0).unwrap(), VarId::root(HostId(4)).at(0));
     let is_for_far = move |packet: &Packet| {
         matches!(&packet.message, PeerMessage::ToHost(it) if it.host == far.host())
-            && matches!(packet.request(), Some(Request::Commit(_)))
+            && matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_)))
     };
     world.hold(is_for_far);
     let bodies = [vec![Append(A)], vec![Append(A)], vec![Append(A), Append(far)]];
@@ -201,7 +201,10 @@ fn a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commits() {
         the_call(world, calls[2]).attempts.iter().any(|it| !it.speculative_values.is_empty())
     };
     world.run_until("a speculative answer", is_shown).unwrap();
-    world.hold(|it| it.from == NodeId(3) && matches!(it.request(), Some(Request::Commit(_))));
+    world.hold(|it| {
+        it.from == NodeId(3)
+            && matches!(it.request(), Some(Request::Commit(_) | Request::Prepare(_)))
+    });
     world.run_for(ms(50));
     let change = world.call(1, [Set(B)]);
     world.run_for(ms(50));
@@ -244,7 +247,7 @@ fn leaver(look: &[Step], instead: Vec<Step>) -> Vec<Step> {
 }
 
 fn is_batch(packet: &Packet) -> bool {
-    matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty())
+    matches!(packet.request(), Some(Request::Commit(it) | Request::Prepare(it)) if !it.members.is_empty())
 }
 
 /// A call sees a count, a count's bounds or a table's empty slot beside the members' new `A`, and

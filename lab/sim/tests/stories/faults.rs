@@ -251,7 +251,9 @@ fn a_long_park_sleeps_through_restarts_and_wakes_for_a_change() {
 fn a_stand_in_drops_an_aborted_prepare_while_the_home_stays_silent() {
     tell(|world| {
         world.hold(|packet| match packet.request() {
-            Some(Request::Commit(proposal)) => proposal.part.writes.len() == 2,
+            Some(Request::Commit(proposal) | Request::Prepare(proposal)) => {
+                proposal.part.writes.len() == 2
+            }
             request => packet.from == NodeId(3) && matches!(request, Some(Request::Decide(..))),
         });
         world.call(2, [Set(A), Set(B), Set(B.var.at(1))]);
@@ -303,7 +305,9 @@ fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
     };
     tell(|world| {
         world.inflict(Fault::SkewWorker(0, Duration::from_secs(86_400)));
-        world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+        world.hold(|packet| {
+            matches!(packet.request(), Some(Request::Commit(_) | Request::Prepare(_)))
+        });
         world.call_with(0, [Set(B)], Patience::Deadline(ms(20)));
         world.run_until("a fence", |world| outcomes(world) > 0)?;
         world.run_for(ms(2000));

@@ -39,6 +39,20 @@ pub fn transact_as<T: 'static>(
     ended.take().unwrap().unwrap_or_else(|| panic!("the last call ended with {:?}", end()))
 }
 
+/// Starts a call, and gives it time to commit. One that places a job does not return while decisions are held.
+pub fn begin<T>(
+    world: &mut World,
+    worker: usize,
+    body: impl AsyncFn(&Tx) -> Result<T, Stop> + 'static,
+) {
+    world.spawn(worker, async move |context| {
+        context
+            .call_with_timer_events(async |tx: &Tx, _: &_| body(tx).await.map(drop), ms(20_000))
+            .await;
+    });
+    world.run_for(ms(8));
+}
+
 pub fn queue_in(format: Format) -> (World, WorkQueue) {
     let mut world = World::ready_on(Hardware { format, ..Hardware::plain(3, 1) }, 1).unwrap();
     let queue = transact(&mut world, async |tx| {
@@ -48,11 +62,11 @@ pub fn queue_in(format: Format) -> (World, WorkQueue) {
     (world, queue)
 }
 
-fn job(number: u8) -> Value {
+pub fn job(number: u8) -> Value {
     Value::from(&[number][..])
 }
 
-fn counts(world: &mut World, queue: WorkQueue) -> [u64; 4] {
+pub fn counts(world: &mut World, queue: WorkQueue) -> [u64; 4] {
     let it = transact(world, async move |tx| queue.counts(tx).await);
     [it.ready, it.delayed, it.leased, it.dead]
 }
@@ -339,7 +353,7 @@ fn count_questions(world: &mut World) -> Rc<Cell<u32>> {
     questions
 }
 
-fn hold_decisions(world: &mut World) {
+pub fn hold_decisions(world: &mut World) {
     world.hold(|it| matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_))));
 }
 
@@ -350,7 +364,7 @@ fn a_job_whose_decision_comes_late_keeps_the_place_of_its_commit() {
         counts(&mut world, queue);
         hold_decisions(&mut world);
         for number in [1, 2] {
-            transact(&mut world, async move |tx| {
+            begin(&mut world, 0, async move |tx| {
                 if number == 1 {
                     tx.write(A.var.at(101), job(1))?;
                 }
@@ -387,7 +401,8 @@ fn a_backup_has_undecided_jobs_with_the_ids_and_the_order_that_the_leader_gives_
         let far = world.leader(C.host()).filter(|_| is_overtaken);
         world.hold(move |it| {
             is_decision(it)
-                || (Some(it.to) == far && matches!(it.request(), Some(Request::Commit(..))))
+                || (Some(it.to) == far
+                    && matches!(it.request(), Some(Request::Commit(..) | Request::Prepare(..))))
         });
         world.spawn(0, async move |context| {
             let put = async |tx: &Tx, _: &_| tx.write(C.var.at(101), job(1)).and(add(tx, 1).await);
@@ -428,7 +443,7 @@ fn a_snapshot_lists_undecided_jobs_as_the_leader_does() {
             Ok(queue.page(tx, State::Ready, Cursor::Start, 9, Default::default()).await?.0)
         };
         let add = |world: &mut World, number: u8| {
-            transact(world, async move |tx| {
+            begin(world, 0, async move |tx| {
                 if shape >> number & 1 == 1 {
                     tx.write(A.var.at(101 + u64::from(number)), job(1))?;
                 }
@@ -467,7 +482,7 @@ fn a_dead_letter_whose_decision_comes_late_keeps_the_place_of_its_commit() {
         transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).lease
     });
     hold_decisions(&mut world);
-    transact(&mut world, async move |tx| {
+    begin(&mut world, 0, async move |tx| {
         first.fail(tx, "", HOUR).await.and(tx.write(A.var.at(101), job(1)))
     });
     world.spawn(0, async move |context| {
@@ -486,59 +501,8 @@ async fn submit_to_group(queue: WorkQueue, tx: &Tx, number: u8, priority: i32) -
     queue.submit(tx, &job(number), &JobOptions { priority, ..in_group() }).await.map(drop)
 }
 
-fn in_group() -> JobOptions {
+pub fn in_group() -> JobOptions {
     JobOptions { group: Some("aisle".into()), ..Default::default() }
-}
-
-/// A worker submits two jobs, one after the other, or puts them if there are no `options`. Every node restarts before
-/// the first's hosts hear its decision.
-fn first_claim_after_a_failover(format: Format, options: Option<fn() -> JobOptions>) -> u8 {
-    let (mut world, queue) = queue_in(format);
-    let add = async move |tx: &Tx, number| match options {
-        Some(options) => queue.submit(tx, &job(number), &options()).await.map(drop),
-        None => queue.put(tx, &job(number)),
-    };
-    // The hosts' clocks start far apart, and the first call would wait for that.
-    world.complete(0, [Set(B), Set(C)]).unwrap();
-    world.run_for(ms(100));
-    hold_decisions(&mut world);
-    transact(&mut world, async move |tx| {
-        tx.write(C.var.at(101), job(1))?;
-        add(tx, 1).await
-    });
-    world.spawn(0, async move |context| {
-        let submit = async |tx: &Tx, _: &_| add(tx, 2).await;
-        context.call_with_timer_events(submit, ms(20_000)).await;
-    });
-    world.run_for(ms(20));
-    // The worker's receipt has the first timestamp, and could get to the hosts ahead of the recovery.
-    world.inflict(Fault::PauseWorker(0));
-    world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
-    world
-        .nodes()
-        .into_iter()
-        .for_each(|node| world.inflict(Fault::Restart(node, Comeback::Intact)));
-    world.held().clear();
-    world.release();
-    world.run_for(ms(5_000));
-    world.inflict(Fault::ResumeWorker(0));
-    world.run_for(ms(1_000));
-    assert_eq!(counts(&mut world, queue), [2, 0, 0, 0]);
-    transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job.bytes()[0]
-}
-
-#[test]
-fn jobs_keep_their_order_through_a_failover() {
-    for options in [None, Some(JobOptions::default as _)] {
-        let first = || first_claim_after_a_failover(Format::NEWEST, options);
-        assert_eq!([first(), rules::VotesAreLogged.broken_in(first)], [1, 2]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the later job came first")]
-fn known_issue_jobs_keep_their_order_through_a_failover_before_finalising() {
-    assert_eq!(first_claim_after_a_failover(Format::V0_3, None), 1, "the later job came first");
 }
 
 #[test]
@@ -578,68 +542,6 @@ fn a_delay_that_is_given_a_priority_still_ignores_the_wall_clock() {
     assert_eq!(transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job, job(2));
 }
 
-#[test]
-fn a_group_keeps_its_order_through_a_failover() {
-    assert_eq!(first_claim_after_a_failover(Format::NEWEST, Some(in_group)), 1);
-    let first = || first_claim_after_a_failover(Format::V0_3, Some(in_group));
-    assert_eq!([first(), rules::GroupsAwaitDecisions.broken_in(first)], [1, 2]);
-}
-
-/// A commit submits a job, and uses a host whose clock leaps as it fails over. Its decision is held up, so the
-/// queue's host does not hear of that leap. Once the call has returned, a worker of another node submits a second job.
-/// If the queue's host `is_deaf`, its three nodes hear nothing from the others but the prepare.
-fn first_claim_after_a_leap(options: fn() -> JobOptions, is_deaf: bool) -> u8 {
-    let mut world = World::ready(9, 9, 1).unwrap();
-    let queue = transact(&mut world, async |tx| {
-        let queue = WorkQueue::create(tx, A.host(), 2)?;
-        tx.write(A.var.at(100), Value::new(b"", vec![queue.root])).map(|()| queue)
-    });
-    let other = VarId::root(HostId(5)).at(101);
-    transact_as(&mut world, 8, async move |tx| {
-        tx.write(other, job(0)).and(tx.write(A.var.at(101), job(0)))
-    });
-    world.run_for(ms(100));
-    world.hold(move |it| match it.request() {
-        Some(Request::Decide(..)) => true,
-        Some(Request::Commit(_)) => false,
-        _ => is_deaf && it.to.0 <= 3 && it.from.0 > 3,
-    });
-    let leader = world.leader(other.host()).unwrap();
-    for fault in [Fault::Pause(leader), Fault::Resume(leader)] {
-        world.inflict(fault);
-        world.run_for(ms(300));
-    }
-    transact_as(&mut world, 8, async move |tx| {
-        tx.write(other, job(1))?;
-        queue.submit(tx, &job(1), &options()).await
-    });
-    world.spawn(0, async move |context| {
-        let submit = async |tx: &Tx, _: &_| queue.submit(tx, &job(2), &options()).await;
-        context.call_with_timer_events(submit, ms(20_000)).await;
-    });
-    world.run_for(ms(20));
-    world.release();
-    world.run_for(ms(5_000));
-    transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job.bytes()[0]
-}
-
-#[test]
-fn jobs_keep_their_order_though_another_hosts_clock_leaps() {
-    let first = || first_claim_after_a_leap(JobOptions::default, false);
-    assert_eq!([first(), rules::CommitsAwaitClocks.broken_in(first)], [1, 2]);
-    assert_eq!(
-        rules::CommitsAwaitClocks.broken_in(|| first_claim_after_a_leap(in_group, false)),
-        1,
-        "a group needs no clock"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the later job came first")]
-fn known_issue_so_do_they_if_their_own_host_hears_nothing_meanwhile() {
-    assert_eq!(first_claim_after_a_leap(JobOptions::default, true), 1, "the later job came first");
-}
-
 /// What a claim gets, if it starts while decisions are held and they then arrive.
 fn claimed_across_release(mut world: World, queue: WorkQueue) -> Option<u8> {
     let claimed = Rc::new(Cell::new(None));
@@ -662,7 +564,7 @@ fn a_job_does_not_overtake_an_undecided_one_of_its_group() {
         let delayed = JobOptions { id: Some("first".into()), due: Some(HOUR.into()), ..in_group() };
         transact(&mut world, async move |tx| queue.submit(tx, &job(1), &delayed).await);
         hold_decisions(&mut world);
-        transact(&mut world, async move |tx| {
+        begin(&mut world, 0, async move |tx| {
             tx.write(A.var.at(101), job(1))?;
             queue.reschedule(tx, "first", Duration::ZERO.into()).await
         });
@@ -737,7 +639,7 @@ fn the_model_notices_a_group_that_is_out_of_order_or_over_its_limit() {
 
 /// Starts commits across hosts that keep looking up the job "x" for three seconds. Returns a cell for how long it
 /// takes them to find it ready.
-fn keep_looking_up(world: &mut World, queue: WorkQueue) -> Rc<Cell<Option<Duration>>> {
+pub fn keep_looking_up(world: &mut World, queue: WorkQueue) -> Rc<Cell<Option<Duration>>> {
     let (began, freed) = (world.now(), Rc::new(Cell::new(None)));
     for reader in 0..16 {
         let freed = freed.clone();
@@ -770,27 +672,4 @@ fn a_lease_runs_out_while_commits_across_hosts_keep_looking_its_job_up() {
     let freed = keep_looking_up(&mut world, queue);
     world.run_for(ms(4000));
     assert!(freed.get().is_some_and(|it| it < ms(700)), "{lease:?} lasted {:?}", freed.get());
-}
-
-#[test]
-#[should_panic(expected = "the urgent job was passed over")]
-fn known_issue_a_job_is_claimed_first_though_commits_across_hosts_keep_looking_it_up() {
-    let claims_before_it = |is_looked_up| {
-        let (mut world, queue) = queue_in(Format::NEWEST);
-        transact(&mut world, async move |tx| {
-            (0..50).try_for_each(|_| queue.put(tx, &job(0)))?;
-            let options = JobOptions { id: Some("x".into()), priority: 9, ..JobOptions::default() };
-            queue.submit(tx, &job(1), &options).await
-        });
-        if is_looked_up {
-            keep_looking_up(&mut world, queue);
-        }
-        let mut claim = || {
-            world.run_for(ms(20));
-            transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job
-        };
-        (0..50).take_while(|_| claim() != job(1)).count()
-    };
-    assert_eq!(claims_before_it(false), 0);
-    assert_eq!(claims_before_it(true), 0, "the urgent job was passed over");
 }

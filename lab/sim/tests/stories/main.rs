@@ -11,6 +11,7 @@ mod expiry;
 mod faults;
 mod filling;
 mod hot_data;
+mod job_order;
 mod jobs;
 mod large;
 mod late_decisions;

@@ -1,4 +1,4 @@
-//! A commit whose votes are counted twice. Before format 0.4 it has two timestamps, since a new leader votes afresh.
+//! A commit whose votes are counted twice. Unless they are logged it has two timestamps, since a new leader votes afresh.
 
 use tessel_sim::{Hardware, rules};
 use tessel_wire::Format;
@@ -11,10 +11,10 @@ fn asks(packet: &Packet, host: HostId, is_meant: fn(&Request) -> bool) -> bool {
 }
 
 /// Host 1 learns the outcome by recovery, and goes on to other commits. The commit's own gateway
-/// still lacks host 2's vote, and gets it from a new leader. In format 0.3, the worker is then told a timestamp
+/// still lacks host 2's vote, and gets it from a new leader. If votes are not logged, the worker is then told a timestamp
 /// at which what it read had long been overwritten. The commit's place is at its lowest timestamp, and
 /// no one may see it on host 1 and miss it on host 2.
-fn count_votes_twice(format: Format) {
+fn count_votes_twice(format: Format, are_logged: bool) {
     for (seed, writes_to_both) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let story = || {
             let mut world = World::ready_on(Hardware { format, ..Hardware::plain(6, 6) }, seed)?;
@@ -60,10 +60,7 @@ fn count_votes_twice(format: Format) {
             let (told, applied) = (late.verdicts[0].1.unwrap(), late.timestamp().unwrap());
             let overwritten = overwrite.timestamp().unwrap();
             assert!(applied < overwritten, "{late:?}");
-            assert!(
-                if format < Format::V0_4 { overwritten < told } else { told == applied },
-                "{late:?}"
-            );
+            assert!(if are_logged { told == applied } else { overwritten < told }, "{late:?}");
             world.judge(Fences::MustGo)
         };
         story().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
@@ -76,10 +73,11 @@ fn count_votes_twice(format: Format) {
 
 #[test]
 fn a_commit_that_is_reported_with_a_later_timestamp_keeps_its_place() {
-    count_votes_twice(Format::V0_3);
+    rules::VotesAreLogged.broken_in(|| count_votes_twice(Format::NEWEST, false));
 }
 
 #[test]
-fn a_commit_with_logged_votes_has_one_timestamp() {
-    count_votes_twice(Format::NEWEST);
+fn a_recovery_logs_the_votes_that_it_counts() {
+    count_votes_twice(Format::OLDEST, true);
+    count_votes_twice(Format::NEWEST, true);
 }

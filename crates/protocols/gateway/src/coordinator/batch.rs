@@ -18,7 +18,7 @@ use tessel_base::Time;
 use tessel_wire::host::{BatchMember, Decision, Proposal, Request};
 use tessel_wire::*;
 
-use super::commit_wait::placers;
+use super::placing::placers;
 use super::round::{Origin, Phase, Round};
 use super::{CONFLICT, Commit, Coordinator};
 use crate::rules;
@@ -93,7 +93,8 @@ impl Coordinator {
     pub fn add_member(&mut self, commit: &Commit, now: Time) {
         let hosts = commit.parts.iter().map(|(host, _)| *host).collect();
         let round = Round::of_call(commit.caller, commit.call, hosts, Phase::InBatch, now);
-        self.rounds.insert(commit.id, Round { placers: placers(&commit.parts), ..round });
+        let placers = placers(commit.parts.iter().map(|it| (it.0, &it.1)));
+        self.rounds.insert(commit.id, Round { placers, ..round });
     }
 
     /// Commits a batch. Whatever the outcome, the locks that `priority` has on `locked` end.
@@ -125,10 +126,11 @@ impl Coordinator {
             }
             Proposal { id, priority, hosts: hosts.clone(), part, members }
         };
+        let placers = placers(batch.parts.iter().map(|(&host, (part, _))| (host, part)));
         let proposals = batch.parts.into_values().map(proposal).map(Into::into).collect();
         let phase = Phase::Unsent { proposals, decider: None };
-        self.rounds
-            .insert(id, Round::new(hosts.into(), phase, Origin::Batch { priority, members }));
+        let round = Round::new(hosts.into(), phase, Origin::Batch { priority, members });
+        self.rounds.insert(id, Round { placers, ..round });
         self.try_prepare(id, transport, now);
     }
 
@@ -136,7 +138,7 @@ impl Coordinator {
     /// several hosts, which count as decided when the batch does.
     pub(super) fn commit_members(
         &mut self,
-        members: &mut Vec<TxId>,
+        (batch, members): (TxId, &mut Vec<TxId>),
         timestamp: Timestamp,
         transport: &mut Transport,
         now: Time,
@@ -145,8 +147,9 @@ impl Coordinator {
         members.retain(|&id| {
             let timestamp = next;
             next.0 += 1;
-            let round =
-                self.is_in_batch(id).then(|| self.report_commit(id, timestamp, transport, now));
+            let round = self
+                .is_in_batch(id)
+                .then(|| self.report_commit((id, batch), timestamp, transport, now));
             let Some(round) = round.filter(|round| round.hosts.len() > 1) else { return false };
             let phase = Phase::Deciding { missing: 1, timestamp, released: false };
             self.rounds.insert(id, Round { phase, ..round });

@@ -22,9 +22,9 @@
 
 mod batch;
 pub mod claims;
-mod commit_wait;
 mod decider;
 mod forgetting;
+mod placing;
 mod recovery;
 mod repeats;
 mod round;
@@ -41,9 +41,9 @@ use tessel_wire::worker::Response;
 use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 
 pub use self::batch::BatchCommit;
-use self::commit_wait::{Unreported, placers};
 use self::decider::ContendedQueues;
 use self::forgetting::Forgetting;
+use self::placing::{Unplaced, placers};
 use self::round::{Callers, Origin, Phase, Round, Stand};
 use super::activity::CallSummary;
 use super::ids::Caller;
@@ -114,7 +114,7 @@ pub struct Coordinator {
     recoveries: Vec<TxId>,
     /// The commit decisions that are to be sent once their outcomes have been reported.
     decisions: VecDeque<(TxId, Request, Arc<[HostId]>)>,
-    unreported: Vec<Unreported>,
+    unplaced: Unplaced,
     forgetting: Forgetting,
     pub queues: ContendedQueues,
     events: VecDeque<Event>,
@@ -138,9 +138,7 @@ impl Coordinator {
     /// do not count, since a worker can send them through any gateway.
     pub fn is_idle(&self) -> bool {
         let mut phases = self.rounds.values().map(|round| &round.phase);
-        phases.all(|phase| matches!(phase, Phase::Decided { .. }))
-            && self.unreported.is_empty()
-            && self.forgetting.is_sent()
+        phases.all(|phase| matches!(phase, Phase::Decided { .. })) && self.forgetting.is_sent()
     }
 
     /// The calls whose commits are under way.
@@ -175,7 +173,7 @@ impl Coordinator {
         let decider = operating.filter(|_| parts.len() > 1).or_else(|| self.queues.decider(&parts));
         let is_claim = operating.is_some_and(|at| parts[at].1.claim().is_some());
         let stand = if is_claim { Stand::Unasked } else { Stand::Never };
-        let placers = if parts.len() > 1 { placers(&parts) } else { Default::default() };
+        let placers = placers(parts.iter().filter(|_| parts.len() > 1).map(|it| (it.0, &it.1)));
         let proposals = parts.into_iter().map(proposal).map(Arc::new).collect();
         let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals, decider }, now);
         let earlier = self.rounds.insert(id, Round { refs, stand, placers, ..round });
@@ -195,29 +193,43 @@ impl Coordinator {
     /// As [`Self::on_vote`], for a participant that has committed a transaction with these results.
     pub fn on_returned(
         &mut self,
-        id: TxId,
+        (id, host): (TxId, HostId),
         returns: Arc<Returns>,
         transport: &mut Transport,
         now: Time,
     ) {
         if let Some(round @ Round { phase: Phase::Voting { .. }, .. }) = self.rounds.get_mut(&id) {
+            round.placers.retain(|it| *it != host);
             let timestamp = round.returns.insert(returns).timestamp;
             self.succeed(id, timestamp, transport, now);
         }
     }
 
     /// Counts a participant's answer to a prepare or to a status query.
-    pub fn on_vote(&mut self, id: TxId, vote: Vote, transport: &mut Transport, now: Time) {
-        let Some(Round { phase: Phase::Voting { missing, timestamp, last }, requests, .. }) =
-            self.rounds.get_mut(&id)
+    pub fn on_vote(
+        &mut self,
+        (id, host): (TxId, HostId),
+        vote: Vote,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        let Some(Round {
+            phase: Phase::Voting { missing, timestamp, last },
+            requests,
+            placers,
+            ..
+        }) = self.rounds.get_mut(&id)
         else {
             if let Vote::No(refusal) = vote {
                 self.on_awaited(id, Some(refusal), transport, now);
             }
             return;
         };
+        if let Vote::YesWithoutJobs(_) | Vote::Committed(_) = vote {
+            placers.retain(|it| *it != host);
+        }
         match vote {
-            Vote::Yes(proposed) => {
+            Vote::Yes(proposed) | Vote::YesWithoutJobs(proposed) => {
                 (*missing, *timestamp) = (*missing - 1, proposed.max(*timestamp));
                 if let Some((host, proposal)) = last.take_if(|_| *missing == 1) {
                     let request = Request::CommitLast(proposal, *timestamp);
@@ -245,7 +257,6 @@ impl Coordinator {
                 self.try_prepare(id, transport, now);
             }
         }
-        self.poll_unreported(transport, now);
         self.poll_awaiting(transport, now);
         self.poll_forgetting(transport, now);
     }
@@ -269,7 +280,6 @@ impl Coordinator {
     pub fn next_timer(&self) -> Time {
         let check = (!self.unsent.is_empty()).then(|| self.unsent_checked + timing::SWEEP_INTERVAL);
         let overdue = self.awaiting.front().map_or(Time::NEVER, |&(at, _)| at);
-        let overdue = self.unreported.iter().map(|it| it.until).fold(overdue, Time::min);
         check.unwrap_or(Time::NEVER).min(overdue).min(self.forgetting.next_timer())
     }
 
@@ -288,7 +298,9 @@ impl Coordinator {
         }
         while let Some((id, decide, hosts)) = self.decisions.pop_front() {
             for &host in hosts.iter() {
-                transport.ask(host, decide.clone(), Purpose::Decide(id), now);
+                let is_awaited = self.unplaced.awaits(id, host);
+                let purpose = if is_awaited { Purpose::Place(id) } else { Purpose::Decide(id) };
+                transport.ask(host, decide.clone(), purpose, now);
             }
         }
         None
@@ -321,7 +333,7 @@ impl Coordinator {
         self.decide(id, timestamp, is_batch || !rules::RememberForWorker.kept(), transport, now);
     }
 
-    /// Reports a commit, and queues its decision. The worker does not wait for the decision.
+    /// Reports a commit, and queues its decision. The worker waits for the decision only if it [places a job](placing).
     fn decide(
         &mut self,
         id: TxId,
@@ -330,9 +342,12 @@ impl Coordinator {
         transport: &mut Transport,
         now: Time,
     ) {
-        let mut round = self.report_commit(id, timestamp, transport, now);
+        if let Some(round) = self.rounds.get_mut(&id).filter(|it| it.hosts.len() > 1) {
+            self.unplaced.begin(id, std::mem::take(&mut round.placers));
+        }
+        let mut round = self.report_commit((id, id), timestamp, transport, now);
         if let Origin::Batch { members, .. } = &mut round.origin {
-            self.commit_members(members, timestamp, transport, now);
+            self.commit_members((id, members), timestamp, transport, now);
         }
         if round.hosts.len() > 1 {
             let decide = match &round.returns {
@@ -348,9 +363,10 @@ impl Coordinator {
     }
 
     /// Removes the round of a committed transaction, reports its outcome, and returns the round.
+    /// The hosts know it as `whole`, which is its batch if it has one.
     fn report_commit(
         &mut self,
-        id: TxId,
+        (id, whole): (TxId, TxId),
         timestamp: Timestamp,
         transport: &mut Transport,
         now: Time,
@@ -369,12 +385,8 @@ impl Coordinator {
         let (callers, hosts) = (std::mem::take(&mut round.callers), round.hosts.clone());
         let outcome =
             Outcome::Committed { callers, response: round.success(timestamp), call, hosts };
-        self.report_in_time(
-            outcome,
-            (std::mem::take(&mut round.placers), timestamp),
-            transport,
-            now,
-        );
+        round.batch = Some(whole).filter(|&it| it != id);
+        self.report_once_placed(whole, outcome);
         round
     }
 
@@ -417,6 +429,16 @@ impl Coordinator {
             }
             Origin::Other => {}
         }
+    }
+
+    fn report_once_placed(&mut self, whole: TxId, outcome: Outcome) {
+        self.events.extend(self.unplaced.hold(whole, outcome).map(Event::Outcome));
+    }
+
+    /// Counts a participant whose durable record of a commit its callers have been waiting for.
+    pub fn on_placed(&mut self, id: TxId, host: HostId, now: Time) {
+        self.events.extend(self.unplaced.on_decided(id, host).into_iter().map(Event::Outcome));
+        self.on_decided(id, now);
     }
 
     fn report(&mut self, outcome: Outcome) {

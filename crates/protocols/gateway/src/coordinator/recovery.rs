@@ -66,15 +66,16 @@ impl Coordinator {
         now: Time,
     ) {
         let round = self.rounds.entry(id).or_insert_with(|| {
-            let placers = hosts.iter().copied().filter(|_| caller.is_some()).collect();
-            let mut round = Round { placers, ..Round::unknown(hosts) };
+            let mut round = Round::unknown(hosts);
             round.query_and_fence(id, transport, now);
             round
         });
         if let (Some(caller), Some(timestamp)) = (caller, round.phase.committed_at()) {
             let (callers, hosts) = ([caller].into(), round.hosts.clone());
             let response = round.success(timestamp);
-            return self.report(Outcome::Committed { callers, response, call: None, hosts });
+            let (whole, call) = (round.batch.unwrap_or(id), None);
+            return self
+                .report_once_placed(whole, Outcome::Committed { callers, response, call, hosts });
         }
         round.withdraw(id, transport, now);
         round.callers.extend(caller);

@@ -7,9 +7,9 @@ use tessel_base::Time;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Proposal, Request};
 use tessel_wire::worker::Response;
-use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, VarId};
+use tessel_wire::{Format, HostId, Priority, RequestId, Timestamp, TxId, VarId, Write};
 
-use super::commit_wait::Placers;
+use super::placing::Placers;
 use crate::ids::Caller;
 use crate::rules;
 use crate::transport::{Purpose, Transport};
@@ -32,8 +32,10 @@ pub struct Round {
     /// The earliest time at which to ask other nodes for [help](super::Coordinator::seek_help) again.
     pub seek_help_at: Time,
     pub stand: Stand,
-    /// The hosts whose clocks its report [waits for](super::commit_wait).
+    /// The hosts whose decisions its callers will [wait for](super::placing).
     pub placers: Placers,
+    /// The batch in which it has committed, if it was in one.
+    pub batch: Option<TxId>,
     /// The results of its deferred operations, once a participant has reported them.
     pub returns: Option<Arc<Returns>>,
 }
@@ -103,6 +105,7 @@ impl Round {
             seek_help_at,
             stand,
             placers: Placers::new(),
+            batch: None,
             returns,
         }
     }
@@ -122,7 +125,7 @@ impl Round {
     /// A round for a transaction that this gateway knows only by its id and its participants.
     pub fn unknown(hosts: Vec<HostId>) -> Self {
         let phase = Phase::voting(&hosts);
-        Self::new(hosts.into(), phase, Origin::Other)
+        Self { placers: hosts[..].into(), ..Self::new(hosts.into(), phase, Origin::Other) }
     }
 
     /// Starts the vote on an unsent round, by sending each participant but the decider its part.
@@ -130,10 +133,16 @@ impl Round {
         let Phase::Unsent { proposals, decider } = &mut self.phase else { return };
         assert_eq!(proposals.len(), self.hosts.len(), "every participant must vote");
         let mut last = None;
+        let places_job =
+            || proposals.iter().flat_map(|it| &it.part.writes).any(Write::may_place_job);
+        let votes_late = self.hosts.len() > 1
+            && transport.map.formats.in_use >= Format::V0_5
+            && (self.placers.is_empty() || decider.is_some() || !places_job());
         let purpose =
             if self.stand == Stand::Unasked { Purpose::Claim(id) } else { Purpose::Vote(id) };
         for (at, (proposal, &host)) in proposals.drain(..).zip(self.hosts.iter()).enumerate() {
             let request = match (proposal, *decider == Some(at)) {
+                (proposal, false) if votes_late => Request::Prepare(proposal),
                 (proposal, false) => Request::Commit(proposal),
                 (proposal, true) if rules::DeciderIsAskedLast.kept() => {
                     last = Some((host, proposal));

@@ -50,6 +50,8 @@ pub enum Purpose {
     /// A claim's vote, or its wait for an item. Either may take long at a host that is well.
     Claim(TxId),
     Decide(TxId),
+    /// A decision that a caller is waiting for, since it places a job.
+    Place(TxId),
     /// The results of a transaction that is known to have committed.
     Results(TxId),
     /// Whether the bounds of this request's commit hold.
@@ -352,12 +354,6 @@ impl Transport {
 
 /// Events.
 impl Transport {
-    /// When the clock of `host` will have reached `timestamp`, as far as its answers show.
-    pub fn clock_reaches(&self, host: HostId, timestamp: Timestamp, now: Time) -> Time {
-        let Some(clock) = self.routes.get(&host).and_then(|route| route.clock) else { return now };
-        now + std::time::Duration::from_micros(timestamp.0.saturating_sub(clock.read(now).0))
-    }
-
     pub fn next_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -370,9 +366,6 @@ impl Transport {
         let (old_leader, old_term) = (route.leader, route.term);
         let is_denial = matches!(reply, Reply::NotLeader | Reply::Unknown);
         let is_current = !is_denial && route.believes(term, now);
-        if is_current && clock != Timestamp::NEVER {
-            route.clock = Some(Clock::showing(clock, now));
-        }
         // An unprompted message does not show that the leader gets this gateway's requests.
         let is_prompted = !matches!(
             reply,

@@ -11,8 +11,8 @@
 
 use std::time::Duration;
 
+use tessel_base::Time;
 use tessel_base::detector::Detector;
-use tessel_base::{Clock, Time};
 use tessel_wire::{NodeId, Term};
 
 use super::Purpose;
@@ -22,8 +22,6 @@ use crate::timing;
 pub struct Route {
     pub leader: Option<NodeId>,
     pub term: Term,
-    /// The host's clock, as its last answer showed it, if any has.
-    pub clock: Option<Clock>,
     /// How many unanswered requests a caller is waiting for, and how many only need an
     /// acknowledgement.
     awaited: u32,

@@ -191,7 +191,7 @@ impl Leader {
         step: &Step,
     ) -> Result<(Commit, Vec<Returned>), Unmet> {
         let (proposal, view) = (&commit.proposal, self.participant.view(step));
-        let is_free = |item| !self.scheduler.is_reserved(item) && !view.intents.any_on(item);
+        let is_free = |item| self.scheduler.is_free_item(item, view);
         let mut done = evaluate(&proposal.part, view, is_free, as_of)?;
         done.list_referrers(self.participant.host(), &proposal.hosts)?;
         let (hosts, members) = (proposal.hosts.clone(), Default::default());

@@ -9,19 +9,21 @@
 //!   have no room. To others that is the same as an addition that aborts.
 //! - A write that makes a job ready appends to its group. Until it is decided, no later job of that group
 //!   is claimed, since the write may have committed before that job.
-//! - A group takes one undecided new job at a time, as a queue takes one push. Timestamps alone cannot
-//!   order it, since a failover may give a commit a later one than its caller was told.
+//! - A group takes one undecided new job at a time, as a queue takes one push. That keeps it in order
+//!   beside a gateway of release 0.4, which may report a submit before this host has the decision.
 //!
 //! The accesses depend only on the records that the part's own intents keep as they are.
 
 use std::collections::BTreeMap;
 
 use tessel_shapes::{Items, Jobs, KeyAccess};
+use tessel_state::State;
 use tessel_wire::jobs::{Ending, Job, JobKey, Stage, TALLY, dead_letters_of};
-use tessel_wire::{Access, Bounds, Key, Part, Refusal, Timestamp, Value};
+use tessel_wire::{Access, Bounds, Key, Part, Refusal, Timestamp, Value, Write};
 
-use crate::participant::Intents;
+use super::writes::is_work_queue;
 use crate::participant::access::{Preview, are_distinct};
+use crate::participant::{Intents, Prepared};
 use crate::rules;
 
 /// What one write does to one job.
@@ -112,6 +114,20 @@ pub fn awaits_earlier_job(key: Key, bag: &Items, intents: &Intents) -> bool {
         && rules::GroupsAwaitEarlierJobs.kept()
 }
 
+/// Whether an undecided transaction would give a job of a work queue a place, or may make one claimable.
+pub fn bears_on_order(Prepared { proposal, accesses, .. }: &Prepared, state: &State) -> bool {
+    let bears = |write: &Write| {
+        let bag = write.cell().var;
+        let adds = || {
+            accesses
+                .binary_search_by_key(&bag.head(), |it| it.key)
+                .is_ok_and(|at| accesses[at].delta > 0)
+        };
+        is_work_queue(bag, state) && (write.may_place_job() || adds())
+    };
+    proposal.part.writes.iter().filter(|it| it.may_offer_job()).any(bears)
+}
+
 /// A part's use of one group.
 #[derive(Default)]
 struct Places {
@@ -144,10 +160,7 @@ impl Preview<'_> {
                 accesses.push(KeyAccess::adding(head, Access::CHANGE, added));
             }
             let joined = transition.new.and_then(|job| job.group_access());
-            accesses.extend(joined.map(|(group, access)| {
-                let is_ordered = rules::GroupsAwaitDecisions.kept();
-                KeyAccess::new(var.at(group), if is_ordered { access } else { Access::APPEND })
-            }));
+            accesses.extend(joined.map(|(group, access)| KeyAccess::new(var.at(group), access)));
             let letters = dead_letters_of(var);
             if transition.dies() && self.variable(letters).is_some_and(|it| it.items().is_some()) {
                 accesses.push(KeyAccess::adding(letters.head(), Access::PUSH, 1));

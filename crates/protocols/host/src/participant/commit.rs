@@ -46,8 +46,14 @@ impl Participant {
         changed
     }
 
-    /// Logs a prepare and leaves its intents.
-    pub fn prepare(&mut self, asker: Asker, valid: Valid, step: &mut Step) -> OwedVote {
+    /// Logs a prepare and leaves its intents. Returns its vote if that `needs_log`.
+    pub fn prepare(
+        &mut self,
+        asker: Asker,
+        valid: Valid,
+        needs_log: bool,
+        step: &mut Step,
+    ) -> Option<OwedVote> {
         let reading = self.accept(&valid, step);
         let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
         let id = proposal.id;
@@ -63,7 +69,7 @@ impl Participant {
             recovery,
             placed: None,
         });
-        OwedVote { id, asker }
+        self.owe_vote(OwedVote { id, asker, needs_log }, step)
     }
 
     /// Advances the clock for a new transaction, and returns its new reading.

@@ -18,7 +18,7 @@ use tessel_wire::deferred::Returns;
 use tessel_wire::feed::Edit;
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{Key, Recollection, Timestamp, TxId};
+use tessel_wire::{Format, Key, Recollection, Timestamp, TxId};
 
 use super::{Participant, Prepared};
 use crate::request::Asker;
@@ -49,7 +49,10 @@ impl Participant {
             _ => Vote::Absent,
         };
         let vote = match step.state().outcome(id) {
-            Some(Outcome::Prepared(_)) => Vote::Yes(self.log_vote(id, step)),
+            Some(Outcome::Prepared(_)) => {
+                let timestamp = self.log_vote(id, step);
+                self.yes(id, timestamp, step)
+            }
             Some(outcome) if let Some(returns) = outcome.returns() => {
                 self.reply_with_vote(asker, Reply::Returned(returns.clone()), step);
                 return None;
@@ -100,11 +103,14 @@ impl Participant {
             }
             Decision::Commit(timestamp) => {
                 self.assert_reads_hold(id, step);
+                let is_awaited =
+                    self.timer_clocks.format() >= Format::V0_5 && self.bears_on_order(id, step);
                 let resolved = self.finish(id, timestamp, returns, step);
                 match step.state().outcome(id) {
                     None if needs_read_index => {
                         self.outbox.after_read_index(asker, Reply::Done, step.speculative.head())
                     }
+                    _ if is_awaited => self.outbox.when_durable(asker, Reply::Placed, step),
                     _ => self.outbox.when_durable(asker, Reply::Done, step),
                 }
                 resolved

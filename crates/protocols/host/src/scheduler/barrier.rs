@@ -5,8 +5,8 @@
 //! stages:
 //!
 //! 1. **Holding votes.** Later votes on the reader's counts are held until the transactions that
-//!    have voted are decided. Nothing is refused, but each held vote then takes a flush
-//!    of its own.
+//!    have voted are decided. Nothing is refused, and the held prepares are being flushed
+//!    meanwhile. A held vote that has to be logged then takes a flush of its own.
 //! 2. **Closed.** If the reader is still being overtaken after [`timing::HOLD_STAGE_TIMEOUT`], its
 //!    counts are also closed to new locks, and to prepares that have no lock. This is the last
 //!    resort, since each refused prepare comes back as three requests.

@@ -1,13 +1,17 @@
 //! Reserving a work queue's jobs for the calls that claim them in place, as a bag's [items](super::items) are.
+//!
+//! A claim passes over a job that another transaction is claiming or changing. It waits for those that have only
+//! looked the job up, and later ones wait behind it. It passes over the job only once such a reader is stuck.
 
 use tessel_state::Items;
-use tessel_wire::{Ask, Key, Priority, VarId};
+use tessel_wire::{Access, Ask, Key, Priority, VarId};
 
 use super::Scheduler;
 use super::items::wait_for_item;
 use crate::jobs::access::awaits_earlier_job;
 use crate::participant::View;
 use crate::request::Wait;
+use crate::{rules, timing};
 
 impl Scheduler {
     /// Reserves the first job that is free, or else the one with the youngest holder. Returns its index.
@@ -40,13 +44,27 @@ impl Scheduler {
         view: View,
     ) -> Option<u64> {
         bag.candidates(&[]).map(|it| it.index).find(|&index| {
-            self.locks.holder(var.at(index)).is_none_or(|holder| holder == priority)
+            self.locks.writer(var.at(index)).is_none_or(|holder| holder == priority)
                 && is_decided(var.at(index), bag, view)
         })
     }
+
+    /// Whether a deferred take should choose this item or job.
+    pub fn is_free_item(&self, key: Key, view: View) -> bool {
+        self.locks.writer(key).is_none() && is_worth_awaiting(key, view)
+    }
 }
 
-/// Whether no undecided transaction bears on a claim of the job at `key`.
+/// Whether no undecided transaction keeps a claim from choosing the job at `key`.
 fn is_decided(key: Key, bag: &Items, view: View) -> bool {
-    !view.intents.any_on(key) && !awaits_earlier_job(key, bag, view.intents)
+    is_worth_awaiting(key, view) && !awaits_earlier_job(key, bag, view.intents)
+}
+
+/// Whether the undecided transactions that use `key`, if any do, only read it and are likely to end soon.
+fn is_worth_awaiting(key: Key, View { intents, now, .. }: View) -> bool {
+    intents.oldest_conflict(key, Access::WRITE).is_none_or(|since| {
+        now - since < timing::JOB_READER_TIMEOUT
+            && !intents.conflict_with(key, Access::READ)
+            && rules::ClaimsAwaitReaders.kept()
+    })
 }

@@ -119,6 +119,12 @@ impl Locks {
         self.keys.get(&key)?.holders.0.first().map(|&(_, priority, _)| priority)
     }
 
+    /// As [`Self::holder`], unless the key's locks are only for reading.
+    pub fn writer(&self, key: Key) -> Option<Priority> {
+        let mut holders = self.keys.get(&key)?.holders.fronts();
+        holders.find(|(access, ..)| access.is_change()).map(|(_, priority, _)| priority)
+    }
+
     /// Grants a lock that no older priority is in the way of.
     pub fn grant(&mut self, key: Key, access: Access, priority: Priority) -> Grant {
         let KeyEntry { accesses, holders, .. } = self.keys.entry(key).or_default();

@@ -403,7 +403,13 @@ fn priority_of(work: &Work) -> Priority {
 /// When a commit stops waiting, or a consumer is attempted again.
 fn deadline_of(work: &Work, arrived: Time, now: Time) -> Option<Time> {
     match work {
-        Work::Query(_, query) => Patience::of(query, arrived, now).next_attempt(arrived, now),
+        Work::Query(_, query) => {
+            Patience::of(query, arrived, now).next_attempt(arrived, now).or_else(|| {
+                // A claim that is waiting for a job's readers goes on to another job once they are stuck.
+                let is_claim = query.asks().iter().any(|ask| ask.want.is_claim());
+                is_claim.then(|| now + timing::COMMIT_WAIT_TIMEOUT)
+            })
+        }
         Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
         Work::Fire(_) => None,
     }

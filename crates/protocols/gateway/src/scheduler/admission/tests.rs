@@ -87,7 +87,11 @@ impl Rig {
         self.gateway.poll(&mut Detector::default(), self.now);
         self.gateway.take_outgoing(self.now, &mut out);
         let commit = |message| match message {
-            PeerMessage::ToHost(it @ ToHost { request: host::Request::Commit(_), .. }) => Some(it),
+            PeerMessage::ToHost(
+                it @ ToHost {
+                    request: host::Request::Commit(_) | host::Request::Prepare(_), ..
+                },
+            ) => Some(it),
             _ => None,
         };
         out.into_iter().filter_map(|outgoing| commit(outgoing.message)).collect()

@@ -1,0 +1,52 @@
+# The order of jobs across hosts, and which votes are logged
+
+## The problem
+
+A job's place is its commit's timestamp. The queue's host learns that only from the decision, and release 0.4 guessed around the gap in three ways.
+
+| 0.4 did this | and this went wrong |
+| --- | --- |
+| A claim passed over any job that had an intent. | With 16 threads looking an urgent job up, it often waited behind 99 routine ones. No fault was needed. |
+| A gateway held a submit's answer until the queue's clock should have reached its timestamp, for a second at most (`commit_wait.rs`, last in `3eb9b55d`). | Two leaps of a clock outlasted the second. |
+| Every vote was cast with its prepare and logged, so that each commit had one timestamp (`f8cbf1b2`). | A look at a busy counter waited for unflushed prepares, and each held vote took a second flush. In a study with 2,700 tasks on 10 cores, the p99 of `look` went from 71, 55 and 61 ms to 184, 167 and 196. |
+
+## What was chosen
+
+1. **A claim waits for its best job's readers,** in the job's wait queue, so later readers wait behind it. It passes the job over once a reader has been undecided for 300 ms,
+   since that reader is in an outage. The limit for stuck intents elsewhere is far shorter, and a few milliseconds of delay on a link would have passed it.
+2. **A submit returns once the queue's host has durably recorded the decision.** No clock is involved.
+3. **Votes are late and unlogged again, unless the commit may place a job.** The gateway chooses, by sending `Prepare` or `Commit`. A commit with a decider has one timestamp anyway.
+   Finishing or extending a lease places nothing, so the usual pick, which finishes a job and moves stock, votes late.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| No vote is logged. A submit returns once the queue's host has the decision, and a new leader places no job until it has settled what it inherits. | This was the plan, and it keeps real-time order. But a job can still go ahead of one whose commit it has read. See below. |
+| The host acknowledges the decision before it is durable. | It saves a flush. But after a failover both submits and claims must then wait for every inherited submit, even through another host's outage. |
+| The queue's host is always the decider. | It is exact, and needs no logged vote. But a commit can have only one decider, so one that submits on two hosts, or claims on one and submits on another, would go one at a time. Groups showed that to be eleven times slower. |
+| A job's place is the order of prepares at its host. | That agrees with real time and with reads, but not with the serial order of two blind writers. |
+| A host that has answered a status query refuses the first gateway's decision. | It is Paxos's ballot, and should work. It changes decisions, releases and recovery for every commit, to spare only submits. |
+
+**Why the plan was not enough.** A commit submits a job on host Q, and writes on hosts B and C. Its gateway has every vote. Q's node suspects that gateway, and counts the votes again: B says yes.
+The first decision then reaches B. A second transaction reads B's new value, and submits a job on Q. Now C fails over, and its new leader votes afresh, up to a second higher. Q places the first job
+at that timestamp, behind the second. Q never changed its leader, and the first caller had not returned, so neither half of the plan applies.
+`a_job_stays_ahead_of_one_that_depends_on_its_commit` plays that, and fails without logged votes.
+
+**A wrong guess** while writing that story: cutting the gateway off from Q was enough. Its decision went round the cut through a third node.
+
+## Bags
+
+A gateway sees only a `Put`, and cannot tell a work queue from a bag. Were all puts to wait, a batch that pushes onto a queue and uses a second host would take two flushes where it took one.
+So a host that places no job says so in its vote, and nothing waits for it. Those commits still log their votes, since the gateway must choose before it has heard from any host.
+A gateway that recovers a commit knows none of its writes, so its caller waits for each host that has not said so. `resolve` can therefore wait for a participant that is down, where 0.4 answered on any host's record.
+
+## Groups
+
+A group takes one undecided new job at a time. With the rules above no story could break order without that, so its switch has gone. The behaviour stays while gateways of 0.4 can be in a cluster.
+Dropping it afterwards should end the cost to transactions that submit to busy groups on two hosts.
+
+## The checks
+
+`lab/sim/tests/stories/job_order.rs` has a story for each of the three rules, which fails with the rule off. With `--timers`, the simulator holds each submit to one timestamp, which must be above that of
+every submit whose outcome was known before it began. Other commits may have several timestamps after a failover, as in 0.3.

@@ -1,0 +1,246 @@
+//! The order in which jobs are claimed, beside undecided commits, failovers and clocks that leap.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessel_sim::rules;
+use tessel_wire::{Format, Value};
+use tessel_worker::{JobOptions, Stop, Supply, Tx, WorkQueue};
+
+use super::jobs::*;
+use super::*;
+
+type Options = Option<fn() -> JobOptions>;
+
+const WITH_AND_WITHOUT_RECORDS: [Options; 2] = [None, Some(JobOptions::default)];
+
+/// Submits a job, or puts it if there are no `options`.
+async fn add(queue: WorkQueue, tx: &Tx, number: u8, options: Options) -> Result<(), Stop> {
+    match options {
+        Some(options) => queue.submit(tx, &job(number), &options()).await.map(drop),
+        None => queue.put(tx, &job(number)),
+    }
+}
+
+fn first_claim(world: &mut World, queue: WorkQueue) -> u8 {
+    assert_eq!(counts(world, queue), [2, 0, 0, 0]);
+    transact(world, async move |tx| queue.claim(tx, HOUR).await).job.bytes()[0]
+}
+
+/// Has `workers[0]` add a job and write `other`. Once that call has returned, `workers[1]` adds a second job.
+fn add_in_turn(
+    world: &mut World,
+    workers: [usize; 2],
+    (queue, other): (WorkQueue, Key),
+    options: Options,
+    meanwhile: impl FnOnce(&mut World),
+) {
+    let has_returned = Rc::new(Cell::new(false));
+    let result = has_returned.clone();
+    world.spawn(workers[0], async move |context| {
+        let body =
+            async |tx: &Tx, _: &_| tx.write(other, job(1)).and(add(queue, tx, 1, options).await);
+        result.set(context.call_with_timer_events(body, ms(20_000)).await.is_some());
+    });
+    for _ in 0..1_500 {
+        if !has_returned.get() {
+            world.run_for(ms(1));
+        }
+    }
+    let is_early = has_returned.get();
+    if is_early {
+        begin(world, workers[1], async move |tx| add(queue, tx, 2, options).await);
+    }
+    meanwhile(world);
+    world.release();
+    world.run_until("the first call", |_| has_returned.get()).unwrap();
+    if !is_early {
+        begin(world, workers[1], async move |tx| add(queue, tx, 2, options).await);
+    }
+    world.run_for(ms(5_000));
+}
+
+#[test]
+fn jobs_keep_their_order_through_a_restart_that_loses_a_decision() {
+    for format in [Format::OLDEST, Format::NEWEST] {
+        for options in WITH_AND_WITHOUT_RECORDS.into_iter().chain([Some(in_group as _)]) {
+            let (mut world, queue) = queue_in(format);
+            world.complete(0, [Set(B), Set(C)]).unwrap();
+            world.run_for(ms(100));
+            hold_decisions(&mut world);
+            add_in_turn(&mut world, [0, 0], (queue, C.var.at(101)), options, |world| {
+                // A worker's receipt has the first timestamp, and could get to the hosts ahead of the recovery.
+                world.inflict(Fault::PauseWorker(0));
+                let nodes = world.nodes();
+                nodes.iter().for_each(|&node| world.inflict(Fault::Kill(node)));
+                nodes
+                    .iter()
+                    .for_each(|&node| world.inflict(Fault::Restart(node, Comeback::Intact)));
+                world.held().clear();
+                world.release();
+                world.run_for(ms(5_000));
+                world.inflict(Fault::ResumeWorker(0));
+            });
+            assert_eq!(first_claim(&mut world, queue), 1);
+        }
+    }
+}
+
+/// Nine nodes with a worker each, and a queue on host 1, whose replicas are on the first three.
+fn queue_among_nine() -> (World, WorkQueue) {
+    let mut world = World::ready(9, 9, 1).unwrap();
+    let queue = transact(&mut world, async |tx| {
+        let queue = WorkQueue::create(tx, A.host(), 2)?;
+        tx.write(A.var.at(100), Value::new(b"", vec![queue.root])).map(|()| queue)
+    });
+    (world, queue)
+}
+
+/// The first job's commit also uses a host whose clock has just leapt. If the queue's host `is_deaf`, it hears
+/// nothing but commits from the nodes that know of that.
+fn first_claim_after_a_leap(options: Options, is_deaf: bool) -> u8 {
+    let (mut world, queue) = queue_among_nine();
+    let other = VarId::root(HostId(5)).at(101);
+    transact_as(&mut world, 8, async move |tx| {
+        tx.write(other, job(0)).and(tx.write(A.var.at(101), job(0)))
+    });
+    world.run_for(ms(100));
+    world.hold(move |it| match it.request() {
+        Some(Request::Decide(..)) => true,
+        Some(Request::Commit(_) | Request::Prepare(_)) => false,
+        _ => is_deaf && it.to.0 <= 3 && it.from.0 > 3,
+    });
+    let leader = world.leader(other.host()).unwrap();
+    for fault in [Fault::Pause(leader), Fault::Resume(leader)] {
+        world.inflict(fault);
+        world.run_for(ms(300));
+    }
+    add_in_turn(&mut world, [8, 0], (queue, other), options, |world| world.run_for(ms(20)));
+    first_claim(&mut world, queue)
+}
+
+#[test]
+fn jobs_keep_their_order_though_another_hosts_clock_leaps() {
+    for (options, is_deaf) in
+        WITH_AND_WITHOUT_RECORDS.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let first = || first_claim_after_a_leap(options, is_deaf);
+        assert_eq!([first(), rules::SubmitsAwaitDecisions.broken_in(first)], [1, 2]);
+    }
+}
+
+/// The first job's commit also writes to hosts 5 and 7. The queue's node counts its votes again, and gets host 7's from
+/// a new leader. Meanwhile host 5 has had the decision, and the second job's transaction has read its value there.
+fn first_claim_after_a_recount(options: Options) -> u8 {
+    let (mut world, queue) = queue_among_nine();
+    let [seen, third] = [5, 7].map(|host| VarId::root(HostId(host)).at(101));
+    for worker in [0, 3] {
+        transact_as(&mut world, worker, async move |tx| {
+            [seen, third, A.var.at(101)].into_iter().try_for_each(|key| tx.write(key, job(0)))
+        });
+    }
+    world.run_for(ms(100));
+    let gateway = NodeId(4);
+    let is_query = |it: &Packet| matches!(it.request(), Some(Request::QueryAndFence(_)));
+    world.hold(move |it| it.from == gateway && matches!(it.request(), Some(Request::Decide(..))));
+    world.hold(|it| matches!(it.message, PeerMessage::Envelope(_)));
+    world.hold(move |it| is_query(it) && (it.from != ONE || it.to != NodeId(5)));
+    begin(&mut world, 3, async move |tx| {
+        tx.write(seen, job(1)).and(tx.write(third, job(1))).and(add(queue, tx, 1, options).await)
+    });
+    world.inflict(Fault::Cut(vec![ONE], vec![gateway]));
+    world.run_for(ms(300));
+
+    let decision = world.held().iter().position(|it| it.from == gateway && it.to == NodeId(5));
+    let decision = world.held().remove(decision.expect("host 5's decision is held"));
+    world.pass(decision);
+    begin(&mut world, 0, async move |tx| {
+        assert_eq!(tx.read(seen).await?, job(1));
+        add(queue, tx, 2, options).await
+    });
+    world.inflict(Fault::PowerOff(NodeId(7)));
+    for _ in 0..100 {
+        world.run_for(ms(10));
+        let recounts =
+            Vec::from_iter(world.held().extract_if(.., |it| it.from == ONE && it.to.0 > 7));
+        recounts.into_iter().for_each(|packet| world.pass(packet));
+    }
+    world.release();
+    world.mend();
+    world.run_for(ms(5_000));
+    first_claim(&mut world, queue)
+}
+
+#[test]
+fn a_job_stays_ahead_of_one_that_depends_on_its_commit() {
+    for options in WITH_AND_WITHOUT_RECORDS {
+        let first = || first_claim_after_a_recount(options);
+        assert_eq!([first(), rules::VotesAreLogged.broken_in(first)], [1, 2]);
+    }
+}
+
+#[test]
+fn a_put_to_a_plain_bag_does_not_wait_for_its_decision() {
+    let (mut world, _) = queue_in(Format::NEWEST);
+    let bag = world.create(0, [Create(B.host(), Shape::Bag)]).unwrap()[0];
+    hold_decisions(&mut world);
+    let began = world.now();
+    transact(&mut world, async move |tx| {
+        tx.write(C.var.at(101), job(1))?;
+        tx.put(Items::Bag(bag), job(1))
+    });
+    assert!(world.now() - began < ms(20));
+}
+
+/// A queue with fifty routine jobs, and then an urgent one named `x`.
+fn queue_with_an_urgent_job() -> (World, WorkQueue) {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    transact(&mut world, async move |tx| {
+        (0..50).try_for_each(|_| queue.put(tx, &job(0)))?;
+        let options = JobOptions { id: Some("x".into()), priority: 9, ..JobOptions::default() };
+        queue.submit(tx, &job(1), &options).await
+    });
+    (world, queue)
+}
+
+/// Claims a job, in a body that looks at it or in one that leaves the claim to the host.
+fn claim(world: &mut World, queue: WorkQueue, is_deferred: bool) -> Value {
+    let before = transact(world, async move |tx| queue.job(tx, "x").await);
+    transact(world, async move |tx| match is_deferred {
+        true => tx.take_later(vec![Supply::Jobs(queue, HOUR)]).await.map(drop),
+        false => queue.claim(tx, HOUR).await.map(drop),
+    });
+    let after = transact(world, async move |tx| queue.job(tx, "x").await);
+    job(u8::from(before != after))
+}
+
+#[test]
+fn a_job_is_claimed_first_though_commits_across_hosts_keep_looking_it_up() {
+    for is_deferred in [false, true] {
+        let claims_before_it = || {
+            let (mut world, queue) = queue_with_an_urgent_job();
+            keep_looking_up(&mut world, queue);
+            let mut next = || {
+                world.run_for(ms(20));
+                claim(&mut world, queue, is_deferred)
+            };
+            (0..50).take_while(|_| next() != job(1)).count()
+        };
+        assert_eq!(claims_before_it(), 0, "the urgent job was passed over");
+        assert_ne!(rules::ClaimsAwaitReaders.broken_in(claims_before_it), 0);
+    }
+}
+
+#[test]
+fn a_claim_goes_on_to_another_job_once_its_best_jobs_reader_is_stuck() {
+    for is_deferred in [false, true] {
+        let (mut world, queue) = queue_with_an_urgent_job();
+        hold_decisions(&mut world);
+        transact(&mut world, async move |tx| {
+            queue.job(tx, "x").await.and(tx.write(C.var.at(101), job(1)))
+        });
+        let began = world.now();
+        assert_eq!(claim(&mut world, queue, is_deferred), job(0));
+        assert!(world.now() - began < ms(500), "it took {:?}", world.now() - began);
+    }
+}
