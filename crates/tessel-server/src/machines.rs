@@ -8,8 +8,11 @@ use crate::listener::is_local;
 /// Fails if the folder's `map` is of neither kind, or if it is on one machine and a seed is on another.
 pub fn check(map: &ClusterMap, node: NodeId, seeds: &[String]) -> Result<(), NodeError> {
     map.check_kind().map_err(NodeError::Crowded)?;
-    // Nodes in containers may share a machine and not an address.
-    let is_elsewhere = |seed: &&String| map.member_at(seed).is_none() && !is_local(seed);
+    // A node in a container may be reached at a host that is not its own, and so may a sibling that has yet to join.
+    let host_of = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+    let members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
+    let hosts = Vec::from_iter(members.map(|(_, member)| host_of(&member.address)));
+    let is_elsewhere = |seed: &&String| !hosts.contains(&host_of(seed)) && !is_local(seed);
     match map.is_on_one_machine().then(|| seeds.iter().find(is_elsewhere)).flatten() {
         Some(seed) => Err(NodeError::PeerElsewhere { node, seed: seed.clone() }),
         None => Ok(()),
@@ -42,6 +45,7 @@ mod tests {
             let words = refusal("aaa", format, "192.0.2.9:7400").expect("it is refused");
             assert!(words.contains("192.0.2.9:7400") && words.contains("restore"), "{words}");
             assert_eq!(refusal("aaa", format, "192.0.2.1:7400"), None);
+            assert_eq!(refusal("aaa", format, "192.0.2.1:7404"), None);
             assert_eq!(refusal("aaa", format, "127.0.0.1:7409"), None);
             assert_eq!(refusal("abc", format, "192.0.2.9:7400"), None);
         }
