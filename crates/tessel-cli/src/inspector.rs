@@ -112,7 +112,7 @@ impl Inspector {
         Some(seen.pop()?.found)
     }
 
-    /// The counts of the work queue with this bag. A cluster of format 0.2 gives none.
+    /// The counts of the work queue with this bag.
     pub fn count_jobs(&mut self, bag: VarId) -> Option<Counts> {
         let want = Want::Jobs(Question { about: About::Glance, own: Vec::new() }.into());
         let asks = vec![Ask { key: bag.head(), want, lock: Lock::None }];

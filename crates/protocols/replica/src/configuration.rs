@@ -104,7 +104,7 @@ impl Assignment {
     /// replica to ask. A host with one replica moves before the map records that.
     pub fn known_replicas(&self, is_rebuilding: bool) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
-        if is_rebuilding && self.tells_footing() {
+        if is_rebuilding {
             known_replicas.footing = Footing::Rebuilding;
         }
         known_replicas.lacks_seeds = self.forbids_growth();
@@ -112,11 +112,6 @@ impl Assignment {
             known_replicas.nodes.extend(&self.visited);
         }
         known_replicas
-    }
-
-    /// Whether the format lets an answer have a [`Footing`].
-    pub(super) fn tells_footing(&self) -> bool {
-        self.format >= Format::V0_4
     }
 
     /// Whether this node's answers are to keep a leader of release 0.4 from taking the host to a second machine.

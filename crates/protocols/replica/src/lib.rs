@@ -459,9 +459,7 @@ impl Replica {
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (mut known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
         known_replicas.lacks_seeds = self.assignment.forbids_growth();
-        if self.assignment.tells_footing() {
-            known_replicas.footing = self.rejoin.footing();
-        }
+        known_replicas.footing = self.rejoin.footing();
         known_replicas.is_marked = self.is_marked();
         self.offer_estimate(from);
         self.send(

@@ -216,11 +216,6 @@ impl Worker {
         self.drive(|session, now| session.connected(watched, now));
     }
 
-    /// Reports the newest format that the node of the next connection knows.
-    pub fn set_node_format(&self, format: tessel_wire::Format) {
-        self.session().node_format = format;
-    }
-
     /// Reports that more has arrived of a message that is not yet whole. The answer to a ping may be
     /// behind it, so that shows as well that the node is running.
     pub fn receiving(&self) {

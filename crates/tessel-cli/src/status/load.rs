@@ -1,4 +1,4 @@
-//! How busy each node and each host is. A node of release 0.2 does not say.
+//! How busy each node and each host is.
 
 use serde_json::{Value, json};
 use tessel_launch::Survey;

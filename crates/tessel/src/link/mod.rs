@@ -215,7 +215,6 @@ impl Link {
         (outbox.socket, outbox.address) = (Some(connection.socket().clone()), address);
         outbox.session = connection.session();
         outbox.shm = connection.shm().map(|shm| shm.outlet());
-        self.worker.set_node_format(connection.format);
         self.worker.connected(outbox.shm.is_some());
     }
 

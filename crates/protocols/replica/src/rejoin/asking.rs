@@ -370,7 +370,7 @@ impl Replica {
         }
     }
 
-    /// Notes that `node` leads. That shows it to be current, even where the format does not let it say so.
+    /// Notes that `node` leads. That shows it to be current.
     pub(crate) fn note_leading(&mut self, node: NodeId, term: Term) {
         if self.rejoin.is_asking() {
             let (_, last, count) = self.rejoin.heartbeats;
@@ -458,7 +458,6 @@ impl Replica {
             others: rejoin.answers.keys().map(|&node| (node, rejoin.shown(node))).collect(),
             waived: &rejoin.waived,
             marks: self.marks(rejoin.term, rejoin.known_replicas.since <= self.end()),
-            has_steady_leader,
             is_done_without: has_steady_leader
                 && rejoin.is_asking()
                 && rejoin.shown(leader) == Shown::Current

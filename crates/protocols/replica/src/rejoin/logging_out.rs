@@ -24,7 +24,7 @@
 use std::collections::BTreeMap;
 
 use tessel_wire::log::Configuration;
-use tessel_wire::{Format, NodeId, Replication};
+use tessel_wire::{NodeId, Replication};
 
 use crate::consensus::Stance;
 use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS, ROLL_TICKS};
@@ -54,11 +54,8 @@ impl Assignment {
 
     /// Whether `count` of a configuration's `members` may be logged out.
     pub(crate) fn can_spare(&self, count: usize, members: usize) -> bool {
-        let three = Replication::Three.count();
-        // A leader of release 0.3 takes a member back only into a pair.
-        self.replicas.len() >= three
+        self.replicas.len() >= Replication::Three.count()
             && members >= count + self.fewest_members()
-            && (members == three || self.format >= Format::V0_4)
     }
 }
 
@@ -203,9 +200,7 @@ impl Replica {
 
     /// Whether an order can begin without `node`, because that is a member which is logged out.
     pub(crate) fn may_stay_out(&self, node: NodeId) -> bool {
-        self.assignment.format >= Format::V0_4
-            && self.is_replicated()
-            && self.assignment.settled.names(node)
+        self.is_replicated() && self.assignment.settled.names(node)
     }
 
     /// Whether `configuration` has a member logged out, and the map's order changes at most which member leads.

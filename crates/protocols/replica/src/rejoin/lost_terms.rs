@@ -70,8 +70,7 @@ impl Replica {
         let both = [(self.me, knowledge.own), (other, self.rejoin.shown(other))];
         let is_new = |(node, shown)| shown == Shown::Blank && !knowledge.is_lost(node, shown);
         let may_be_old = |(node, shown)| shown == Shown::Blank && self.must_have_had_log(node);
-        self.assignment.tells_footing()
-            && !self.assignment.is_on_one_machine
+        !self.assignment.is_on_one_machine
             && both.into_iter().any(is_new)
             && !both.into_iter().all(may_be_old)
     }

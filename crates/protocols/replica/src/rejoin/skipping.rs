@@ -29,8 +29,6 @@
 //!
 //! X's answer shows its part only if X's own disk is not old. So R skips no one unless the three that answer
 //! have caught up, and have run ever since (`verdict`). It also waits five seconds for everyone first.
-//! Answers cannot say that before format 0.4, so R then goes by a leader that has kept its quorum meanwhile. That
-//! quorum lacks R, and so has S, or else an X that has joined, and thus has learnt what it forgot.
 //!
 //! # A joiner that has never started
 //!

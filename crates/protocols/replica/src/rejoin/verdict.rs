@@ -110,9 +110,8 @@ pub struct Knowledge<'a> {
     /// The nodes that an operator has given up, accepting the loss of what only they had.
     pub waived: &'a BTreeSet<NodeId>,
     pub marks: Marks<'a>,
-    /// Whether some leader has kept its quorum for many election timeouts, without this replica.
-    pub has_steady_leader: bool,
-    /// Whether that leader still runs, and this replica has yet to join.
+    /// Whether some leader has kept its quorum for many election timeouts, without this replica, and still runs,
+    /// and this replica has yet to join.
     pub is_done_without: bool,
 }
 
@@ -258,8 +257,6 @@ impl Knowledge<'_> {
                 spare -= 1;
                 true
             }
-            // Before format 0.4, no answer can say that a replica is current.
-            Shown::Unchecked => self.has_steady_leader && !self.assignment.tells_footing(),
             _ => shown == Shown::Current,
         };
         self.others.iter().all(is_sound) || !rules::SkipNeedsSoundDisks.kept()
@@ -269,7 +266,6 @@ impl Knowledge<'_> {
     pub fn can_do_without_joiner(&self, joiner: NodeId) -> bool {
         let followers = || self.replicas().filter(|&(node, _)| node != joiner);
         self.assignment.has_newcomers
-            && self.assignment.tells_footing()
             && self.credentials.is_unrivalled
             && !self.assignment.is_on_one_machine
             && followers()

@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 use tessel_base::Time;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
-use tessel_wire::{ClusterId, Format, HostId, Priority, Refusal, RequestId, VarId, limits};
+use tessel_wire::{ClusterId, HostId, Priority, Refusal, RequestId, VarId, limits};
 
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
@@ -73,8 +73,6 @@ pub struct Session {
     pub guesses: Guesses,
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
-    /// The newest format that the connection's node knows.
-    pub node_format: Format,
     /// The first of the guard of the session's last claim, if that seemed to have a backlog.
     pub stocked_guard: Option<VarId>,
     /// The calls that are as good as parked, since a host has refused their deferred operations.
@@ -139,7 +137,6 @@ impl Session {
             patterns: Patterns::default(),
             guesses: Guesses::default(),
             welcome: None,
-            node_format: Format::NEWEST,
             stocked_guard: None,
             urgent: BTreeSet::new(),
             format: None,

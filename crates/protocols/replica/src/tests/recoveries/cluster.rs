@@ -347,7 +347,6 @@ impl Cluster {
                 heard: &heard,
                 marked: &marked,
             },
-            has_steady_leader: false,
             is_done_without: false,
         };
         for gone in &self.waived {
