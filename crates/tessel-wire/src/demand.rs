@@ -102,7 +102,7 @@ impl Demand {
     fn add_queries(&mut self, priority: Priority, queries: &[(HostId, Query)]) -> Verdict {
         self.max_timestamp =
             queries.iter().map(|(_, it)| it.at()).fold(priority.drawn, Timestamp::max);
-        for (_, query) in queries {
+        for (host, query) in queries {
             match query {
                 Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
                     asks.iter().try_for_each(|ask| self.add_ask(ask))?
@@ -115,6 +115,9 @@ impl Demand {
                     check_holder(&enrolment.holder)?
                 }
                 Query::Feed(request) => self.add_feed(request)?,
+                Query::DropCopy(stamp) => {
+                    require(stamp.host == *host && stamp.maker != 0, "that host has no such copy")?
+                }
                 Query::Export(..) | Query::Import(_) | Query::Recollect(_) => {}
             }
         }

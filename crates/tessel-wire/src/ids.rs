@@ -167,11 +167,6 @@ pub struct Key {
 }
 
 impl Key {
-    /// An empty cell that gets a new version whenever an override may have lost some of `host`'s commits.
-    pub const fn override_mark(host: HostId) -> Self {
-        VarId::root(host).at(VarId::ROOT_LEN / 2 + 1)
-    }
-
     pub const fn host(self) -> HostId {
         self.var.host
     }

@@ -50,6 +50,7 @@ mod map;
 mod map_change;
 #[cfg(next_format)]
 pub mod next;
+pub mod overrides;
 pub mod peer;
 pub mod placement;
 pub mod pointers;

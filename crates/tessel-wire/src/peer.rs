@@ -50,6 +50,8 @@ pub enum PeerMessage {
     /// The sender's map has this epoch, and is too large to send unasked. `Epoch(0)` asks for it. Since
     /// format 0.4.
     NewerMap(u64),
+    /// The overrides that the sender knows of. Since format 0.5.
+    Overrides(Arc<crate::overrides::Overrides>),
 }
 
 /// Passes between two nodes whose own link may be broken. A node that is not `to` forwards it there.

@@ -86,6 +86,7 @@ pub enum Body {
     /// The sender runs on this machine, for which the map has another name. It gets no reply.
     RunsOn(String),
     /// An operator has overridden the wait of the sender's replica of this host. It gets no reply.
+    /// Only release 0.4 acts on it.
     Overridden(HostId),
     /// An operator has declared these sessions gone for good. It gets no reply. Since format 0.4.
     CondemnedSessions(Vec<SessionId>),
@@ -132,7 +133,7 @@ pub enum Request {
     /// Has a host keep these sessions' goodbyes for the asker's node, which has a replica of it, because
     /// another host has not taken them. Gets `Done` once that is durable.
     KeepGoodbyes(Vec<SessionId>),
-    /// Has a host void its logged horizons, after an override. Gets `Done` once that is durable.
+    /// Has a host follow an override. Gets `Done` once that is durable. Only release 0.4 sends it.
     VoidHorizons,
     /// Has a host keep transactions from this garbage, which is that of the snapshot with this id. Gets `Revived` once
     /// that is durable. This request and the next four are new in format 0.4.

@@ -116,6 +116,7 @@ impl Request {
                 | Query::Export(..)
                 | Query::Import(_)
                 | Query::Feed(_)
+                | Query::DropCopy(_)
                 | Query::Recollect(_) => true,
             })
         };

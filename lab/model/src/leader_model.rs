@@ -231,6 +231,7 @@ impl Machine for LeaderModel {
                 Output::Send(Message::from_host(to, reply))
             }
             host::Output::Introduce(_) => unreachable!("no host joins the model's cluster"),
+            host::Output::Followed { .. } => unreachable!("the model has no overrides"),
             host::Output::Release(id, it) => {
                 Output::Release(Interned::new((id, it.hosts.clone())), it.timestamp)
             }

@@ -1,4 +1,4 @@
-//! The model takes a copied variable for one plain variable: the value of its first copy. This is the
+//! The model takes a copied variable for one plain variable: the value of its own copy. This is the
 //! register of the roots, stamps and other copies that stand behind such a variable.
 
 use std::collections::BTreeMap;

@@ -17,6 +17,7 @@ mod hazard;
 pub mod history;
 mod job_events;
 mod job_load;
+mod lost_tail;
 mod mix;
 pub mod model;
 mod nemesis;
@@ -84,7 +85,8 @@ pub struct Options {
     pub links: bool,
     /// Whether outages are long, and gateways hand back all but a few of the requests that wait for them.
     pub hand_backs: bool,
-    /// Whether bodies use copied variables and counter fields. It cannot be combined with `restores`.
+    /// Whether bodies use copied variables and counter fields, and some seeds end with an override that
+    /// loses data. It cannot be combined with `restores`.
     pub kinds: bool,
     /// Whether half of the faults fill a disk or a memory.
     pub full: bool,
@@ -169,7 +171,15 @@ pub fn run(seed: u64, options: Options) -> Report {
             false => play(&mut world, &plan, &mix, &mut dice, |_, _| {}),
         }
     };
-    let verdict = with_stuck_limit(stuck_limit, || with_page_bytes(page_bytes, || catching(story)));
+    let mut verdict =
+        with_stuck_limit(stuck_limit, || with_page_bytes(page_bytes, || catching(story)));
+    if options.kinds && verdict.is_ok() && dice.chance(0.25) {
+        let mut sequel = World::new(lost_tail::hardware(&plan.hardware, &mut dice), dice.seed());
+        sequel.trace = std::mem::take(&mut world.trace);
+        verdict = catching(|| lost_tail::play(&mut sequel, &mut dice));
+        world.trace = sequel.trace;
+        world.probes.hit("an override lost the end of a log");
+    }
     let (trace, digest) = (world.trace.lines.unwrap_or_default(), world.trace.digest);
     Report { verdict, probes: world.probes, trace, digest }
 }

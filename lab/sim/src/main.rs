@@ -68,7 +68,7 @@ struct Arguments {
     /// Have workers guess their first reads, however often they are wrong
     #[arg(long)]
     guesses: bool,
-    /// Have bodies use copied variables and counter fields
+    /// Have bodies use copied variables and counter fields, and end some seeds with an override that loses data
     #[arg(long, conflicts_with = "restore")]
     kinds: bool,
     /// Make half of the faults fill a node's disk or memory

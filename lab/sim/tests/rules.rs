@@ -744,3 +744,12 @@ fn the_feed_needs_its_rules() {
         Options { feed: true, deferred: true, ..Options::default() },
     );
 }
+
+#[test]
+fn an_override_that_loses_data_needs_its_rules() {
+    use rules::*;
+    for rule in [OverridesSkipTerms, OverridesVoidLists, OverridesVoidCopies, OverridesArePassedOn]
+    {
+        seeds_with_options_need(rule, Options { kinds: true, ..Options::default() });
+    }
+}

@@ -24,6 +24,7 @@ mod decisions;
 mod feed;
 mod freezing;
 mod jobs;
+mod overrides;
 mod participant;
 mod reclaiming;
 mod request;
@@ -46,6 +47,7 @@ use tessel_wire::activity::Awaited;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, FromHost, Proposal, Reply, Request, ToHost};
 use tessel_wire::log::Arrival;
+use tessel_wire::overrides::Overrides;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
@@ -100,6 +102,9 @@ pub enum Output {
     Release(TxId, Arc<Arrival>),
     /// Ask this node's gateway to bring a new host what the directory knows of the feed.
     Introduce(HostId),
+    /// Pass on the overrides that the host has followed. If one `is_new`, no other node has heard of it.
+    #[allow(missing_docs)]
+    Followed { followed: Overrides, is_new: bool },
 }
 
 /// See the [module](self).
@@ -165,6 +170,7 @@ impl Leader {
         while let Some(aborted) = self.participant.abort_next_confirmed(confirmed, step) {
             self.on_resolved(aborted, step);
         }
+        self.drop_void_copies(step);
         self.retry_deferred(step);
         if let Some(record) = self.participant.thaw_if_lapsed(step) {
             self.on_changed(record, step);
@@ -192,6 +198,7 @@ impl Leader {
     /// Sends the replies whose wait is over. It makes no mutation, so it may be called while the
     /// leadership is being transferred.
     pub fn release(&mut self, confirmed: u64, step: &Step, out: &mut Vec<Output>) {
+        out.extend(self.participant.voiding.news.take());
         while let Some(vote) = self.participant.next_durable_vote(step) {
             let may_vote = |prepared: &_| self.scheduler.may_vote(vote, prepared, step.now);
             self.participant.send_vote(vote, step, may_vote);
@@ -432,6 +439,7 @@ impl Leader {
         let Pending { asker, arrived, .. } = pending;
         let result = match &pending.work {
             work if Participant::meets_doom(work, step.state())
+                || self.participant.voiding.meets(|| reclaiming::barrier::vars_of(work))
                 || !reclaiming::barrier::wake_dormant_for(work, step) =>
             {
                 self.scheduler.lift_barrier(asker);

@@ -220,6 +220,15 @@ tessel_base::rules! {
     /// Nor does a call rerun a commit whose record may have been dropped, after `tessel gone`.
     ForgottenIsNotRerun,
 
+    // Overrides.
+
+    /// After an operator's override, a host does not trust its logged horizons.
+    OverridesVoidHorizons,
+    /// A host that follows an override drops its disposable copies.
+    OverridesVoidCopies,
+    /// A call that is parked on a dropped copy is woken.
+    DroppedCopiesWake,
+
     // The feed.
 
     /// A prepared part is recorded with the reading at which it was accepted, and not with its timestamp.

@@ -12,6 +12,7 @@ mod shrink;
 mod timing;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_base::detector::Detector;
@@ -26,6 +27,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::capacity::Shortage;
 use tessel_wire::host::{Decision, FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
+use tessel_wire::overrides::Overrides;
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, VarId, Write};
 
@@ -75,6 +77,8 @@ pub struct HostedReplica {
     recount_at: Time,
     /// Each node's last probe that was handed back. They are answered once a leader here serves.
     waiting_probes: BTreeMap<NodeId, ToHost>,
+    /// The overrides that the node knows of, and whether the leader here has yet to be shown them.
+    overrides: (Arc<Overrides>, bool),
     sleep: Sleep,
 }
 
@@ -97,6 +101,7 @@ impl HostedReplica {
             is_latecomer: false,
             recount_at: Time(0),
             waiting_probes: BTreeMap::new(),
+            overrides: Default::default(),
             sleep: Sleep::NEVER,
         }
     }
@@ -136,6 +141,19 @@ impl HostedReplica {
         if let Some(participant) = self.leader.as_mut().map(Leader::participant) {
             participant.room.set_shortage(self.shortage, self.backlog_bytes);
             participant.throttle.set(self.replica.must_slow_writers());
+        }
+    }
+
+    /// Has the leader here, and any later one, follow these overrides before it takes another request.
+    pub fn set_overrides(&mut self, known: Arc<Overrides>) {
+        self.overrides = (known, true);
+    }
+
+    fn follow_overrides(&mut self, now: Time) {
+        let known = self.overrides.0.clone();
+        if let Some((leader, step)) = &mut self.as_leader(now) {
+            leader.follow_overrides(&known, step);
+            self.overrides.1 = false;
         }
     }
 
@@ -382,7 +400,12 @@ impl HostedReplica {
         if let Some(deposed) = self.leader.take_if(|leader| !leads_in(leader.term())) {
             deposed.depose(&step, out);
         }
-        let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
+        let (None, Lead::Serving(term)) = (&self.leader, lead) else {
+            if self.overrides.1 && self.leader.is_some() {
+                self.follow_overrides(now);
+            }
+            return false;
+        };
         self.epoch = 0;
         let mut leader = Leader::new(self.host, term, self.round, &mut step);
         if self.is_latecomer {
@@ -392,6 +415,9 @@ impl HostedReplica {
         clocks.catch_up(self.replica.agreed_time().unwrap_or(0));
         clocks.advance(self.machine_time, self.replica.format());
         self.tell_leader_of_room();
+        let name = self.replica.name_of_term();
+        self.as_leader(now).into_iter().for_each(|(it, mut step)| it.open_term(name, &mut step));
+        self.follow_overrides(now);
         true
     }
 }

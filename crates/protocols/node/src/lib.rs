@@ -19,6 +19,7 @@ mod machines;
 mod membership;
 mod new_hosts;
 mod outbox;
+mod override_news;
 mod overrides;
 mod repeats;
 mod reports;
@@ -62,6 +63,7 @@ pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
 pub use self::machines::{NewMachine, Outdated};
 use self::outbox::Outbox;
+use self::override_news::OverrideNews;
 pub use self::overrides::add_predecessors;
 use self::repeats::Repeats;
 use self::reports::Reports;
@@ -97,6 +99,7 @@ pub struct Node {
     /// The replicas on the disk whose hosts are newer than the map. They start once it has them.
     unmapped: Stored,
     reclaimer: Reclaimer,
+    override_news: OverrideNews,
     inquiries: Inquiries,
     shortages: Shortages,
     snapshots: Snapshots,
@@ -170,6 +173,7 @@ impl Node {
             replicas,
             unmapped: Stored::new(),
             reclaimer,
+            override_news: OverrideNews::default(),
             inquiries: Inquiries::default(),
             shortages: Shortages::default(),
             snapshots: Snapshots::new(seed),
@@ -235,6 +239,8 @@ impl Node {
                 self.compare_runs(peer, now);
                 self.repeats.forget(peer);
                 self.reclaimer.handle_link(peer, now);
+                self.override_news.forget(peer);
+                self.tell_old_peers_of_overrides(|it| it == peer);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
             Input::Peer(from, message)
@@ -328,6 +334,7 @@ impl Node {
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
         self.attach_runs(&mut effects[first..]);
+        self.pass_on_overrides(effects, first);
         self.note_taking_part();
         effects.extend(self.gateway.take_expected().map(Effect::Expect));
         effects.extend(
@@ -411,6 +418,7 @@ impl Node {
 
     fn handle_broken_link(&mut self, peer: NodeId, is_dead: bool, now: Time) {
         self.reclaimer.handle_broken_link(peer);
+        self.override_news.forget(peer);
         self.leave_relay(peer, now);
         if self.detours.path_to(peer) == peer {
             self.handle_broken_path(peer, is_dead, now);
@@ -496,6 +504,7 @@ impl Node {
             }
             PeerMessage::Shortage(resource) => self.shortages.hear(from, resource, now),
             PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
+            PeerMessage::Overrides(known) => self.hear_of_overrides(&known, false),
             PeerMessage::Envelope(envelope) => self.handle_envelope(from, envelope, now),
         }
     }
@@ -556,12 +565,17 @@ impl Node {
     /// Delivers the messages of the gateway and the leaders. Returns whether any was for this node.
     fn pass_on(&mut self, now: Time) -> bool {
         let mut messages = std::mem::take(&mut self.from_gateway);
+        let mut overrides = Vec::new();
         for output in self.from_leaders.drain(..) {
             let (to, reply, urgent) = match output {
                 Output::Send(to, reply) => (to, reply, true),
                 Output::SendLater(to, reply) => (to, reply, false),
                 Output::Introduce(host) => {
                     self.gateway.introduce(host, now);
+                    continue;
+                }
+                Output::Followed { followed, is_new } => {
+                    overrides.push((followed, is_new));
                     continue;
                 }
                 Output::Release(id, arrival) => {
@@ -571,9 +585,10 @@ impl Node {
             };
             messages.push(Outgoing { to, message: PeerMessage::FromHost(reply), urgent });
         }
+        let mut any_local = !overrides.is_empty();
+        overrides.into_iter().for_each(|(them, is_new)| self.hear_of_overrides(&them, is_new));
         self.gateway.take_outgoing(now, &mut messages);
         messages.append(&mut self.snapshots.out);
-        let mut any_local = false;
         for Outgoing { to, message, urgent } in messages.drain(..) {
             any_local |= to == self.id;
             match (to == self.id, urgent) {

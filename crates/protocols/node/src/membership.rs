@@ -101,6 +101,7 @@ impl Node {
             PeerMessage::Map(_)
             | PeerMessage::MapChange(_)
             | PeerMessage::NewerMap(_)
+            | PeerMessage::Overrides(_)
             | PeerMessage::Timing(_) => {}
             _ => self.redirect(from),
         }
@@ -352,7 +353,8 @@ impl Node {
         if self.is_retiring() {
             replica.retire();
         }
-        let hosted = HostedReplica::new(host, self.id, replica).in_cluster(self.map());
+        let mut hosted = HostedReplica::new(host, self.id, replica).in_cluster(self.map());
+        hosted.set_overrides(self.override_news.known.clone());
         self.replicas.insert(host, hosted);
     }
 

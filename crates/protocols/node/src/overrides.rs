@@ -98,8 +98,8 @@ impl Node {
         if self.replicas.contains_key(&host) && !self.is_unrivalled(host) {
             return self.refuse_override();
         }
-        self.reclaimer.note_override(host, &self.gateway);
         self.replicas.entry(host).and_modify(|hosted| hosted.replica.override_wait(gone, now));
+        self.tell_old_peers_of_overrides(|_| true);
         self.status_response(now)
     }
 

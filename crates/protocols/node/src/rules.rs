@@ -21,6 +21,8 @@ tessel_base::rules! {
     ReplacedFoldersAreRetired,
     /// A replica skips no node while an earlier process of its own node may be running.
     OverrideNeedsEndedRuns,
+    /// Nodes tell each other and their leaders of every override, so that all hosts follow it.
+    OverridesArePassedOn,
     /// The word that an earlier process has stopped counts only where a peer would refuse its restart.
     StopNeedsAnAnswer,
     /// A moved disk raises its claim once its peers have accepted it, and before it takes part.

@@ -20,7 +20,7 @@ use tessel_wire::reclaim::{
     Residence, Sponsored, Sponsors, Status, Sweep, Validated,
 };
 use tessel_wire::{
-    ClusterMap, Content, HostId, NodeId, RequestId, SessionId, Timestamp, VarId, frame,
+    ClusterMap, Content, HostId, Key, NodeId, RequestId, SessionId, Timestamp, VarId, frame,
 };
 
 use super::blocked::TimerSnapshot;
@@ -65,6 +65,8 @@ struct Snapshot {
     id: RequestId,
     collection: CollectionId,
     heap: Heap,
+    /// The variables that were born before this count as restored.
+    override_mark: Timestamp,
     exports: OrdMap<VarId, u64>,
     unheard_results: BTreeMap<VarId, u64>,
     timers: TimerSnapshot,
@@ -198,7 +200,7 @@ impl Server {
                 Some(Reply::Done)
             }
             Request::VoidHorizons => {
-                follow_override(leader, step);
+                leader.follow_own_override(caller.id.0, step);
                 leader.participant().log_time(step);
                 Some(Reply::Done)
             }
@@ -290,6 +292,7 @@ impl Server {
                 id,
                 collection,
                 heap,
+                override_mark: state.version(Key::override_mark(leader.participant().host())),
                 exports,
                 unheard_results: results::of_sessions(unheard, state),
                 timers: TimerSnapshot::new(state.timers().clone(), leader.clocks().readings()),
@@ -372,7 +375,10 @@ impl Snapshot {
     }
 
     fn describe(&mut self, var: VarId, first: u64) -> Description {
-        let (residence, born) = self.heap.birth(var);
+        let (residence, mut born) = self.heap.birth(var);
+        if born < self.override_mark && rules::OverridesVoidLists.kept() {
+            born = Timestamp::NEVER;
+        }
         let (mut refs, mut next) = (Vec::new(), Some(first).filter(|_| !var.is_inborn()));
         for _ in 0..MAX_STEPS {
             let Some(from) = next.filter(|_| refs.len() < MAX_REFS) else { break };
@@ -414,15 +420,6 @@ fn account_for(
         local.into_iter().zip(statuses).filter(|it| it.1 == Status::Unknown).map(|it| it.0),
     );
     Some(Sponsored { sessions, node, roots, others, next })
-}
-
-/// Ends whatever is unsafe if an override has lost the end of the host's log.
-pub fn follow_override(leader: &mut Leader, step: &mut Step) {
-    leader.participant().void_horizons(step);
-    leader.participant().void_cover_horizons(step);
-    leader.participant().reprieve_all(step);
-    leader.participant().raise_override_mark(step);
-    leader.lapse_consumers(step);
 }
 
 fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {

@@ -19,7 +19,8 @@
 //! # Invariants
 //!
 //! The *hosts of* a variable are its own host, and those that any of its hosts lists for it. A variable that came from a
-//! backup or an earlier version has no list, and its hosts are all hosts.
+//! backup or an earlier version has no list, and its hosts are all hosts. So are those of a variable that is
+//! older than an override, which may have lost a part of any list (`host/src/overrides.rs`).
 //!
 //! - **Listed.** Only the hosts of a variable store references to it. The commit that first stores one
 //!   at a host also has the variable's own host as a participant, and lists it there. Lists only grow.
@@ -124,7 +125,6 @@ mod graph;
 mod host;
 mod machines;
 mod outcomes;
-mod overrides;
 mod results;
 mod roots;
 pub mod rules;
@@ -154,7 +154,6 @@ use self::goodbyes::Goodbyes;
 use self::host::{Caller, Server};
 use self::machines::Machines;
 pub use self::outcomes::Retention;
-use self::overrides::Overrides;
 use self::sentences::Sentences;
 
 /// The parts of a node that garbage collection works on.
@@ -214,8 +213,6 @@ struct Led {
     cut_off: BTreeSet<NodeId>,
     /// Those whose workers' horizons are being logged, and the session where that goes on.
     logging: Option<(BTreeSet<NodeId>, SessionId)>,
-    /// Whether the horizons that this leader inherited have yet to be voided, after an override.
-    is_overridden: bool,
 }
 
 /// One node's part of garbage collection.
@@ -224,9 +221,6 @@ pub struct Reclaimer {
     /// The machine whose processes the driver can look for.
     pub machine: String,
     led: BTreeMap<HostId, Led>,
-    /// The hosts that have had an override since this node last became their leader.
-    overridden: BTreeSet<HostId>,
-    overrides: Overrides,
     enrolling: Enrolling,
     goodbyes: Goodbyes,
     machines: Machines,
@@ -250,8 +244,6 @@ impl Reclaimer {
             retention,
             machine,
             led,
-            overridden: BTreeSet::new(),
-            overrides: Overrides::default(),
             enrolling,
             goodbyes,
             machines,
@@ -267,18 +259,6 @@ impl Reclaimer {
     pub fn tell_all(&mut self, declaration: Body, gateway: &Gateway) {
         for &node in gateway.map().members.keys() {
             self.out.send(node, RequestId::default(), declaration.clone());
-        }
-    }
-
-    /// Tells all of a host's replicas of an override, since any of them may be elected.
-    pub fn note_override(&mut self, host: HostId, gateway: &Gateway) {
-        if gateway.map().hosts.contains_key(&host) && rules::OverridesVoidHorizons.kept() {
-            self.overridden.insert(host);
-            self.overrides.add(host);
-            let me = self.out.me;
-            for node in gateway.map().holders(host).filter(|&node| node != me) {
-                self.out.send(node, RequestId::default(), Body::Overridden(host));
-            }
         }
     }
 
@@ -299,7 +279,6 @@ impl Reclaimer {
         if site.replicas.take_lead_change() {
             self.follow_leads(site);
         }
-        self.void_horizons(site);
         let is_logging = self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);
         self.machines.poll(&self.machine, site, &mut self.out);
@@ -324,7 +303,6 @@ impl Reclaimer {
             self.enrolling.poll(site, &mut self.out);
             self.goodbyes.poll(site, &mut self.out);
             self.deposits.poll(site, &mut self.out);
-            self.overrides.poll(site, &mut self.out);
             effects.append(&mut self.out.effects);
             for (to, message) in self.out.messages.drain(..) {
                 match to == self.out.me {
@@ -352,7 +330,6 @@ impl Reclaimer {
             self.goodbyes.next_timer(),
             self.machines.next_timer(),
             self.deposits.next_timer(),
-            self.overrides.next_timer(),
         ];
         led.chain(others).fold(self.yielded_at, Time::min)
     }
@@ -390,7 +367,6 @@ impl Reclaimer {
             &mut self.goodbyes.exchange,
             &mut self.goodbyes.keeping,
             &mut self.deposits.exchange,
-            &mut self.overrides.exchange,
         ])
     }
 
@@ -417,20 +393,9 @@ impl Reclaimer {
                     sentences: Sentences::default(),
                     cut_off: BTreeSet::new(),
                     logging: None,
-                    is_overridden: self.overridden.remove(&host),
                 };
                 self.led.entry(host).or_insert_with(new);
             }
-        }
-    }
-
-    /// Has each leader that follows an override void its horizons, before any collection reads them.
-    /// It also ends its consumers of the feed.
-    fn void_horizons(&mut self, site: &mut Site) {
-        for (&host, led) in self.led.iter_mut().filter(|(_, led)| led.is_overridden) {
-            let Some((leader, step)) = &mut site.leader(host) else { continue };
-            host::follow_override(leader, step);
-            led.is_overridden = false;
         }
     }
 
@@ -496,11 +461,8 @@ impl Reclaimer {
                     exchange.handle(id, reply.map(|reply| *reply));
                 }
             }
-            Body::Overridden(host) => {
-                self.overridden.insert(host);
-                self.led.entry(host).and_modify(|led| led.is_overridden = true);
-                self.void_horizons(site);
-            }
+            // Its sender goes on to ask for `VoidHorizons`.
+            Body::Overridden(_) => {}
             Body::RunsOn(machine) => self.machines.register(origin, machine),
             Body::Condemned(_) => {}
             Body::CondemnedSessions(sessions) => {

@@ -29,8 +29,8 @@ tessel_base::rules! {
     ReportsProveLead,
     /// A host takes a collection's snapshot only while its counts of references are exact.
     SnapshotsWaitForRecounts,
-    /// After an operator's override, a host's next leader does not trust the logged horizons.
-    OverridesVoidHorizons,
+    /// After an operator's override, any host may refer to an older variable without being listed.
+    OverridesVoidLists,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
     /// A host that is lost before the sentence may have had any of its garbage revived.

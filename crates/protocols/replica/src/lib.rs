@@ -308,6 +308,9 @@ impl Replica {
     ///
     /// Any commit that only `gone` still held is lost. That node must not return with its old disk.
     pub fn override_wait(&mut self, gone: NodeId, _now: Time) {
+        if !self.rejoin.is_waived(gone) {
+            self.obey_override();
+        }
         self.rejoin.waive(gone);
         self.replace_partner(gone);
         self.try_to_join();
@@ -375,6 +378,11 @@ impl Replica {
     /// The newest term that this replica has seen.
     pub fn term(&self) -> Term {
         self.consensus.term()
+    }
+
+    /// A number that no other replica, incarnation or term has.
+    pub fn name_of_term(&self) -> u64 {
+        self.peers.incarnation().0.wrapping_add(self.term().0 ^ u64::from(self.host.0) << 40)
     }
 
     /// The format that entries and messages must keep to.

@@ -21,6 +21,8 @@ tessel_base::rules! {
     LostConfigurationsAreDoubted,
     /// A replica is discarded if it took entries for committed that were lost with that majority.
     LostCommitsAreDiscarded,
+    /// A replica that obeys an override leaves a gap in the terms, which tells the next leader of it.
+    OverridesSkipTerms,
     /// A host that has lost the folders of most of its replicas serves again only on an operator's word.
     LostMajorityAwaitsOperator,
     /// A voter whose log has gone waits for that word too, even if it takes its folder for the latest.

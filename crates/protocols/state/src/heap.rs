@@ -6,6 +6,7 @@
 //!   that may take [several turns](super::recount).
 
 use std::iter::{from_fn, once};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tessel_shapes::SCAN_REFS;
@@ -206,6 +207,12 @@ impl Heap {
             Some(variable) => variable.scan(first, &mut found),
             None => self.dormant.get(&var)?.scan(first, found),
         }
+    }
+
+    /// The single variables with these ids, whether live or dormant.
+    pub fn lone_vars(&self, ids: RangeInclusive<VarId>) -> impl Iterator<Item = VarId> {
+        let dormant = self.dormant.range(ids.clone()).map(|(&var, _)| var);
+        self.live.lone_vars(ids).chain(dormant)
     }
 
     /// The small variables whose ids are higher than `var`, or else lower, with roughly the nearest

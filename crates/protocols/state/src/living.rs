@@ -4,6 +4,8 @@
 //! and keeps variables that were created together side by side. Arrays, bags, queues and tables are
 //! few and busy, so they are in a hash map.
 
+use std::ops::RangeInclusive;
+
 use imbl::shared_ptr::DefaultSharedPtr;
 use imbl::{GenericHashMap, OrdMap};
 use rustc_hash::FxBuildHasher;
@@ -88,6 +90,13 @@ impl Living {
             block.vars(packed.bitmap).zip(Arc::unwrap_or_clone(packed.variables))
         };
         self.collections.into_iter().chain(self.lone.into_iter().flat_map(unpack))
+    }
+
+    pub fn lone_vars(&self, ids: RangeInclusive<VarId>) -> impl Iterator<Item = VarId> {
+        let blocks = self.lone.range(Block::of(*ids.start()).0..=Block::of(*ids.end()).0);
+        blocks
+            .flat_map(|(block, packed)| block.vars(packed.bitmap))
+            .filter(move |it| ids.contains(it))
     }
 
     /// The single variables whose ids are higher than `var`, or else lower, with the nearest blocks

@@ -55,8 +55,8 @@ tessel_base::rules! {
     AssumptionsAreChecked,
     /// A write to a copied variable counts as a change if an override has left the copies' stamps unequal.
     WritesLevelCopies,
-    /// The first such write after an override of the root's host looks for the copies that the root has forgotten.
-    WritesListOrphans,
+    /// No reader uses a copy that its host would keep through an override, but for the one beside the root.
+    OutdatedCopiesAreNotRead,
     /// A body is shown two cached values only if their validity intervals overlap.
     AssumptionsOverlap,
     /// A change to a counter field relies on the record with its very key existing.

@@ -73,6 +73,7 @@ pub(super) struct State {
     /// The copied variables that the body has read, and the stamps that the last attempt assumed.
     pub copied: Vec<super::copied::Reading>,
     pub last_stamps: super::copied::Stamps,
+    pub copy_chores: super::copied::Chores,
     /// Whether the body may be shown their cached values.
     pub may_assume: bool,
     /// The prefetched answers. None counts as read unless the body asks for it.
@@ -335,6 +336,7 @@ impl Tx {
             runs: 0,
             asked: Prefetch::default(),
             copied: Vec::new(),
+            copy_chores: Default::default(),
             last_stamps: SmallVec::new(),
             // A body that panics at an old value must be able to run again.
             may_assume: cfg!(panic = "unwind"),

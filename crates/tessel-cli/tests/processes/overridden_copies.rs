@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessel::{TCopied, TVar, Tessel};
 
-use crate::rig::{Rig, eventually, in_time};
+use crate::rig::{Rig, Up, eventually, in_time, text};
 
 /// A worker of the second node, and its variables.
 struct Shop {
@@ -111,5 +111,32 @@ async fn a_worker_stops_using_a_copy_that_an_override_has_lost() {
         for _ in 0..3 {
             assert_eq!(shop.charge(reads_price_first).await, 5);
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_variable_whose_copies_an_override_has_dropped_is_shown_and_restored() {
+    let mut rig = Rig::new(3);
+    let admin = rig.worker(0).await;
+    admin.register("price", &admin.copied(1_i64).await.unwrap()).await.unwrap();
+    Shop::open(&mut rig).await.worker.close().await;
+    fall_back_on_the_first_node(&mut rig);
+
+    let [backup, dump] = ["backup", "dump"].map(|name| rig.dir.path().join(name));
+    rig.tessel(&["backup", text(&backup)]).ok();
+    let lines = rig.tessel(&["dump"]).ok();
+    let is_copy = |line: &&str| line.contains("\"create\"") && line.contains("\"counter\"");
+    assert_eq!(lines.lines().filter(is_copy).count(), 1, "{lines}");
+    std::fs::write(&dump, lines).unwrap();
+    assert_eq!(rig.tessel(&["get", "price"]).json(), 1);
+    for (file, nodes) in [(backup, 4), (dump, 2)] {
+        let dir = tempfile::tempdir().unwrap();
+        let up = Up::with_flags(dir.path(), nodes, &["--restore", text(&file)]);
+        let worker = Tessel::connect(up.addresses()).await.unwrap();
+        let (price, bill) = (worker.lookup("price").await, worker.lookup("bill").await);
+        let shop = Shop { price: price.unwrap(), bill: bill.unwrap(), worker };
+        assert_eq!([shop.charge(true).await, shop.charge(false).await], [1; 2]);
+        in_time(shop.worker.atomically(async |tx| shop.price.write(tx, 2).await)).await.unwrap();
+        assert_eq!([shop.charge(true).await, shop.charge(false).await], [2; 2]);
     }
 }

@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel_wire::forward::Moved;
 use tessel_wire::{Content, Freeze, VarId, feed as wire};
-use tessel_worker::{Copies, WorkQueue, Worker};
+use tessel_worker::{Copied, Copies, WorkQueue, Worker};
 use twox_hash::XxHash64;
 
 use crate::kinds::respread::{can_be_respread, layout_in, read_layout};
@@ -206,8 +206,7 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
 async fn own_copy_of(tx: &Tx, handle: &AnyHandle) -> Attempt<VarId> {
     let root = tx.admit(handle)?.var.head();
     let copies = Copies::listed_in(&tx.core.read(root).await?).ok_or(Error::Mislabelled(root))?;
-    let own = copies.all().iter().find(|it| it.value.host() == root.host());
-    Ok(own.unwrap_or(&copies.all()[0]).value.var)
+    Ok(copies.own(Copied(root.var)).value.var)
 }
 
 /// It reads the list, since the one that the connection remembers may be out of date.

@@ -13,7 +13,7 @@ const KEY: &[u8] = b"key";
 /// A map follows, with one field `n`. That holds the count with which the record was stored.
 const FIELD: &[u8] = b"\x81\xa1n";
 
-/// A copied variable is named by its first copy, and a record by its cell.
+/// A copied variable is named by its own copy, and a record by its cell.
 #[derive(Clone, Debug)]
 pub enum KindStep {
     /// Creates a copied variable on the first host, with copies on the others too.
@@ -88,9 +88,9 @@ impl Body<'_> {
 
     fn create_copied(&self, home: HostId, hosts: &[HostId]) -> Attempted {
         let value = self.fresh();
-        let Copied(root) = Copied::create(self.tx, home, hosts, &value)?;
+        let var @ Copied(root) = Copied::create(self.tx, home, hosts, &value)?;
         let content = self.tx.reread(root.head())?;
-        let key = Copies::listed_in(&content).expect("it is a root").all()[0].value;
+        let key = Copies::listed_in(&content).expect("it is a root").own(var).value;
         self.context.history.borrow_mut().copied.add(key, root, &content);
         self.note(Op::On(key, Act::Create(Thing::Value(value))));
         Ok(())

@@ -113,7 +113,8 @@ impl World {
                 Mutation::Free(vars) => {
                     self.probes.hit("reclaim: deleted");
                     let freed = &mut self.history.borrow_mut().freed;
-                    vars.into_iter()
+                    // A host may drop a disposable copy at any time, and a reader may make it again.
+                    (vars.into_iter().filter(|var| !var.is_disposable()))
                         .for_each(|var| _ = freed.entry(var).or_insert(self.agenda.now()));
                 }
                 Mutation::Sponsors(_, true) => self.probes.hit("reclaim: sponsors listed"),

@@ -19,6 +19,7 @@ mod locks;
 mod machines;
 mod old_copies;
 mod outages;
+mod overrides;
 mod passed_over;
 mod preloading;
 mod refused_takes;

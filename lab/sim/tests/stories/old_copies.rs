@@ -1,13 +1,17 @@
-//! Copied variables that release 0.3 made. The ids of their copies do not follow from the root's.
+//! Copied variables that earlier releases made. Their copies have ordinary ids, so no host would drop them.
 
-use tessel_wire::Value;
-use tessel_worker::{Copied, Error, Stop};
+use tessel_sim::{Hardware, Order, rules};
+use tessel_wire::{Format, Value};
+use tessel_worker::{Copied, Error, Stop, Tx};
 
 use super::jobs::transact_as;
+use super::overrides::{give_override, listed, read_beside_host_6, reads, roll_back, write};
 use super::*;
 
 /// Has worker 1 make one with its root on the first of `hosts`.
 fn create(world: &mut World, hosts: &'static [u32]) -> Copied {
+    // As in a spread, a worker makes calls of its own.
+    world.expect_spreads();
     transact_as(world, 1, async move |tx| {
         let mut refs = Vec::new();
         for &host in hosts {
@@ -34,8 +38,7 @@ fn one_that_has_been_read_still_takes_the_largest_value_for_its_hosts() {
 }
 
 #[test]
-#[should_panic(expected = "the read needed the root's host")]
-fn known_issue_one_is_read_by_a_new_worker_while_its_makers_host_is_down() {
+fn one_is_read_by_a_new_worker_while_its_makers_host_is_down() {
     let world = &mut World::ready(7, 2, 0).unwrap();
     let var = create(world, &[4, 1]);
     transact_as(world, 1, async move |tx| var.read(tx).await);
@@ -47,4 +50,94 @@ fn known_issue_one_is_read_by_a_new_worker_while_its_makers_host_is_down() {
         read => read,
     });
     assert_eq!(read.bytes(), b"on");
+}
+
+fn disposables(world: &mut World, var: Copied) -> Vec<u32> {
+    let stamps = listed(world, var).into_iter().map(|it| it.stamp.var);
+    stamps.filter(|it| it.is_disposable()).map(|it| it.host.0).collect()
+}
+
+fn world_in_format_0_4() -> World {
+    let mut world =
+        World::ready_on(Hardware { format: Format::V0_4, ..Hardware::plain(7, 7) }, 0).unwrap();
+    world.expect_spreads();
+    world
+}
+
+#[test]
+fn its_first_reader_after_finalising_replaces_all_its_copies() {
+    let world = &mut world_in_format_0_4();
+    let stored = create(world, &[2, 4, 6]);
+    let made_meanwhile = transact_as(world, 4, async |tx| {
+        let var = Copied::create(tx, B.host(), &[4, 6].map(HostId), &b"on"[..].into())?;
+        tx.write(B, Value::new(b"", vec![var.0])).map(|()| var)
+    });
+    let before = [stored, made_meanwhile].map(|var| {
+        assert_eq!(reads(world, var), [b"on"[..].into()]);
+        assert_eq!(disposables(world, var), []);
+        (var, listed(world, var))
+    });
+    // Finalising takes two steps.
+    for _ in 0..2 {
+        world.inflict(Fault::Order(Order::Finalise));
+        world.run_for(ms(1000));
+    }
+    world.run_until("the new format", |it| it.map().formats.in_use == Format::V0_5).unwrap();
+    for (var, copies) in before {
+        assert_eq!(reads(world, var), [b"on"[..].into()]);
+        assert_eq!((disposables(world, var), listed(world, var).len()), (vec![4, 6], 3));
+        // A reader of release 0.4 that has the old list must not go on with a copy that no write reaches.
+        for old in copies.into_iter().filter(|it| it.stamp.host() != B.host()) {
+            let read = transact_as(world, 4, async move |tx| Ok(tx.read(old.value).await));
+            assert_eq!(read, Err(Error::NotFound(old.value).into()));
+        }
+        write(world, var, b"off");
+        assert_eq!(read_beside_host_6(world, 5, var).bytes(), b"off");
+    }
+}
+
+#[test]
+fn a_reader_of_release_0_4_that_is_parked_on_a_replaced_copy_is_woken() {
+    let story = || {
+        let world = &mut World::ready(7, 7, 0).unwrap();
+        let var = create(world, &[2, 6]);
+        let (old, has_woken) = (listed(world, var)[1].value, Rc::new(Cell::new(false)));
+        let result = has_woken.clone();
+        world.spawn(4, async move |context| {
+            let body = async |tx: &Tx, _: &_| match tx.read(old).await {
+                Ok(_) => Err(tx.retry()),
+                Err(_) => Ok(()),
+            };
+            result.set(context.call_with_timer_events(body, ms(60_000)).await.is_some());
+        });
+        world.run_for(ms(500));
+        // The news is lost with its leader, so the next one must still know of the copy.
+        world.hold(|packet| matches!(packet.reply(), Some(Reply::News(..))));
+        read_beside_host_6(world, 0, var);
+        world.inflict(Fault::Kill(NodeId(6)));
+        world.held().clear();
+        world.release();
+        world.run_for(ms(2000));
+        has_woken.get()
+    };
+    assert!(story());
+    assert!(!rules::DroppedCopiesWake.broken_in(story));
+}
+
+#[test]
+fn an_override_before_finalising_leaves_readers_one_value() {
+    for (lost, value) in [(B.host(), &b"on"[..]), (HostId(6), b"off")] {
+        let story = || {
+            let world = &mut world_in_format_0_4();
+            let var = create(world, &[2, 6]);
+            let gone = roll_back(world, lost, |world| {
+                write(world, var, b"off");
+                world.run_for(ms(500));
+            });
+            give_override(world, gone);
+            reads(world, var)
+        };
+        assert_eq!(story(), [value.into()]);
+        assert!(rules::OutdatedCopiesAreNotRead.broken_in(story).len() > 1);
+    }
 }

@@ -24,7 +24,7 @@ impl Standing {
         let is_false = |it: &ReadCondition| match *it {
             ReadCondition::Version(read, seen) => read == key && seen != state.version(key),
             ReadCondition::Within(read, bounds) if read == key && bounds.min == bounds.max => {
-                state.cell(key).is_some_and(|cell| cell.content != Content::Count(bounds.min))
+                state.cell(key).is_none_or(|cell| cell.content != Content::Count(bounds.min))
             }
             _ => false,
         };

@@ -14,7 +14,7 @@ use tessel_wire::deferred::{Returned, Returns};
 use tessel_wire::feed::Edit;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Holding, Mutation, Outcome};
-use tessel_wire::{Cell, Format, Key, Shape, Timestamp, VarId, Write};
+use tessel_wire::{Format, Key, Shape, Timestamp, VarId, Write};
 
 use super::put_back;
 use super::recovery::Recovery;
@@ -275,16 +275,6 @@ impl Participant {
         self.clock.raise(cell.version, step);
         step.speculative.mutation(Mutation::Cell(write.cell(), cell));
         besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));
-    }
-
-    /// Gives the [override mark](Key::override_mark) a version above all others.
-    pub fn raise_override_mark(&mut self, step: &mut Step) {
-        let (mark, version) =
-            (Key::override_mark(self.host), self.clock.next(Timestamp::NEVER, step.now));
-        let Some(cell) = step.state().cell(mark).cloned() else { return };
-        self.clock.raise(version, step);
-        step.speculative.mutation(Mutation::Cell(mark, Cell { version, ..cell }));
-        self.clock.note_unflushed(version, step);
     }
 
     /// Sends a vote once everything logged so far is durable.

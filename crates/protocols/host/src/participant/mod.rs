@@ -60,6 +60,7 @@ pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::OwedVote;
 use crate::Step;
 use crate::freezing::Frozen;
+use crate::overrides::Voiding;
 use crate::reclaiming::barrier::Barrier;
 use crate::reclaiming::doom::Dooms;
 use crate::reclaiming::enrolment::Enrolments;
@@ -101,6 +102,7 @@ pub struct Participant {
     pub(crate) dooms: Dooms,
     pub(crate) enrolments: Enrolments,
     pub(crate) purger: Purger,
+    pub(crate) voiding: Voiding,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -144,6 +146,7 @@ impl Participant {
             dooms: Dooms::default(),
             enrolments: Enrolments::default(),
             purger: Purger::new(&State::default()),
+            voiding: Voiding::default(),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             oldest_expected: None,

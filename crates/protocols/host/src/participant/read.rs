@@ -81,6 +81,12 @@ impl Participant {
             self.outbox.now(asker, Reply::Busy);
             return Ok(());
         }
+        if let Query::DropCopy(stamp) = *query
+            && !self.void_copy(stamp, step.state())
+        {
+            self.outbox.now(asker, Reply::Busy);
+            return Ok(());
+        }
         self.await_thaw(query)?;
         for ask in query.asks() {
             if let (jobs::TALLY, Want::Jobs(_)) = (ask.key.index, &ask.want) {
@@ -205,6 +211,7 @@ impl Participant {
             Query::Enrol(ref enrolment) => Ok(self.enrol(enrolment, step)),
             Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
             Query::Import(var) => Ok(self.import(var, step)),
+            Query::DropCopy(_) => Ok(Answer::Holds { clock: self.clock.show(step), term }),
             Query::Feed(_) => unreachable!("the leader serves the feed by itself"),
             Query::Recollect(id) => Ok(Answer::Recollection(step.state().recollect(id))),
         }

@@ -95,6 +95,7 @@ impl Participant {
         if !self.is_new(proposal.id, state)
             || !members.all(|id| self.is_new(id, state))
             || !access::versions_match(state, part)
+            || self.voiding.meets(|| part.touched())
         {
             return Err(Refusal::Conflict.into());
         }

@@ -212,6 +212,7 @@ pub(crate) fn vars_of(work: &Work) -> Box<dyn Iterator<Item = VarId> + '_> {
             | Query::Export(..)
             | Query::Import(_)
             | Query::Recollect(_)
+            | Query::DropCopy(_)
             | Query::Feed(_) => Box::new(empty()),
         },
     }

@@ -35,6 +35,11 @@ impl Participant {
         self.dooms.adoptions.close(snapshot);
     }
 
+    /// Ends that right for all the collections that have been validated so far.
+    pub(crate) fn forbid_all_dooms(&mut self) {
+        self.dooms.adoptions = Barrier::default();
+    }
+
     /// Dooms these variables, except for those that have been revived. It returns those, or `None` if
     /// it has not recorded the adoptions since the validation of this snapshot.
     pub fn doom(

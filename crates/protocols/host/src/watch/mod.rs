@@ -37,6 +37,7 @@ use super::Step;
 use super::participant::{Intents, Outbox, Participant, Prepared};
 use super::request::Asker;
 use crate::freezing::Frozen;
+use crate::overrides::was_dropped;
 use crate::reclaiming::purge::last_emptied;
 use crate::rules;
 use crate::timing;
@@ -73,6 +74,8 @@ struct Unacked {
 pub struct Watches {
     /// Each key's watches, oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
+    /// The version that a dropped copy is said to have. It is above any that the copy has had.
+    pub dropped_by: Timestamp,
     offers: Offers,
     pub inheritance: Inheritance,
     recent: RecentChanges,
@@ -122,6 +125,8 @@ impl Watches {
         participant: &mut Participant,
     ) {
         self.add_subscriber(asker.node, step);
+        // The gateway may have read a version from a log that has been lost, and has sent its clock since.
+        self.dropped_by = participant.clock.next(Timestamp::NEVER, step.now);
         let mut is_new = false;
         for &key in &keys {
             let watchers = self.watchers.entry(key).or_default();
@@ -482,6 +487,12 @@ impl Watches {
             // A call that is parked on a part which has been replaced must look in the new one.
             let frozen = Frozen::of(key.host(), step.state(), step.now);
             version = frozen.possible_deletion_of(key.var).unwrap_or(version);
+        }
+        if version == Timestamp::NEVER
+            && self.inheritance.of(key, version, step.state()).is_none()
+            && was_dropped(key.var, step.state())
+        {
+            version = self.dropped_by;
         }
         let renewed = || {
             let table = step.state().table(key.var).filter(|_| rules::RenewalsAreTold.kept())?;

@@ -33,6 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_wire::log::Point;
+use tessel_wire::overrides::TERM_GAP;
 use tessel_wire::replica::{Footing, Incarnation, KnownReplicas};
 use tessel_wire::status::Role;
 use tessel_wire::{NodeId, Term};
@@ -59,6 +60,8 @@ pub struct Rejoin {
     /// The answer of each known replica except this one.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
+    /// Whether an override came before this replica had caught up.
+    is_overridden: bool,
     term: Term,
     /// Nodes that have written to this replica without a link.
     callers: BTreeSet<NodeId>,
@@ -118,6 +121,7 @@ impl Rejoin {
             vouched: BTreeMap::new(),
             answers,
             waived: BTreeSet::new(),
+            is_overridden: false,
             term: Term(1),
             callers: BTreeSet::new(),
             credentials: Credentials::IN_PLACE,
@@ -499,6 +503,9 @@ impl Replica {
             return;
         }
         let lost = self.last_lost_term();
+        if self.rejoin.is_overridden {
+            self.skip_terms();
+        }
         self.start_after(self.rejoin.term.max(lost.unwrap_or_default()));
         self.plan_skip(self.knowledge().is_in_pair());
         self.rejoin.phase = Phase::Behind;
@@ -508,6 +515,26 @@ impl Replica {
         }
         self.announce_runs_on_joining();
         self.observe_own_log();
+    }
+
+    /// Makes sure that the host's log will show an override that this replica is about to be given
+    /// (`host/src/overrides.rs`). A replica that has caught up can cost its host nothing.
+    pub(super) fn obey_override(&mut self) {
+        self.rejoin.is_overridden |= self.rejoin.phase != Phase::CaughtUp;
+        if self.rejoin.phase == Phase::Behind {
+            self.skip_terms();
+        }
+    }
+
+    /// Whether this replica has been given an override, and has yet to catch up.
+    pub fn is_obeying_override(&self) -> bool {
+        self.rejoin.is_overridden && self.rejoin.phase != Phase::CaughtUp
+    }
+
+    fn skip_terms(&mut self) {
+        if rules::OverridesSkipTerms.kept() {
+            self.consensus.abstain(Term(self.term().max(self.rejoin.term).0 + TERM_GAP));
+        }
     }
 
     /// Begins to take part, in terms after the last in which this replica may have voted.

@@ -1,15 +1,21 @@
 //! What a call does for [copied variables](crate::copied) once its body has returned.
 
 use futures_util::future::BoxFuture;
+use tessel_wire::{Format, HostId};
 
+use super::Finish;
 use crate::{Copied, Error, Stop, Tx, Worker};
-use tessel_wire::HostId;
 
 impl Tx {
     /// Checks what the attempt has assumed, and gives its host any copy that it lacked.
     pub(super) async fn finish_copied(&self, succeeded: bool) -> Result<(), Error> {
         if let Err(Stop::Error(error)) = self.settle_assumptions(succeeded).await {
             return Err(error);
+        }
+        if let Some(guess) = self.inspect(|state| state.copy_chores.guesses_finalised)
+            && guess != self.worker().has_format(Format::V0_5).await?
+        {
+            let _ = self.rerun();
         }
         // A call that is about to park must not wait for anything else, or its wakeup could be late.
         if self.stopped().is_none()
@@ -22,16 +28,22 @@ impl Tx {
 }
 
 impl Worker {
-    /// Makes one attempt at a transaction of its own. Only speed rests on it, so a failure is ignored.
+    /// Makes one attempt at each transaction that this takes. Only speed rests on them, so a failure is ignored.
     fn add_copy(self, var: Copied, host: HostId) -> BoxFuture<'static, ()> {
         Box::pin(async move {
-            let mut call = self.errand();
+            // Until then, a host of release 0.4 might keep the copy through an override.
+            if self.has_format(Format::V0_5).await != Ok(true) {
+                return;
+            }
             // If the root cannot be reached, the session goes on using the copies that it knows.
-            if let Ok(tx) = call.begin().await
-                && var.extend_to(&tx, host).await.is_ok()
-                && call.finish(true).await.is_ok()
-            {
+            let mut next = Some(host);
+            while let Some(host) = next {
+                let mut call = self.errand();
+                let Ok(tx) = call.begin().await else { return };
+                let Ok(then) = var.mend(&tx, host).await else { return };
+                let Ok(finish) = call.finish(true).await else { return };
                 self.copied().forget_copies(var);
+                next = then.filter(|_| matches!(finish, Finish::Done));
             }
         })
     }

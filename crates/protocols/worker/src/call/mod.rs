@@ -287,7 +287,7 @@ impl Call {
         {
             return Err(error);
         }
-        if tx.has_read_copied() {
+        if tx.has_used_copied() {
             self.stamps = tx.stamps_for_rerun();
             boxed(|| tx.finish_copied(succeeded)).await?;
         }

@@ -259,9 +259,9 @@ impl Tx {
         })
     }
 
-    /// Whether the attempt has read a copied variable.
-    pub(crate) fn has_read_copied(&self) -> bool {
-        self.inspect(|state| !state.copied.is_empty())
+    /// Whether the attempt has read a copied variable, or has guessed how to make one.
+    pub(crate) fn has_used_copied(&self) -> bool {
+        self.inspect(|it| !it.copied.is_empty() || it.copy_chores.guesses_finalised.is_some())
     }
 
     /// Sees to the assumptions that no read has checked, once the body has returned.
@@ -281,7 +281,7 @@ impl Tx {
     }
 
     /// A variable that has no copy on any host that the attempt uses for other keys, and one such
-    /// host. It gives none while the attempt has locks, or if the session has lately tried to add one.
+    /// host. Or else a copy to replace. It gives none while the attempt has locks, or if the session has lately tried to add one.
     pub(crate) fn missing_copy(&self) -> Option<(Copied, HostId)> {
         let missing = self.with(|state| {
             let is_copy = |key: &Key| {
@@ -301,7 +301,13 @@ impl Tx {
                     && self.worker().copied().start_extension(*var, self.worker().0.driver.now()))
                 .then_some((*var, first))
             };
-            Ok(state.copied.iter().find_map(lacks))
+            let may_replace = |&(var, _): &(Copied, HostId)| {
+                state.locks.attempt == 1
+                    && !state.knows_root(var)
+                    && self.worker().copied().start_extension(var, self.worker().0.driver.now())
+            };
+            let to_replace = || state.copy_chores.to_replace.filter(may_replace);
+            Ok(state.copied.iter().find_map(lacks).or_else(to_replace))
         });
         missing.ok().flatten()
     }

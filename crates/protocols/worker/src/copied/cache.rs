@@ -14,6 +14,7 @@ use tessel_wire::{
 };
 
 use super::{Copied, Copies, HostCopy};
+use crate::tx::State;
 use crate::{Error, Lease, Stop, Tx};
 
 /// A cache that grows past either of these forgets everything.
@@ -47,7 +48,7 @@ impl Stamped {
 
 #[derive(Default)]
 struct Entry {
-    /// The copies to use, and all that the root had when it was last read.
+    /// The copies to use, and all the readable ones that the root had when it was last read.
     copies: Option<Copies>,
     listed: Option<Copies>,
     /// The host of a copy that has been found missing since the root was last read.
@@ -170,7 +171,7 @@ impl Tx {
     async fn find_nearby_copy(&self, var: Copied) -> Result<Option<Copies>, Stop> {
         let used = self.with(|state| Ok(BTreeSet::from_iter(state.hosts_in_use())))?;
         for host in used.into_iter().chain([self.home()]).filter(|&it| it != var.0.host) {
-            let copy = HostCopy::expected(var, host);
+            let copy = HostCopy::disposable(var, host);
             if let Some(([Seen { found: Found::Count(_), .. }], _)) =
                 self.read_aside([copy.stamp]).await?
             {
@@ -189,12 +190,19 @@ impl Tx {
         };
         // Only the root keeps the copies, and no later call need go to its host.
         self.worker().enrol_hold(var.0).await?;
+        let Some(all) = Copies::listed_in(&root) else { return Ok(None) };
+        let readable = all.readable(var);
+        let lost = self.worker().copied().entry(var).lost.take();
+        let outdated = all.outdated(var).next().map(|it| it.stamp.host());
+        self.with(|State { copy_chores: chores, .. }| {
+            chores.to_replace = lost.or(outdated).map(|host| (var, host)).or(chores.to_replace);
+            Ok(())
+        })?;
+        let others = lost.and_then(|host| readable.without(|it| it.stamp.host() == host));
         let mut cache = self.worker().copied();
-        let Entry { copies, listed, lost, .. } = cache.entry(var);
-        *listed = Copies::listed_in(&root);
-        let others =
-            lost.take().and_then(|host| listed.as_ref()?.without(|it| it.stamp.host() == host));
-        *copies = others.or_else(|| listed.clone());
+        let Entry { copies, listed, .. } = cache.entry(var);
+        *copies = Some(others.unwrap_or_else(|| readable.clone()));
+        *listed = Some(readable);
         Ok(copies.clone())
     }
 

@@ -1,41 +1,44 @@
-//! A variable with a copy on each host. It is built from values and counters, and hosts know nothing
-//! of it.
+//! A variable with a copy on each host. It is built from values and counters.
 //!
-//! A copy is a value and a **stamp**, which marks the variable's changes. The *root* refers to all
-//! the copies.
+//! A copy is a value and a **stamp**, which marks the variable's changes. The *root* lists the copies. The one
+//! beside the root is the variable's **own** copy, and the others have [disposable](VarId::is_disposable) ids.
 //!
 //! - In every state, all copies have the same value and the same stamp. A write changes them all, and
 //!   reads the root, so it conflicts with the adding of a copy.
-//! - A stamp only rises, and does so exactly when the value changes. So any copy's stamp shows
-//!   whether a value that a session has [cached](cache) is current.
-//! - Only an override removes a copy. So a reader may use an old list of them, or a part of one.
+//! - A stamp rises exactly when the value changes. So any copy's stamp shows whether a value that a session
+//!   has [cached](cache) is current. It rises by a random step, lest a new value get the stamp of one that an override lost.
+//! - Every copy that exists is listed. A copy is made in the commit that lists it, and is unlisted only by a commit
+//!   that finds it missing. So a reader may use an old list, or a part of one.
+//! - A host may drop any copy but the own one, and [readers make it again](mending). After an override, which can break the
+//!   rules above, every host drops those with disposable ids (`host/src/overrides.rs`).
+//! - Earlier releases gave every copy an ordinary id, so no host would drop it. Such a copy is **outdated**. It is
+//!   written for their readers, and is never read here.
 //! - A copy's id follows from its root's and its host's. So a reader can find it while the root is away.
 //!
 //! A body that has asked no host anything yet is given the cached value, as an
 //! [assumption](assumptions). Any other body reads the copy on a host that it has used.
-//!
-//! An operator's override may undo commits that a session remembers. So a stamp rises by a random step, lest
-//! a new value get the stamp of a lost one. And a session that finds a copy missing fetches the list again.
-//! An override may also leave the copies unequal. The next write of any value gives them all one new stamp. That write also
-//! reaches the [`orphans`], which the root has forgotten.
 
 mod assumptions;
 mod cache;
-mod orphans;
+mod mending;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
+use tessel_wire::{Content, Format, HostId, Key, Shape, Value, VarId, limits};
 
 pub(crate) use self::assumptions::{Reading, Stamps};
 pub(crate) use self::cache::Cache;
+pub(crate) use self::mending::Chores;
 
 use super::attempt::each;
 use super::changes::Change;
 use super::error::check_size;
 use super::session::scramble;
 use super::{Error, Stop, Tx, rules};
+
+/// The most that one change adds to a stamp. That leaves room for a million million changes.
+const MAX_STEP: u64 = 1 << 24;
 
 /// A variable with a copy on each host, named by its root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,13 +54,24 @@ pub struct HostCopy {
 }
 
 impl HostCopy {
-    /// Where the copy that is made for `host` goes. Its maker is a hash, which no session has but by the
-    /// chance that two sessions have the same. The root's host is left out, since a restore may change it.
-    fn expected(var: Copied, host: HostId) -> Self {
-        let place = u64::from(var.0.serial) << 32 | u64::from(host.0);
-        let maker = scramble(scramble(var.0.maker) ^ place).max(1);
-        let [stamp, value] = [0, 1].map(|serial| VarId { host, maker, serial }.head());
+    fn with_stamp(stamp: VarId) -> Self {
+        let [stamp, value] = stamp.copy().map(VarId::head);
         Self { stamp, value }
+    }
+
+    /// Where the disposable copy that is made for `host` goes.
+    fn disposable(var: Copied, host: HostId) -> Self {
+        Self::with_stamp(VarId::disposable(host, Self::hash(var, host)))
+    }
+
+    /// The same for an own or outdated copy. No session has its maker, but by the chance that two sessions have the same.
+    fn ordinary(var: Copied, host: HostId) -> Self {
+        Self::with_stamp(VarId { host, maker: Self::hash(var, host).max(1), serial: 0 })
+    }
+
+    /// The root's host is left out, since a restore may change it.
+    fn hash(var: Copied, host: HostId) -> u64 {
+        scramble(scramble(var.0.maker) ^ (u64::from(var.0.serial) << 32 | u64::from(host.0)))
     }
 
     fn ids(self) -> [VarId; 2] {
@@ -84,6 +98,29 @@ impl Copies {
     /// Every copy.
     pub fn all(&self) -> &[HostCopy] {
         &self.0
+    }
+
+    /// The copy that `var` has always had beside its root. A restore that merges hosts may bring others there.
+    pub fn own(&self, var: Copied) -> HostCopy {
+        let is_own =
+            |it: &&HostCopy| it.stamp.host() == var.0.host && !it.stamp.var.is_disposable();
+        *self.0.iter().find(is_own).unwrap_or(&self.0[0])
+    }
+
+    /// The own copy, and the disposable ones on other hosts.
+    fn readable(&self, var: Copied) -> Self {
+        let own = self.own(var);
+        let is_spare =
+            |it: HostCopy| it.stamp.var.is_disposable() && it.stamp.host() != own.stamp.host();
+        let is_outdated = |it| it != own && !is_spare(it) && rules::OutdatedCopiesAreNotRead.kept();
+        self.without(is_outdated).unwrap_or_else(|| self.clone())
+    }
+
+    /// The copies on other hosts than the root's that have ordinary ids.
+    fn outdated(&self, var: Copied) -> impl Iterator<Item = HostCopy> + use<> {
+        let (all, own) = (Vec::from(self.all()), self.own(var));
+        all.into_iter()
+            .filter(move |it| it.stamp.host() != own.stamp.host() && !it.stamp.var.is_disposable())
     }
 
     fn on(&self, host: HostId) -> Option<HostCopy> {
@@ -121,9 +158,23 @@ impl Copied {
         others.dedup();
         others.truncate(Self::MAX_COPIES - 1);
         check_total(value, others.len() + 1)?;
-        let (var, mut refs) = (Self(tx.worker().session().names.variable(home)), Vec::new());
-        for host in others.into_iter().chain([home]) {
-            refs.extend(new_copy(tx, HostCopy::expected(var, host).ids(), 0, value)?);
+        let (var, format) = {
+            let mut session = tx.worker().session();
+            (Self(session.names.variable(home)), session.format)
+        };
+        // A host of release 0.4 would not drop a disposable copy. The call checks this guess before it commits.
+        let is_finalised = format.is_none_or(|it| it >= Format::V0_5);
+        if format < Some(Format::V0_5) && !others.is_empty() {
+            tx.with(|state| {
+                state.copy_chores.guesses_finalised.get_or_insert(is_finalised);
+                Ok(())
+            })?;
+        }
+        let place = if is_finalised { HostCopy::disposable } else { HostCopy::ordinary };
+        let others = others.into_iter().map(|host| place(var, host));
+        let mut refs = Vec::new();
+        for copy in others.chain([HostCopy::ordinary(var, home)]) {
+            refs.extend(new_copy(tx, copy.ids(), 0, value)?);
         }
         tx.create_as(var.0, Shape::One(Content::Value(root_of(refs)))).map(|()| var)
     }
@@ -141,7 +192,7 @@ impl Copied {
 
     /// The cache is neither used nor filled, since it may be older or newer than the cut.
     async fn read_from_cut(self, tx: &Tx) -> Result<Value, Stop> {
-        tx.read(self.copies(tx).await?.nearest([self.0.host], tx.home()).value).await
+        tx.read(self.copies(tx).await?.own(self).value).await
     }
 
     /// Any copy will do, so it tries another if one cannot be reached.
@@ -162,7 +213,7 @@ impl Copied {
                 Some(value) => return Ok(value),
                 None => copies,
             },
-            None => self.copies(tx).await?,
+            None => self.copies(tx).await?.readable(self),
         };
         loop {
             let copy = tx.with(|state| {
@@ -172,8 +223,9 @@ impl Copied {
             })?;
             tx.note_reading(self, copies.clone())?;
             match (tx.read(copy.value).await, copies.without(|it| it == copy)) {
-                // The root lists a copy that an override has lost.
-                (Err(Stop::Error(Error::NotFound(_))), Some(others)) => copies = others,
+                (Err(Stop::Error(Error::NotFound(key))), Some(others)) => {
+                    copies = tx.ignore_dropped(key).map(|()| others)?
+                }
                 (read, _) => return read.inspect(|it| tx.worker().copied().note_value(self, it)),
             }
         }
@@ -181,52 +233,41 @@ impl Copied {
 
     /// Sets every copy. Returns the cell of one whose old value the attempt has read.
     pub async fn write(self, tx: &Tx, value: Value) -> Result<Key, Stop> {
-        let (copies, mark) = self.copies_to_write(tx).await?;
+        let (copies, stamps) = self.copies_to_write(tx).await?;
         check_total(&value, copies.all().len())?;
-        let near = copies.nearest([self.0.host], tx.home()).value;
-        // Because it reads the stamps, a rerun locks them exclusively, and so readers wait for it.
-        let stamps = Vec::from_iter(copies.all().iter().map(|copy| copy.stamp));
-        let random = tx.worker().session().names.random();
+        let own = copies.own(self).value;
+        let step = 1 + (tx.worker().session().names.random() % MAX_STEP) as i64;
         tx.hold(value.refs());
         tx.run(|attempt| {
-            attempt.require_known(near, &stamps)?;
             stamps.iter().for_each(|&stamp| attempt.changes.change(stamp, Change::Add(0)));
             let stored = each(&stamps, |stamp| attempt.count(stamp))?;
             let highest = stored.iter().copied().fold(0, i64::max);
+            // An override may have left an outdated copy behind the others, or ahead.
             let differ = stored.iter().any(|&it| it != highest) && rules::WritesLevelCopies.kept();
-            let is_change = differ || attempt.read_stored(near)? != value;
+            let is_change = differ || attempt.read_stored(own)? != value;
             for (copy, stamp) in copies.all().iter().zip(stored) {
                 attempt.write(copy.value, value.clone())?;
-                let rise = if is_change { highest - stamp + mark.step(highest, random) } else { 0 };
+                let rise = if is_change { highest - stamp + step } else { 0 };
                 attempt.changes.change(copy.stamp, Change::Add(rise));
             }
             Ok(())
         })
         .await?;
         tx.worker().copied().forget_value(self);
-        Ok(near)
+        Ok(own)
     }
 
-    /// Gives `host` a copy, unless it has one or there is no room for more. One that it has lost is only unlisted.
-    pub(crate) async fn extend_to(self, tx: &Tx, host: HostId) -> Result<(), Stop> {
-        let copies = self.copies(tx).await?;
-        if let Some(copy) = copies.on(host) {
-            let read = tx.count(copy.stamp).await;
-            return read.map(drop).or_else(|stop| self.unlist_if_missing(tx, &copies, stop));
-        } else if copies.all().len() >= Self::MAX_COPIES {
-            return Ok(());
+    /// Reads the stamps and the own value, and unlists the copies that are missing. Returns the others, and their stamps.
+    async fn copies_to_write(self, tx: &Tx) -> Result<(Copies, Vec<Key>), Stop> {
+        loop {
+            let copies = self.copies(tx).await?;
+            // Because it reads the stamps, a rerun locks them exclusively, and so readers wait for it.
+            let stamps = Vec::from_iter(copies.all().iter().map(|copy| copy.stamp));
+            match tx.run(|attempt| attempt.require_known(copies.own(self).value, &stamps)).await {
+                Ok(()) => return Ok((copies, stamps)),
+                Err(stop) => self.unlist_if_missing(tx, &copies, stop)?,
+            }
         }
-        let source = copies.nearest([self.0.host], tx.home());
-        let (stamp, value) = (tx.count(source.stamp).await?, tx.read(source.value).await?);
-        check_total(&value, copies.all().len() + 1)?;
-        let mut refs = Vec::from_iter(copies.all().iter().flat_map(|copy| copy.ids()));
-        let mut ids = HostCopy::expected(self, host).ids();
-        // A restore may have moved an earlier copy from this host, and another may merge the two hosts.
-        if refs.iter().any(|it| it.maker == ids[0].maker) {
-            ids = tx.worker().session().names.variables(host);
-        }
-        refs.extend(new_copy(tx, ids, stamp, &value)?);
-        tx.write(self.0.head(), root_of(refs))
     }
 
     /// Reads the root, as a part of the transaction.

@@ -11,7 +11,7 @@ use anyhow::{Result, bail, ensure};
 use tessel::binding::{Collation, Findings, OrderedLayout, RecordLayout};
 use tessel::{Id, Kind, binding};
 use tessel_wire::{Content, Delivery, HostId, Shape, Value, VarId};
-use tessel_worker::{Copies, HostCopy, WorkQueue};
+use tessel_worker::{Copied, Copies, HostCopy, WorkQueue};
 
 use super::lines::Lines;
 use super::references::References;
@@ -263,8 +263,10 @@ impl Outline {
         if let (Kind::Copied, Room::Copies(copies)) = (id.kind(), room) {
             let content =
                 |copy: &HostCopy| [copy.stamp, copy.value].map(|it| self.digests.get(&it.var));
-            let first = copies.all()[0];
-            if let Some(other) = copies.all().iter().find(|it| content(it) != content(&first)) {
+            let first = copies.own(Copied(id.variable()));
+            // A host may have dropped its copy, which a reader will make again.
+            let mut kept = copies.all().iter().filter(|it| content(it) != [None; 2]);
+            if let Some(other) = kept.find(|it| content(it) != content(&first)) {
                 bail!(
                     "the copies of {id} must be alike, but {} and {} differ from {} and {}",
                     other.stamp.var,

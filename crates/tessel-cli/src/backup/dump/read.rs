@@ -319,7 +319,9 @@ impl Reader {
     }
 
     fn refer_to(&mut self, vars: &[VarId]) {
-        for var in vars.iter().filter(|&&var| self.outline.get(var).is_none()) {
+        // A root may list a copy that its host has dropped.
+        for var in vars.iter().filter(|&&it| self.outline.get(it).is_none() && !it.is_disposable())
+        {
             self.dangling.entry(*var).or_insert(self.lines.number);
         }
     }
