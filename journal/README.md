@@ -24,6 +24,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [lock-storms](lock-storms.md) | four ways in which calls drove one another to take locks on busy keys | current |
 | [real-dispatch](real-dispatch.md) | why a change of a setting stalled every call; leases; items that refer to a third host | current |
 | [copies-and-counter-fields](copies-and-counter-fields.md) | a setting that costs no message, and stock in records that moves by escrow | current |
+| [overrides](overrides.md) | logging an override as a gap in terms, and voiding the copies and lists that rested on a lost log | current |
 | [exact-reads](exact-reads.md) | reading a counter that is always changing | partly: gaps and bars are now one read barrier, and its admission was replaced by [overload](overload.md) |
 | [progress](progress.md) | locks, batches and queues, and the speed of hot data | partly: lease renewals and the old admission were replaced by [overload](overload.md) |
 | [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling | partly: its windows were replaced by [overload](overload.md) |

@@ -18,3 +18,5 @@ keep their lists. A new worker could then read without the root. But one transac
 value for good, and a write of 1 MiB on seven hosts failed. That harms plain use for the sake of an outage, so it was not kept.
 
 **Tests.** `crates/tessel/tests/library/copied.rs`. `lab/sim/tests/stories/old_copies.rs` has the expected failure, and the write that the trial broke.
+
+**Since 0.5** a reader [replaces such copies](../overrides.md#beside-release-04), and that expected failure is an ordinary test.

@@ -13,3 +13,5 @@ that newer than the variable's stamp asks every unlisted host for a copy, and li
 **What it cost.** Each write reads one more key, in the same round as the root. The first write after an override needs every host.
 
 **The test** is `a_write_reaches_a_copy_that_an_override_has_made_its_root_forget`. It gives a real override, where the expected failure only rewrote the root.
+
+**Since 0.5** every host [drops its copies after an override](../overrides.md), so there are no orphans, and this mechanism and its expected failures are gone.

@@ -21,3 +21,5 @@ An outside test of this fix found that a variable which is made after the overri
 Signing the stamp as it is made should do, but has not been tried.
 
 **The test** is `a_write_reaches_an_orphan_though_release_0_3_has_written_first`, in `lab/sim/tests/stories/copied.rs`. What is left has `known_issue_a_write_by_release_0_3_reaches_an_orphan`.
+
+**Since 0.5** every host [drops its copies after an override](../overrides.md), so there are no orphans, and this mechanism and its expected failures are gone.

@@ -7,13 +7,9 @@ elected, and a variable that the worker held was deleted (P5).
 **The cause.** The next leader must [void the logged horizons](horizon-after-a-failover.md), and was told so only once,
 when the order was given.
 
-**The fix.** The node that was given the order tells each leader that it then follows, too. It does so before it
-acknowledges that leader's first entry. A node that already leads when it is told voids the horizons at once. That notice
-can be lost as well, so the node also asks the host until a leader answers that it has voided them durably (`reclaim/overrides.rs`).
+**The first fix.** The node that was given the order told each leader that it then followed, and asked the host until a leader answered. It remembered the order only in memory, so a
+crash could still lose it.
 
-**What is left.** The node remembers the order only in memory. If it crashes before that answer, or a collection ends between a lost
-notice and the request, a variable that is in use can still be deleted. The README lists that among the limits of forcing a shard back.
+**The fix.** The replica skips terms, so [the log itself shows the override](../overrides.md#getting-the-override-into-the-log).
 
-**What it cost.** A few more messages after an override.
-
-**The test.** `overrides_void_horizons` in `lab/sim/tests/reclaiming/silent_workers.rs`, with `is_cut_off` and `is_lost`.
+**The test.** `overrides_void_horizons` in `lab/sim/tests/reclaiming/silent_workers.rs`, with `is_cut_off` and `is_lost`. The crash is in `an_override_outlives_the_processes_that_were_given_it`.
