@@ -141,3 +141,20 @@ fn an_override_before_finalising_leaves_readers_one_value() {
         assert!(rules::OutdatedCopiesAreNotRead.broken_in(story).len() > 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "the copies differ")]
+fn known_issue_an_override_leaves_readers_of_release_0_4_one_value_too() {
+    let world = &mut World::ready(7, 7, 0).unwrap();
+    let var = create(world, &[2, 6]);
+    let gone = roll_back(world, B.host(), |world| {
+        write(world, var, b"off");
+        world.run_for(ms(500));
+    });
+    give_override(world, gone);
+    // Such a reader uses whichever listed copy is nearest.
+    let [own, other] = listed(world, var)[..] else { panic!("a copy has been unlisted") };
+    let [own, other] =
+        [own, other].map(|it| transact_as(world, 4, async move |tx| tx.read(it.value).await));
+    assert_eq!(own, other, "the copies differ");
+}

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 
 use tessel_sim::KindStep::*;
-use tessel_sim::rules;
+use tessel_sim::deferred::Deferred;
+use tessel_sim::{Hardware, rules};
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{Value, worker};
-use tessel_worker::{Copied, Copies, HostCopy, Stop, Tx};
+use tessel_wire::{Format, Value, worker};
+use tessel_worker::{Copied, Copies, HostCopy, Stop, Store, Tx};
 
 use super::jobs::transact_as;
 use super::*;
@@ -189,6 +190,39 @@ fn a_variable_that_outlives_an_override_is_kept_for_a_name_on_another_host() {
     };
     assert_eq!(story(), [Residence::Live, Residence::Gone]);
     assert_eq!(rules::OverridesVoidLists.broken_in(story)[0], Residence::Gone);
+}
+
+/// A deferred take moves a handle on a variable of host 7 from a bag of host 2 to host 6. Only host 2 lists that, and loses it.
+fn pass_on_and_lose(format: Format) -> Residence {
+    let world = &mut World::ready_on(Hardware { format, ..Hardware::plain(7, 7) }, 0).unwrap();
+    let bag = Items::Bag(world.create(4, [Create(B.host(), Shape::Bag)]).unwrap()[0]);
+    world.complete(4, [Make(HostId(7))]).unwrap();
+    let var = world.history().handles.last().unwrap().var;
+    world.complete(4, [Post(0, bag), Discard(0)]).unwrap();
+    let take = |world: &mut World, stores| {
+        world.complete(4, [Later(Deferred::Take(vec![bag], stores))]).unwrap();
+        world.complete(4, [Discard(0)]).unwrap();
+        world.run_for(ms(500));
+    };
+    let cell = Store::Cell(VarId::root(HostId(6)).at(1));
+    let gone = roll_back(world, B.host(), |world| take(world, vec![cell]));
+    give_override(world, gone);
+    take(world, Vec::new());
+    world.run_for(ms(300_000));
+    world.residence(var)
+}
+
+#[test]
+fn so_is_a_variable_of_another_host_that_a_lost_take_passed_on() {
+    assert_eq!(pass_on_and_lose(Format::NEWEST), Residence::Live);
+    let untold = rules::OverridesArePassedOn.broken_in(|| pass_on_and_lose(Format::NEWEST));
+    assert_eq!(untold, Residence::Gone);
+}
+
+#[test]
+#[should_panic(expected = "a reachable variable was deleted")]
+fn known_issue_so_is_it_before_finalising() {
+    assert_eq!(pass_on_and_lose(Format::V0_4), Residence::Live, "a reachable variable was deleted");
 }
 
 /// The nodes that were given the order crash as soon as they have a leader, before it has logged anything of its own. The third
