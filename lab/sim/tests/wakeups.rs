@@ -937,7 +937,12 @@ fn park_across_override_after(
         world.inflict(Fault::Pause(leader));
         world.run_for(ms(1000));
         world.inflict(Fault::Resume(leader));
-        world.run_for(ms(3000));
+        world.run_for(ms(1000));
+        // The last override will skip terms too, so the lost log must have skipped more.
+        world.inflict(Fault::Kill(FOUR));
+        world.inflict(Fault::Restart(FOUR, Comeback::Intact));
+        world.tell_node(FOUR, &worker::Request::Override { host: HOST, gone: THREE });
+        world.run_for(ms(2000));
     }
     let (call, before) = (park(world, 6), term(world));
     for node in [TWO, THREE, FOUR] {

@@ -38,6 +38,11 @@ fn lose_both(world: &mut World) {
 fn the_copy_does_not_win_an_election_by_its_lost_terms() {
     needs(rules::LostTermsAreLeapt, &on("abc"), |world| {
         go_on_without_c(world);
+        // The recovery's override skips some terms anyway, so the lost history has skipped more.
+        for _ in 0..4 {
+            happen(world, [Fault::Kill(B), Fault::Restart(B, Comeback::Intact)], 100);
+            happen(world, [Fault::Override(B, C)], 1000);
+        }
         lose_both(world);
         write(world, A)?;
         happen(world, [A, B, C].map(Fault::Kill), 0);

@@ -519,7 +519,7 @@ impl Replica {
 
     /// Makes sure that the host's log will show an override that this replica is about to be given
     /// (`host/src/overrides.rs`). A replica that has caught up can cost its host nothing.
-    pub(super) fn obey_override(&mut self) {
+    pub(crate) fn obey_override(&mut self) {
         self.rejoin.is_overridden |= self.rejoin.phase != Phase::CaughtUp;
         if self.rejoin.phase == Phase::Behind {
             self.skip_terms();
