@@ -19,4 +19,6 @@ def pick(tx, claim):
     tx.or_else(move, lambda tx: claim.lease.put_off(tx, 60))
 
 
-t.atomically(pick, t.atomically(claim_one).get())
+claim = t.atomically(claim_one).get()
+if claim.error is None:  # An undecodable job ends up as a dead letter.
+    t.atomically(pick, claim)

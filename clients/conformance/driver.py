@@ -404,6 +404,8 @@ async def run(id, expression):
         reply = {"value": render(await evaluate(None, expression))}
     except tessel.InDoubt as doubt:
         reply = {"error": "InDoubt", "message": doubt.id}
+    except tessel.PartlyLoaded as failure:
+        reply = {"error": f"PartlyLoaded by {type(failure.cause).__name__}", "message": ""}
     except asyncio.CancelledError:
         reply = {"error": "Cancelled", "message": ""}
     except Exception as error:

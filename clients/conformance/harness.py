@@ -82,6 +82,28 @@ def exact(value):
     return list(map(exact, value)) if isinstance(value, list | tuple) else repr(value)
 
 
+def applies_nothing(failure):
+    """Whether a step that fails in this way is promised to have changed nothing."""
+    others = ("InDoubt", "Forgotten", "Undecodable", "PartlyLoaded")
+    return failure is not None and not failure.startswith(others)
+
+
+def names_set_by(expression):
+    if isinstance(expression, list):
+        yield from expression[1:2] if expression[:1] == ["let"] else ()
+        for part in expression:
+            yield from names_set_by(part)
+
+
+def ids_in(value):
+    match value:
+        case ["handle", id]:
+            yield id
+        case [*parts]:
+            for part in parts:
+                yield from ids_in(part)
+
+
 class Run:
     """One case, as it is carried out. `drivers` has the first language, and perhaps a second."""
 
@@ -89,6 +111,10 @@ class Run:
         self.cluster, self.drivers = cluster, drivers
         self.prefix = f"{uuid.uuid4().hex}/"
         self.started, self.pauses = {}, ExitStack()
+        #: Each name that a step has given to `let`, with its driver.
+        self.names = set()
+        #: Whether the cluster can be read.
+        self.is_calm = True
 
     def carry_out(self, steps):
         with self.pauses:
@@ -107,10 +133,26 @@ class Run:
         self.do(["atomically", body] + ([timeout] if timeout else []), **options)
 
     def do(self, expression, start=None, copies=1, **expectation):
+        is_checked = start is None and applies_nothing(expectation.get("fails")) and self.is_calm
+        ids = self.variables_in_use() if is_checked else []
+        before = self.state_of(ids) if is_checked else None
+        self.names.update((self.driver, name) for name in names_set_by(expression))
         commands = [self.driver.start(self.to_wire(expression)) for _ in range(copies)]
         self.started[start] = commands
         if start is None:
             self.finish(None, **expectation)
+        if is_checked:
+            after = self.state_of(ids)
+            assert after == before, f"an error changed {before} into {after}"[:2000]
+
+    def variables_in_use(self):
+        """The ids of the handles that earlier steps have kept."""
+        replies = [driver.start(["get", name])[1].result(PATIENCE) for driver, name in self.names]
+        return sorted({id for reply in replies for id in ids_in(reply.get("value"))})
+
+    def state_of(self, ids):
+        """The case's names, and what the `tessel` command finds in each of these variables."""
+        return [self.cluster.output("names", self.prefix), *map(self.cluster.shown, ids)]
 
     def finish(self, name, fails=None, **expectation):
         for _, future in self.started.pop(name):
@@ -146,6 +188,7 @@ class Run:
         assert len(list(Path(f"/proc/{self.driver.process.pid}/task").iterdir())) < limit
 
     def nodes(self, order):
+        self.is_calm = order != "pause"
         if order == "pause":
             self.pauses.enter_context(self.cluster.paused())
         elif order == "resume":

@@ -77,3 +77,25 @@ def test_case(case, languages, request, tmp_path):
             cluster, driver = request.getfixturevalue("shared")
             drivers = [driver(language, seat) for seat, language in enumerate(languages)]
         Run(cluster, drivers).carry_out(case["steps"])
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        ["var.write", "$var", 1],
+        ["take_later", "$queue"],
+        ["claim_later", ["seconds", 60], "$jobs"],
+        ["map.insert", "$map", 1, 1],
+        ["name.register", "~/name", "$var"],
+    ],
+)
+def test_the_harness_notices_an_error_that_follows_a_commit(shared, change):
+    cluster, driver = shared
+    steps = [
+        {"tx": ["do", ["let", "var", ["new.var", 0]], ["let", "map", ["new.map"]]]},
+        {"tx": ["queue.push", ["let", "queue", ["new.queue"]], 1]},
+        {"tx": ["work-queue.put", ["let", "jobs", ["new.work_queue", 1]], 1]},
+        {"do": ["do", ["atomically", change], ["atomically", ["retry"]]], "fails": "Misuse"},
+    ]
+    with pytest.raises(AssertionError, match="an error changed"):
+        Run(cluster, [driver("python", 0)]).carry_out(steps)

@@ -42,7 +42,14 @@ func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
 // It returns how many of the first entries are on disk, and meanwhile tells that to progress, which may
 // be nil. A load is not atomic. If it fails, those entries stay, and so may some later ones. It is safe
 // to go on from that count. If a key comes twice, its last value wins.
+//
+// Its error is a [*PartlyLoadedError], unless it is an [*InDoubtError].
 func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V], progress func(loaded int)) (loaded int, err error) {
+	defer func() {
+		if err != nil && !errors.As(err, new(*InDoubtError)) {
+			err = &PartlyLoadedError{loaded, err}
+		}
+	}()
 	if err := refuseNesting(ctx); err != nil {
 		return 0, err
 	}

@@ -45,18 +45,40 @@ func (e *InDoubtError) Error() string {
 	return "tessel: the transaction may or may not have committed; resolve " + id + " to find out"
 }
 
-// TakenError reports that the item of a [Later] is not of its type. It wraps [ErrWrongType], but its
-// transaction has committed, so the item is now only here and in that Later.
-type TakenError struct {
-	Result Result
-	cause  error
+// UndecodableError reports that the item of a [Later], or a job, is not of the type that it was read as.
+// It has been taken or claimed all the same, so this matches none of the kinds of error.
+type UndecodableError struct {
+	// Item is nil for a job, which is still in its work queue.
+	Item  *Result
+	Cause error
 }
 
-func (e *TakenError) Error() string {
-	return e.cause.Error() + "; its transaction has committed, and this TakenError has the item"
+func (e *UndecodableError) Error() string {
+	if e.Item == nil {
+		return "tessel: the job could not be decoded: " + e.Cause.Error()
+	}
+	return e.Cause.Error() + "; its transaction has committed, and this UndecodableError has the item"
 }
 
-func (e *TakenError) Unwrap() error { return e.cause }
+// undecodableJob returns nil if the job was decoded.
+func undecodableJob(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &UndecodableError{Cause: err}
+}
+
+// PartlyLoadedError reports that [Map.Load] has failed. Some entries may have been stored, so this
+// matches none of the kinds of error. Its Cause does.
+type PartlyLoadedError struct {
+	// Loaded is how many of the first entries are on disk.
+	Loaded int
+	Cause  error
+}
+
+func (e *PartlyLoadedError) Error() string {
+	return fmt.Sprintf("tessel: the load has stored its first %d entries, and maybe more: %v", e.Loaded, e.Cause)
+}
 
 // stillInDoubt corrects the error of a resolve that was cut short, which would say that nothing was applied.
 func stillInDoubt(id string, err error) error {

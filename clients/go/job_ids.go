@@ -69,7 +69,7 @@ type JobInfo[T any] struct {
 	err error
 }
 
-// Job returns the job, or [ErrWrongType] if it has ended or is not a T.
+// Job returns the job, or an [*UndecodableError] if it has ended or is not a T.
 func (j JobInfo[T]) Job() (T, error) { return j.job, j.err }
 
 // JobCounts are how many jobs a [WorkQueue] has in each state.
@@ -157,7 +157,7 @@ func describeJobs[T any](tx *Tx, found []listedJob) []JobInfo[T] {
 		job.ID, job.State, job.Priority, job.Tries = it.id, JobState(it.state), it.priority, it.tries
 		job.Group, job.Reason = orEmpty(it.group), orEmpty(it.reason)
 		job.Due, _ = timeIn(it.due)
-		job.err = readReply(it.job, &job.job)
+		job.err = undecodableJob(readReply(it.job, &job.job))
 	}
 	return jobs
 }

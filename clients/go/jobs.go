@@ -95,7 +95,7 @@ func (q WorkQueue[T]) Claim(tx *Tx, duration time.Duration) (claim Claim[T], err
 	var job []byte
 	err = tx.do(tuple{&claim.Lease, &claim.Tries, &job, &claim.ID}, "work-queue.claim", q.Handle, duration.Seconds())
 	if err == nil {
-		claim.err = readReply(job, &claim.job)
+		claim.err = undecodableJob(readReply(job, &claim.job))
 	}
 	return claim, err
 }
@@ -127,8 +127,8 @@ type Claim[T any] struct {
 	err error
 }
 
-// Job returns the job, or [ErrWrongType] if it is not a T. Such a job is claimed all the same: leave
-// its lease to run out, and it goes to another worker or the dead letters.
+// Job returns the job, or an [*UndecodableError] if it is not a T. Such a job is claimed all the same:
+// leave its lease to run out, and it goes to another worker or the dead letters.
 //
 // Do not return this error from the claiming body. That would undo the claim, and leave the job at
 // the front for every worker to fail on.

@@ -1,7 +1,6 @@
 package tessel
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -21,17 +20,13 @@ type Later[T any] struct {
 
 // Get returns the result. It fails with [ErrMisuse] unless its transaction has committed.
 //
-// If it fails with [ErrWrongType], the transaction has committed all the same. The item is then in
-// [Later.Untyped], and in the error, which is a [*TakenError].
+// An item of another type gives an [*UndecodableError], which has it. It has been taken all the same.
 func (l Later[T]) Get() (value T, err error) {
 	result, err := l.Untyped()
 	if err != nil {
 		return value, err
 	}
-	if value, err = l.decode(result); errors.Is(err, ErrWrongType) {
-		err = &TakenError{result, err}
-	}
-	return value, err
+	return l.decode(result)
 }
 
 // Untyped returns the result as [Client.ResolveWithResults] would.
@@ -61,7 +56,8 @@ func TakeLater[T any](tx *Tx, sources ...Target[T]) (Later[T], error) {
 // ClaimLater is like [TakeLater], but claims a job as [WorkQueue.Claim] does.
 func ClaimLater[T any](tx *Tx, duration time.Duration, queues ...WorkQueue[T]) (Later[Claim[T]], error) {
 	claimOf := func(result Result) (Claim[T], error) {
-		job, err := itemOf[T](result)
+		var job T
+		err := undecodableJob(result.decodeInto(&job))
 		return Claim[T]{result.Lease, result.Tries, result.ID, job, err}, nil
 	}
 	return later(tx, claimOf, "claim_later", append([]any{duration.Seconds()}, spread(queues)...)...)

@@ -45,10 +45,12 @@ func TestTheErrorForAnItemOfTheWrongTypeHasThatItem(t *testing.T) {
 		}
 		return TakeLater[int](tx, must(As[Bag[int]](texts)))
 	})).Get()
-	expectError(t, err, ErrWrongType)
-	var taken *TakenError
+	if errors.Is(err, ErrWrongType) {
+		t.Errorf("%v says that nothing was applied", err)
+	}
+	var taken *UndecodableError
 	var item string
-	if !errors.As(err, &taken) || taken.Result.Decode(&item) != nil || item != "tea" {
+	if !errors.As(err, &taken) || taken.Item.Decode(&item) != nil || item != "tea" {
 		t.Errorf("%v has the item %q", err, item)
 	}
 }

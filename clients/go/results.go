@@ -21,11 +21,18 @@ type Result struct {
 	handles []Handle // They keep the item's variables until it is decoded.
 }
 
-// Decode stores the item, job or sum in what pointer points to.
+// Decode stores the item, job or sum in what pointer points to, or returns an [*UndecodableError].
 func (r Result) Decode(pointer any) error {
 	if v := reflect.ValueOf(pointer); r.item == nil || v.Kind() != reflect.Pointer || v.IsNil() {
 		return fmt.Errorf("%w: Decode needs a transaction's result, and a pointer", ErrMisuse)
 	}
+	if err := r.decodeInto(pointer); err != nil {
+		return &UndecodableError{&r, err}
+	}
+	return nil
+}
+
+func (r Result) decodeInto(pointer any) error {
 	defer runtime.KeepAlive(r.handles)
 	return readReply(r.item, pointer)
 }

@@ -319,7 +319,7 @@ func TestAJobOfAnotherTypeIsClaimedAndBlocksNoOther(t *testing.T) {
 	claim := func(duration time.Duration) Claim[int] {
 		return must(Atomically(t.Context(), c, func(tx *Tx) (Claim[int], error) { return jobs.Claim(tx, duration) }))
 	}
-	expectError(t, errorOf(claim(0).Job()), ErrWrongType)
+	expectError(t, errorOf(claim(0).Job()).(*UndecodableError).Cause, ErrWrongType)
 	job, dead := must(claim(time.Hour).Job()), must(Atomically(t.Context(), c, must(jobs.DeadLetters()).Pop))
 	if job != 7 || !reflect.DeepEqual(dead, []any{"bad"}) {
 		t.Errorf("claimed %v, and the dead letter was %v", job, dead)

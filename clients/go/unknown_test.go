@@ -21,7 +21,7 @@ func TestALoadKeepsUnknownFields(t *testing.T) {
 	}
 	expectError(t, load("jam"), nil)
 	expectError(t, load("jam"), nil)
-	expectError(t, load("tea"), ErrMisuse)
+	expectError(t, load("tea").(*PartlyLoadedError).Cause, ErrMisuse)
 }
 
 func TestARecordFromTheFeedKeepsUnknownFields(t *testing.T) {
@@ -119,5 +119,5 @@ func TestARefilledRowOfALoadKeepsUnknownFields(t *testing.T) {
 			row.Count++
 		}
 	}
-	expectError(t, errorOf(m.Load(t.Context(), c, refilled, nil)), ErrMisuse)
+	expectError(t, errorOf(m.Load(t.Context(), c, refilled, nil)).(*PartlyLoadedError).Cause, ErrMisuse)
 }

@@ -42,7 +42,7 @@ And a take that the worker ran had logged nothing, so its variables went at the 
 | Every participant holds them. | Each would have to be listed at each variable's own host, which would become a participant. |
 | The age of the commit also ends a record. | A process that stays in doubt for long and then dies would leave no time to resolve it. |
 
-**What it costs.** A failover starts the eight periods again, so such garbage can outlast five minutes. Each claim's release makes its queue a suspect, so a busy queue is examined in every period. That was not timed.
+**What it costs.** A failover starts the eight periods again, so such garbage can outlast five minutes. Each claim's release makes its queue a suspect, so a busy queue that has no name is examined in every period. That was not timed.
 Before an upgrade is finalised nothing can log the new write, and a leader of 0.4 still strips old records, so `with_refs` stays.
 
 **The tests.** `test_interrupted.py` has a program in another language resolve each doubt. There are also `an_item_that_the_worker_took_outlasts_its_connection`,

@@ -370,7 +370,8 @@ class Tessel(Client):
 
         Now and then it calls `progress` with how many of the first entries are on disk. A load is
         not atomic. If it fails, those entries stay, and so may some later ones. It is safe to go on
-        from that count, which the error has as `loaded`. If a key comes twice, its last value wins.
+        from that count, which any exception has as `loaded`. In place of an `Error` it raises
+        `PartlyLoaded`. If a key comes twice, its last value wins.
         """
         with Load(self, map, entries, progress, timeout) as load:
             following = load.gather()

@@ -43,9 +43,6 @@ class BadValue(Error, TypeError, ValueError):
 class WrongType(Error, TypeError):
     """A variable is of another kind, or holds another type, than it was used as."""
 
-    #: If `Later.get` raised this, that `Later` with no type. Its transaction has committed.
-    result: Later[Any] | None = None
-
 
 class Overflow(Error, OverflowError):
     """A counter would pass 2**63 - 1."""
@@ -119,6 +116,34 @@ class Forgotten(Exception):
 
     The transaction may or may not have been applied, so this is not an `Error`.
     """
+
+
+class Undecodable(Exception):
+    """A `Later`'s item, or a job, is not of the type that it was read as.
+
+    It has been taken or claimed all the same, so this is not an `Error`.
+    """
+
+    def __init__(self, reason: str, item: Later[Any] | None = None) -> None:
+        super().__init__(reason, item)
+        #: The `Later` with no type. It is None for a job, which is still in its work queue.
+        self.item = item
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class PartlyLoaded(Exception):
+    """An `Error` has ended a load. Some entries may have been stored, so this is not one itself."""
+
+    def __init__(self, loaded: int, cause: Error) -> None:
+        super().__init__(loaded, cause)
+        #: How many of the first entries are on disk. It is safe to go on from there.
+        self.loaded = loaded
+        self.cause = cause
+
+    def __str__(self) -> str:
+        return f"the load has stored its first {self.loaded} entries, and maybe more: {self.cause}"
 
 
 class Retry(Exception):

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from . import _native
-from ._errors import WrongType
+from ._errors import Undecodable
 from ._handle import Handle, reference_of
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
@@ -217,21 +217,22 @@ class WithJob(Generic[T]):
         self.tries = tries
         #: Why the job could not be read as the queue's type, or None. It is claimed all the same:
         #: leave its lease to run out, and it goes to another worker or the dead letters.
-        self.error: Exception | None = None
+        self.error: Undecodable | None = None
         try:
             self._job: T = revive(_native.decode_job(encoded), kind)
         except Exception as error:  # A class's own constructor may raise anything.
-            self.error = error
+            self.error = Undecodable(f"the job could not be decoded: {error}")
+            self.error.__cause__ = error
 
     @property
     def job(self) -> T:
-        """The job, or else this raises `WrongType`.
+        """The job, or else this raises `Undecodable`.
 
         In the claiming body, test `error` first. Raising there would undo the claim, and leave the
         job at the front for every worker to fail on.
         """
         if self.error is not None:
-            raise WrongType(f"the job could not be decoded: {self.error}") from self.error
+            raise Undecodable(str(self.error)) from self.error.__cause__
         return self._job
 
 

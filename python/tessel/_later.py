@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from types import MethodType
 
 from . import _native
-from ._errors import Misuse, WrongType
+from ._errors import Error, Misuse, Undecodable
 from ._handle import Handle
 from ._jobs import Claim, TWorkQueue
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
@@ -38,8 +38,7 @@ class Later(Generic[T]):
     def get(self) -> T:
         """The result. This raises `Misuse` unless its transaction has committed.
 
-        If it raises `WrongType`, the transaction has committed all the same. The item is then in
-        `of()`, and in the error's `result`.
+        An item of another type raises `Undecodable`, which has it. It has been taken all the same.
         """
         if self._result is None:
             raise Misuse(
@@ -53,10 +52,9 @@ class Later(Generic[T]):
                 if tries
                 else revive(_native.decode_job(item), self._kind)
             )
-        except WrongType as error:
-            error.result = self.of()
-            error.args = (f"{error}; its transaction has committed, and `result` has the item",)
-            raise
+        except Error as error:
+            reason = f"{error}; its transaction has committed, and this exception has the `item`"
+            raise Undecodable(reason, self.of()) from error
         return result
 
     def of(self, kind: Any = None, /) -> Later[Any]:

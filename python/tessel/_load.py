@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import islice
 
-from ._errors import WrongType
+from ._errors import Error, PartlyLoaded, WrongType
 from ._maps import TMap, keys_and_values, pairs_in
 from ._running import is_from_signal
 from ._typing import Any
@@ -73,11 +73,14 @@ class Load:
     def __init__(
         self, client: Any, map: Any, entries: Any, progress: Progress, timeout: float | None
     ) -> None:
-        if not isinstance(map, TMap):
-            raise WrongType(f"{map!r} is not a map")
-        self._connection = client._outside_body()
+        try:
+            if not isinstance(map, TMap):
+                raise WrongType(f"{map!r} is not a map")
+            self._connection = client._outside_body()
+            self._entries: Iterator[Any] = pairs_in(entries)
+        except Error as error:
+            raise PartlyLoaded(0, error) from error
         self._client, self._map, self._progress = client, map, progress
-        self._entries: Iterator[Any] = pairs_in(entries)
         self._deadline = None if timeout is None else time.monotonic() + timeout
         self._length = _FIRST_CHUNK
         self._errors: list[Exception] = []
@@ -88,6 +91,8 @@ class Load:
 
     def __exit__(self, _: object, error: Any, __: object) -> None:
         """Has any error say how far the load got."""
+        if isinstance(error, Error):
+            raise PartlyLoaded(self.loaded, error) from error
         with suppress(AttributeError):  # There may be no error, and Python 3.10 has no notes.
             error.loaded = self.loaded
             error.add_note(f"The load has stored its first {self.loaded} entries, and maybe more.")

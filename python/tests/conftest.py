@@ -35,6 +35,11 @@ class Cluster:
     def output(self, *words):
         return subprocess.check_output(self._command(*words), text=True)
 
+    def shown(self, id):
+        """What `tessel get` prints of a variable, or else why it cannot."""
+        command = self._command("get", id, "--limit", "1000")
+        return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+
     def _command(self, *words):
         return [BUILD / "tessel", *words, "--json", "--address", ",".join(self.addresses)]
 

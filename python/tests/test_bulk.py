@@ -36,9 +36,10 @@ def test_typed_keys_and_records_are_loaded_and_read_back(t):
 )
 def test_a_bad_entry_ends_a_load_once_the_chunk_before_it_is_reported(t, bad, error):
     numbers, reported = t.map(of=(int, int)), []
-    with pytest.raises(error) as failure:
+    with pytest.raises(tessel.PartlyLoaded) as failure:
         t.load(numbers, [*((n, n) for n in range(1000)), bad], progress=reported.append)
     assert t.atomically(numbers.len) == reported[-1] == failure.value.loaded > 0
+    assert isinstance(failure.value.cause, error) and not isinstance(failure.value, tessel.Error)
     with pytest.raises(error):
         t.atomically(numbers.insert_many, [bad])
 
@@ -51,8 +52,9 @@ def test_a_load_that_is_cut_off_can_be_timed_out_or_interrupted(lone):
     with tessel.connect(lone.address) as t:
         numbers = t.map()
         with lone.paused():
-            with pytest.raises(tessel.Timeout):
+            with pytest.raises(tessel.PartlyLoaded) as failure:
                 t.load(numbers, ((n, n) for n in itertools.count()), timeout=0.2)
+            assert isinstance(failure.value.cause, tessel.Timeout)
             with pytest.raises(KeyboardInterrupt):
                 t.load(numbers, interrupted())
         assert not any(it.name.startswith("tessel-load") for it in threading.enumerate())
@@ -91,7 +93,7 @@ def test_a_load_does_not_drop_the_fields_that_its_class_lacks(t):
     t.atomically(plain.insert, 0, stored)
     older = plain.of(int, Older)
     t.atomically(older.get_many, [0])
-    with pytest.raises(tessel.Misuse, match="note"):
+    with pytest.raises(tessel.PartlyLoaded, match="note"):
         t.load(older, {0: Older("fresh")})
     assert t.load(older, {n: Older("x" * 500_000) for n in range(1, 21)}) == 20
     assert t.atomically(lambda tx: (plain.get(tx, 0), plain.len(tx))) == (stored, 21)

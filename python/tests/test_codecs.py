@@ -268,7 +268,7 @@ def test_nor_is_a_new_record_of_its_class_written_anywhere_unless_that_is_on_pur
         with pytest.raises(tessel.Misuse, match=r'`note`.*extra="allow".*drop_unknown_fields'):
             t.atomically(write)
         t.atomically(lambda tx, write: (tx.drop_unknown_fields(), write(tx)), write)
-    with pytest.raises(tessel.Misuse, match="`note`"):
+    with pytest.raises(tessel.PartlyLoaded, match="`note`"):
         t.load(table, {1: fresh})
 
 

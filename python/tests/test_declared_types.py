@@ -55,7 +55,7 @@ def test_a_load_keeps_unknown_fields(t, reads, monkeypatch):
     def entries():
         yield 0, older(t.atomically(picks.get, 0).count + 1 if reads else 2)
 
-    with pytest.raises(tessel.Misuse, match="note"):
+    with pytest.raises(tessel.PartlyLoaded, match="note"):
         t.load(picks, entries())
     assert t.atomically(picks.of().items) == [(0, newer)]
 
@@ -326,10 +326,11 @@ def test_a_lookup_that_only_the_whole_microsecond_would_answer_fails(t, make, ki
         lambda: t.atomically(done.get, key),
         lambda: t.atomically(done.insert, key, "new"),
         lambda: t.atomically(done.get_many, [key_at(TEN), key]),
-        lambda: t.load(done, [(key, "new")]),
     ):
         with pytest.raises(tessel.WrongType, match="whole microsecond"):
             use()
+    with pytest.raises(tessel.PartlyLoaded, match="whole microsecond"):
+        t.load(done, [(key, "new")])
     assert t.atomically(done.items) == [(key, "old")]
 
 

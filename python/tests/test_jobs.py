@@ -41,7 +41,7 @@ def test_a_job_of_another_type_is_claimed_and_blocks_no_other(t, bad):
     t.atomically(jobs.of().put, bad)
     t.atomically(jobs.put, job)
     claim = t.atomically(jobs.claim, 0)
-    with pytest.raises(tessel.WrongType):
+    with pytest.raises(tessel.Undecodable):
         _ = claim.job
     assert t.atomically(jobs.claim, 3600).job == job
     assert t.atomically(jobs.dead_letters.pop) == bad

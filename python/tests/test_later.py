@@ -29,10 +29,11 @@ def take(tx, queue):
 def test_the_error_for_an_item_of_the_wrong_type_has_that_item(t):
     jobs = t.queue(of=Job)
     t.atomically(jobs.of().push, ["tea", t.var(7)])
-    with pytest.raises(tessel.WrongType, match="has committed") as raised:
+    with pytest.raises(tessel.Undecodable, match="has committed") as raised:
         t.atomically(take, jobs).get()
+    assert not isinstance(raised.value, tessel.Error)
     for error in raised.value, pickle.loads(pickle.dumps(raised.value)):
-        name, count = error.result.get()
+        name, count = error.item.get()
         assert (name, t.atomically(count.read)) == ("tea", 7)
 
 
@@ -63,7 +64,7 @@ def test_a_body_that_is_only_a_claim_is_sent_with_no_read(lone):
     with tessel.connect(lone.address) as t:
         jobs = t.work_queue(2)
         t.atomically(lambda tx: [jobs.put(tx, it) for it in ("text", 7)])
-        assert isinstance(t.atomically(jobs.of(Job).claim, seconds=60).error, tessel.WrongType)
+        assert isinstance(t.atomically(jobs.of(Job).claim, seconds=60).error, tessel.Undecodable)
         with lone.paused(), pytest.raises(tessel.InDoubt) as doubt:
             t.atomically(jobs.claim, 60, timeout=0.2)
         eventually(lambda: t.atomically(jobs.len) == 0)

@@ -67,13 +67,13 @@
 - case: a load that fails keeps the entries that it has reported
   steps:
     - tx: [let, m, [new.record_map, [list, n]]]
-    - { do: [load, $m, 128, 128, { n: 1 }, { n: -1 }], fails: Misuse }
+    - { do: [load, $m, 128, 128, { n: 1 }, { n: -1 }], fails: PartlyLoaded by Misuse }
     - { tx: [list, [notes], [map.len, $m], [map.get, $m, 63]], gives: [[64], 64, [{ n: 1 }]] }
-    - { do: [load, $m, 1, 1, { n: 1, text: [text, 1100000] }], fails: TooLarge }
+    - { do: [load, $m, 1, 1, { n: 1, text: [text, 1100000] }], fails: PartlyLoaded by TooLarge }
 
 - case: a load stores handles, and is refused inside a transaction
   steps:
     - tx: [do, [let, m, [new.map]], [let, x, [new.var, 7]]]
     - do: [load, $m, 100, 100, $x]
     - { tx: [var.read, [map.wait_for, $m, 99]], gives: 7 }
-    - { tx: [load, $m, 1, 1, 0], fails: Misuse }
+    - { tx: [load, $m, 1, 1, 0], fails: PartlyLoaded by Misuse }

@@ -211,8 +211,7 @@
   except: { typescript: it checks no types }
   steps:
     - tx: [bag.put, [let, bag, [new.bag]], { count: [let, c, [new.counter, 1]] }]
-    - tx: [let, it, [take_stock_later, $bag]]
-    - { do: [keep_result, $it], fails: WrongType }
+    - { do: [keep_result, [let, it, [atomically, [take_stock_later, $bag]]]], fails: Undecodable }
     - { tx: [list, [untyped, $it], [bag.len, $bag]], gives: [{ count: $c }, 0] }
 
 - case: a record that was taken without a field cannot be stored

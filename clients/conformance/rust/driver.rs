@@ -87,21 +87,16 @@ fn tessel() -> Tessel {
     driver(|it| it.tessel.clone()).expect("the harness connects first")
 }
 
-async fn load(
-    map: AnyHandle,
-    count: usize,
-    keys: usize,
-    values: &[Dynamic],
-) -> tessel::Result<u64> {
+async fn load(map: AnyHandle, count: usize, keys: usize, values: &[Dynamic]) -> Attempt<u64> {
     use tessel::{Kind, TMap, TOrderedMap, TRecordMap, TSpreadMap};
     let entries = (0..count).map(|i| (i % keys, values[i * values.len() / count].clone()));
     let (tessel, note) = (tessel(), |loaded: u64| driver(|it| it.notes.push(loaded.into())));
-    match map.kind() {
+    Ok(match map.kind() {
         Kind::SpreadMap => tessel.load(&map.cast::<TSpreadMap<_, _>>()?, entries, note).await,
         Kind::RecordMap => tessel.load(&map.cast::<TRecordMap<_, _>>()?, entries, note).await,
         Kind::OrderedMap => tessel.load(&map.cast::<TOrderedMap<_, _>>()?, entries, note).await,
         _ => tessel.load(&map.cast::<TMap<_, _>>()?, entries, note).await,
-    }
+    }?)
 }
 
 async fn feed(tx: Option<&Tx>, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
@@ -483,7 +478,7 @@ fn nil<T>(_: T) -> Dynamic {
 }
 
 /// An item, or `[lease, tries, job]`.
-fn plain(result: &AnyResult) -> Result<Dynamic, Error> {
+fn plain(result: &AnyResult) -> Result<Dynamic, tessel::NoValue> {
     let item = result.get()?;
     Ok(match result.lease() {
         Some((lease, tries)) => vec![lease.erase().to_dynamic(), tries.into(), item].into(),
@@ -516,6 +511,22 @@ fn dead_letters_of_a_held_queue(value: &Dynamic) -> AnyHandle {
 /// The kind of an error, and its message.
 fn describe(abort: Abort) -> (String, String) {
     let Some(error) = binding::error_of(abort) else { return ("Retry".into(), String::new()) };
+    let error = match error.downcast() {
+        Ok(Failure::NotApplied(error)) | Err(error) => error,
+        Ok(doubt) => Error::Aborted(doubt.into()),
+    };
+    let error = match error.downcast() {
+        Ok(tessel::PartlyLoaded { cause, .. }) => {
+            let (kind, message) = describe(cause.into());
+            return (format!("PartlyLoaded by {kind}"), message);
+        }
+        Err(error) => error,
+    };
+    match error.downcast_ref() {
+        Some(tessel::NoValue::Uncommitted) => return ("Misuse".into(), error.to_string()),
+        Some(_) => return ("Undecodable".into(), error.to_string()),
+        None => {}
+    }
     let fault = match error.downcast() {
         Ok(Failure::NotApplied(error)) | Err(error @ Error::Aborted(_))
             if error.downcast_ref::<Thrown>().is_some() =>

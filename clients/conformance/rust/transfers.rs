@@ -79,17 +79,21 @@ async fn transfer_until_stopped<T: Held>(
         match work.as_str() {
             "jobs" => {
                 tessel.atomically(async |tx| jobs.put(tx, &job)).await?;
-                let lease = tessel.atomically(claim).await?.get()?.lease;
+                let lease = tessel.atomically(claim).await?.get().unwrap().lease;
                 tessel.atomically(async |tx| lease.finish(tx).await).await?
             }
             "range" => _ = tessel.atomically(async |tx| lots.range(tx, Range::all()).await).await?,
             "scan" => tessel.snapshot(scan).await?,
             "number" => tessel.atomically(async |tx| number.modify(tx, |it| it + 1).await).await?,
             "number-later" => {
-                _ = tessel.atomically(async |tx| number.add_later(tx, 1, ..).await).await?.get()?
+                _ = tessel
+                    .atomically(async |tx| number.add_later(tx, 1, ..).await)
+                    .await?
+                    .get()
+                    .unwrap()
             }
             "queue" => tessel.atomically(turn).await?,
-            "queue-later" => _ = tessel.atomically(turn_later).await?.get()?,
+            "queue-later" => _ = tessel.atomically(turn_later).await?.get().unwrap(),
             _ => panic!("there is no work {work:?}"),
         }
         DONE.fetch_add(1, Relaxed);

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import type { JobInfo } from "../src/index.js";
 import { Claim, Delay, Handle, Later, TBag, Tessel, TesselError, type Tx } from "../src/index.js";
-import type { Feed } from "../src/index.js";
+import { type Feed, PartlyLoadedError } from "../src/index.js";
 
 /** An error that a body throws itself. */
 class Thrown extends Error {
@@ -270,6 +270,7 @@ function render(value: any): unknown {
 }
 
 function kindOf(error: Error): string {
+  if (error instanceof PartlyLoadedError) return `PartlyLoaded by ${error.cause.code}`;
   return error instanceof TesselError ? error.code : error.name.replace(/(?<=.)Error$/, "");
 }
 

@@ -118,14 +118,14 @@ export class Tessel {
    *
    * Now and then it tells `progress` how many of the first entries are on disk. A load is not atomic.
    * If it fails, those entries stay, and so may some later ones. It is safe to go on from that count,
-   * which the error has as `loaded`. If a key comes twice, its last value wins.
+   * which any error has as `loaded`. In place of a `TesselError` it throws a `PartlyLoadedError`.
+   * If a key comes twice, its last value wins.
    */
   async load<K, V>(
     map: TMap<K, V>,
     entries: Iterable<readonly [K, V]> | AsyncIterable<readonly [K, V]>,
     options?: Options & { progress?: (loaded: number) => unknown },
   ): Promise<number> {
-    refuseNesting();
     const start = performance.now();
     const store = (keys: unknown[], values: unknown[]) => {
       const timeout = options?.timeout && options.timeout - (performance.now() - start);

@@ -22,8 +22,6 @@ export type ErrorCode =
 /** The call applied nothing, and never will. It is always safe to make it again. */
 export class TesselError extends Error {
   override readonly name = "TesselError";
-  /** If `Later.get` threw `WrongType`, that `Later`. Its transaction has committed. */
-  declare result?: Later<unknown>;
 
   constructor(
     readonly code: ErrorCode,
@@ -52,6 +50,36 @@ export class InDoubtError extends Error {
  */
 export class ForgottenError extends Error {
   override readonly name = "ForgottenError";
+}
+
+/**
+ * JavaScript cannot hold a `Later`'s item, or a job. It has been taken or claimed all the same, so
+ * this is not a `TesselError`.
+ */
+export class UndecodableError extends Error {
+  override readonly name = "UndecodableError";
+  /** The `Later`, whose `bytes` has the item. A job has none, since it is still in its work queue. */
+  declare readonly item?: Later<unknown>;
+
+  constructor(cause: Error, item?: Later<unknown>) {
+    const taken = `${cause.message}; its transaction has committed, and this error has the item`;
+    super(item ? taken : `the job could not be decoded: ${cause.message}`, { cause });
+    // It is not enumerable, so that no log gets the item.
+    Object.defineProperty(this, "item", { value: item });
+  }
+}
+
+/** A `TesselError` has ended a load. Some entries may have been stored, so this is not one itself. */
+export class PartlyLoadedError extends Error {
+  override readonly name = "PartlyLoadedError";
+
+  /** `loaded` is how many of the first entries are on disk. */
+  constructor(
+    readonly loaded: number,
+    override readonly cause: TesselError,
+  ) {
+    super(`the load has stored its first ${loaded} entries, and maybe more: ${cause.message}`);
+  }
 }
 
 /**

@@ -1,6 +1,6 @@
 // Work queues, their jobs and their leases.
 
-import type { TesselError } from "./errors.js";
+import { UndecodableError } from "./errors.js";
 import { Handle } from "./handle.js";
 import { type Due, type TQueue, type TTimer, dueArgument, firstDate } from "./kinds.js";
 import type { Result } from "./later.js";
@@ -172,7 +172,7 @@ export abstract class WithJob<T> {
    * Why the job could not be decoded, if it could not. It is claimed all the same: leave its lease
    * to run out, and it goes to another worker or the dead letters.
    */
-  readonly error?: TesselError;
+  readonly error?: UndecodableError;
   #job?: T;
 
   /** @internal */
@@ -180,7 +180,7 @@ export abstract class WithJob<T> {
     try {
       this.#job = readReply(Buffer.from(job), 0) as T;
     } catch (error) {
-      Object.assign(this, { error });
+      Object.assign(this, { error: new UndecodableError(error as Error) });
     }
     return Object.assign(this, { id, tries });
   }

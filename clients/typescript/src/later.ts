@@ -1,6 +1,6 @@
 // The results of operations that a host runs at the commit.
 
-import { TesselError } from "./errors.js";
+import { TesselError, UndecodableError } from "./errors.js";
 import type { Handle } from "./handle.js";
 import { askProcess, readReply } from "./native.js";
 import type { Scope } from "./scope.js";
@@ -49,20 +49,15 @@ export class Later<T> {
   }
 
   /**
-   * The result. This throws `Misuse` unless its transaction has committed. If it throws `WrongType`,
-   * the transaction has committed all the same, and `bytes` still has the item. The error's `result`
-   * is this `Later`.
+   * The result. This throws `Misuse` unless its transaction has committed. An item that JavaScript
+   * cannot hold throws an `UndecodableError`, which has it. It has been taken all the same.
    */
   get(): T {
+    const result = this.#committed();
     try {
-      return this.#decode(this.#committed());
+      return this.#decode(result);
     } catch (error) {
-      if (error instanceof TesselError && error.code === "WrongType") {
-        error.message += "; its transaction has committed, and `result` has the item";
-        // It is not enumerable, so that no log gets the item.
-        Object.defineProperty(error, "result", { value: this });
-      }
-      throw error;
+      throw error instanceof TesselError ? new UndecodableError(error, this) : error;
     }
   }
 

@@ -1,6 +1,7 @@
 // Gathering the entries of a load into chunks, which the native library stores.
 
-import { TesselError } from "./errors.js";
+import { refuseNesting } from "./call.js";
+import { PartlyLoadedError, TesselError } from "./errors.js";
 import { snapshot } from "./msgpack.js";
 
 const FIRST_CHUNK = 64;
@@ -37,6 +38,7 @@ export async function load(
     await progress?.(loaded);
   };
   try {
+    refuseNesting();
     // A generator may refill one row, so each entry is copied as it comes.
     // To await each entry of a plain iterable would cost more than to store it.
     if (Symbol.asyncIterator in entries) {
@@ -47,6 +49,7 @@ export async function load(
     if (chunk.length > 0) await flush();
     return loaded;
   } catch (error) {
+    if (error instanceof TesselError) throw new PartlyLoadedError(loaded, error);
     if (error instanceof Error) Reflect.set(error, "loaded", loaded);
     throw error;
   }

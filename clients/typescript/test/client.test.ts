@@ -7,7 +7,7 @@ import { stat } from "node:fs/promises";
 import { after, test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { Feed } from "../src/feed.js";
-import { type Body, InDoubtError, Tessel, type TesselError, type Tx } from "../src/index.js";
+import { type Body, InDoubtError, Tessel, type Tx, UndecodableError } from "../src/index.js";
 import { itemOf, Later } from "../src/later.js";
 import { Over } from "../src/msgpack.js";
 
@@ -167,7 +167,7 @@ test("a job that cannot be decoded is claimed, and blocks no other", async () =>
   ]);
   await tessel.atomically((tx) => (jobs.put(tx, equalKeys), jobs.put(tx, 7)));
   const bad = await tessel.atomically((tx) => jobs.claim(tx, 3_600_000));
-  assert.throws(() => bad.job, { code: "WrongType" });
+  assert.throws(() => bad.job, { name: "UndecodableError" });
   assert.equal((await tessel.atomically((tx) => jobs.claim(tx, 3_600_000))).job, 7);
 });
 
@@ -450,7 +450,6 @@ test("the error for an item that JavaScript cannot hold has that item", () => {
   const later = new Later(1, itemOf, [1, Uint8Array.of(0x92, 0xc0, ...item), 0, [], ""]);
   assert.throws(
     () => later.get(),
-    (error: TesselError) =>
-      error.code === "WrongType" && Buffer.from(item).equals(error.result!.bytes()),
+    (error) => error instanceof UndecodableError && Buffer.from(item).equals(error.item!.bytes()),
   );
 });

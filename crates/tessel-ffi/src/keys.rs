@@ -67,5 +67,5 @@ pub(crate) async fn refuse_rounded(tx: &Tx, map: &AnyHandle, both: &[Dynamic]) -
         "the key has a time with nanoseconds, and only the key {stored} at its whole microsecond has an entry; \
          use `time.replace()` to drop the nanoseconds and find that entry, or give the time as text to keep them"
     );
-    Err(Error::WrongType { id: map.id(), expected: EXPECTED, reason, result: None }.into())
+    Err(Error::WrongType { id: map.id(), expected: EXPECTED, reason }.into())
 }

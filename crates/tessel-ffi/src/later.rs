@@ -9,7 +9,7 @@ use tessel::{
     TWorkQueue, Tx, binding,
 };
 
-use crate::{Arguments, Fault, reply};
+use crate::{Arguments, ErrorKind, Fault, reply};
 
 /// Runs `take_later`, whose arguments are its sources, or `claim_later`, which has a time before those.
 pub async fn take(tx: &Tx, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
@@ -77,7 +77,10 @@ impl Results {
             let (item, (lease, tries)) = (result.get::<Dynamic>(), result.lease().unzip());
             let mut handles = Vec::from_iter(lease.map(|it| it.erase().to_dynamic()));
             item.iter().for_each(|it| find_handles(it, &mut handles));
-            let (item, tries) = (reply::encode(item.map_err(Fault::from)), tries.unwrap_or(0));
+            let (item, tries) = (
+                reply::encode(item.map_err(|why| Fault::new(ErrorKind::WrongType, why))),
+                tries.unwrap_or(0),
+            );
             let id = result.job_id().unwrap_or_default();
             Dynamic::Array(vec![
                 (*number).into(),

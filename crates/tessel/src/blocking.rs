@@ -154,7 +154,7 @@ impl Tessel {
         map: &(impl crate::AnyMap<Key = K, Value = V> + Send + Sync + 'static),
         entries: impl IntoIterator<Item = (K, V)>,
         progress: impl FnMut(u64),
-    ) -> Result<u64>
+    ) -> Result<u64, crate::PartlyLoaded>
     where
         K: Serialize + Send + Sync + 'static,
         V: Serialize + Send + Sync + 'static,

@@ -59,13 +59,7 @@ pub enum Error {
     #[error("variable {} is of another kind than its handle says", .0.var)]
     Mislabelled(Key),
     #[error("{id} does not hold a value of the type `{expected}`: {reason}")]
-    WrongType {
-        id: Id,
-        expected: &'static str,
-        reason: String,
-        /// The item, if this is from [`Later::get`](crate::Later::get). Its transaction has then committed.
-        result: Option<Box<crate::AnyResult>>,
-    },
+    WrongType { id: Id, expected: &'static str, reason: String },
     #[error("the value cannot be stored: {0}")]
     Unencodable(String),
     #[error(
@@ -243,6 +237,32 @@ pub enum Failure {
     /// [`Tessel::resolve`](crate::Tessel::resolve) says whether it was applied.
     #[error("the transaction may or may not have committed; resolve {0:?} to find out")]
     InDoubt(DoubtId),
+}
+
+/// Why a [`Later`](crate::Later) gives no value. It is not an [`Error`], since its transaction may have committed.
+#[derive(Debug, thiserror::Error)]
+pub enum NoValue {
+    /// The call has not returned success, or the `Later` is from an attempt or a branch that was abandoned.
+    #[error("a `Later` has no result until its transaction has committed; return it from the body")]
+    Uncommitted,
+    /// The transaction has committed, but its item is of another type.
+    #[error("{reason}; its transaction has committed, and this error has the item")]
+    Undecodable {
+        /// Why it could not be decoded.
+        reason: String,
+        /// The item, which has left its bag or queue.
+        item: Box<crate::AnyResult>,
+    },
+}
+
+/// How a [load](crate::Tessel::load) fails. It is not an [`Error`], since it may have stored some entries.
+#[derive(Debug, thiserror::Error)]
+#[error("the load has stored its first {loaded} entries, and maybe more: {cause}")]
+pub struct PartlyLoaded {
+    /// How many of the first entries are on disk. It is safe to go on from there.
+    pub loaded: u64,
+    /// What ended the load.
+    pub cause: Error,
 }
 
 /// What became of a commit that was in doubt. An answer never changes, except to `Forgotten`.

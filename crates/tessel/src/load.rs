@@ -21,7 +21,7 @@ use crate::binding::Branch;
 use crate::blocking::in_runtime;
 use crate::key::Canonical;
 use crate::kinds::spread::place_of;
-use crate::{Attempt, Error, Failure, Handle, Result, Tessel, Tx};
+use crate::{Attempt, Error, Failure, Handle, PartlyLoaded, Result, Tessel, Tx};
 
 /// The first chunk is short, since nothing is known of the entries' sizes.
 const FIRST_CHUNK: usize = 64;
@@ -99,19 +99,21 @@ impl Tessel {
         map: &(impl AnyMap<Key = K, Value = V> + Send + Sync + 'static),
         entries: impl IntoIterator<Item = (K, V)>,
         mut progress: impl FnMut(u64),
-    ) -> Result<u64>
+    ) -> Result<u64, PartlyLoaded>
     where
         K: Serialize + Send + Sync + 'static,
         V: Serialize + Send + Sync + 'static,
     {
-        let (loader, mut entries) = (Loader::new(self, map).await?, entries.into_iter().fuse());
+        let (mut loaded, mut entries) = (0, entries.into_iter().fuse());
+        let loader =
+            Loader::new(self, map).await.map_err(|cause| PartlyLoaded { loaded, cause })?;
         let mut chunk = Vec::from_iter(entries.by_ref().take(FIRST_CHUNK));
-        let mut loaded = 0;
         while !chunk.is_empty() {
-            loaded += chunk.len() as u64;
+            let len = chunk.len() as u64;
             let (next_len, storing) = (next_chunk_len(&chunk), loader.clone().start(chunk));
             chunk = entries.by_ref().take(next_len).collect();
-            storing.await?;
+            storing.await.map_err(|cause| PartlyLoaded { loaded, cause })?;
+            loaded += len;
             progress(loaded);
         }
         Ok(loaded)

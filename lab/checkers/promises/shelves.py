@@ -40,7 +40,10 @@ def fill(t: tessel.Tessel, shelves: Any, nth: int) -> str | None:
 
     def go_on() -> None:
         first = reported[-1]
-        t.load(shelves, entries[first:], progress=lambda count: reported.append(first + count))
+        try:
+            t.load(shelves, entries[first:], progress=lambda count: reported.append(first + count))
+        except tessel.PartlyLoaded as failure:
+            raise failure.cause from None
 
     persist(go_on)
     found, length = persist(t.atomically, reading(shelves, range(KEYS)))

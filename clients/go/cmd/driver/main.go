@@ -303,6 +303,13 @@ func describe(err error) (kind, message string) {
 	if doubt := new(tessel.InDoubtError); errors.As(err, &doubt) {
 		return "InDoubt", doubt.ID
 	}
+	if load := new(tessel.PartlyLoadedError); errors.As(err, &load) {
+		kind, message = describe(load.Cause)
+		return "PartlyLoaded by " + kind, message
+	}
+	if errors.As(err, new(*tessel.UndecodableError)) {
+		return "Undecodable", err.Error()
+	}
 	for known, kind := range errorKinds {
 		if errors.Is(err, known) {
 			return kind, err.Error()

@@ -211,6 +211,8 @@ async fn withdraw(tessel: &Tessel, name: &str, error: Error) -> Error {
 
 impl Tessel {
     /// Ends a consumer, if there is one with this name, so that the hosts keep nothing more for it.
+    ///
+    /// If the connection is closed just after the commit, [`feeds`](Self::feeds) still lists it. Drop it again.
     pub async fn drop_feed(&self, name: &str) -> Result<()> {
         let path = path_of(name)?;
         // If some host is down, this fails before anything has changed.
@@ -223,12 +225,10 @@ impl Tessel {
         self.atomically(unregister).await?;
         // From here on, an error would wrongly say that the consumer is still there.
         crate::limited::lift();
-        loop {
-            match self.link().worker.unsubscribe(name).await.map_err(Error::from_core) {
-                Err(Error::Unreachable(_) | Error::Disconnected) => {}
-                ended => return ended,
-            }
-        }
+        while let Err(tessel_worker::Error::Unreachable(_)) =
+            self.link().worker.unsubscribe(name).await
+        {}
+        Ok(())
     }
 
     /// Has a consumer start from now, as if it had been dropped and made again. It stores nothing new, so it

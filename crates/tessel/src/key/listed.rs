@@ -184,5 +184,5 @@ fn refusal(id: Id, expected: &'static str, stored: &Dynamic, other: Option<&Dyna
         "the stored key {stored} is read as a key that would {finds}; list the map through a handle with no \
          type, and convert that entry by removing it there and inserting it with its type"
     );
-    Error::WrongType { id, expected, reason, result: None }
+    Error::WrongType { id, expected, reason }
 }

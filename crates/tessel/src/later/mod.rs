@@ -20,8 +20,8 @@ use crate::handle::holding;
 use crate::handle::sealed::Wrap;
 use crate::key::marking::SOME_OF_NIL;
 use crate::{
-    AnyHandle, Attempt, DoubtId, Error, Id, Kind, Lease, Outcome, Result, TBag, TBoundedBag,
-    TQueue, TVar, Tessel, Tx, unknown, value,
+    AnyHandle, Attempt, DoubtId, Error, Id, Kind, Lease, NoValue, Outcome, Result, TBag,
+    TBoundedBag, TQueue, TVar, Tessel, Tx, unknown, value,
 };
 
 /// The result of an operation that a host runs at the commit, such as [`Tx::take_later`] or
@@ -63,31 +63,20 @@ pub struct Later<T> {
 }
 
 impl<T> Later<T> {
-    /// The result. It fails with [`Error::Misuse`] unless its transaction has committed.
+    /// The result, once its transaction has committed.
     ///
-    /// If it fails with [`Error::WrongType`], the transaction has committed all the same. The item is then in
-    /// [`untyped`](Self::untyped), and in the error's `result`.
-    pub fn get(&self) -> Result<T> {
-        let result = self.returned()?;
-        let from = Id { var: result.source.unwrap_or(self.from.var), ..self.from };
-        let mut decoded = (self.decode)(&self.tx, result, from);
-        if let Err(Error::WrongType { reason, result, .. }) = &mut decoded {
-            reason.push_str("; its transaction has committed, and `result` has the item");
-            *result = Some(Box::new(self.untyped()?));
-        }
-        decoded
+    /// An item of another type has been taken all the same, and [`NoValue::Undecodable`] has it.
+    pub fn get(&self) -> Result<T, NoValue> {
+        let item = self.untyped()?;
+        let from = Id { var: item.result.source.unwrap_or(self.from.var), ..self.from };
+        (self.decode)(&self.tx, item.result.clone(), from).map_err(|why| item.undecodable(why))
     }
 
     /// The result, as [`Tessel::resolve_with_results`] would give it.
-    pub fn untyped(&self) -> Result<AnyResult> {
+    pub fn untyped(&self) -> Result<AnyResult, NoValue> {
+        let result = self.core.get().ok_or(NoValue::Uncommitted)?;
         let (cluster, worker) = (self.tx.welcome.cluster, self.tx.core.worker().clone());
-        Ok(AnyResult { result: self.returned()?, _holds: self.core.clone(), cluster, worker })
-    }
-
-    fn returned(&self) -> Result<Returned> {
-        let why =
-            "a `Later` has no result until its transaction has committed; return it from the body";
-        self.core.get().ok_or_else(|| Error::Misuse(why.into()))
+        Ok(AnyResult { result, _holds: self.core.clone(), cluster, worker })
     }
 }
 
@@ -181,6 +170,7 @@ impl<T> TBoundedBag<T> {
 }
 
 /// The result of an operation of a transaction that has committed, of whatever type.
+#[derive(Clone)]
 pub struct AnyResult {
     pub(crate) result: Returned,
     _holds: worker::Later,
@@ -190,10 +180,15 @@ pub struct AnyResult {
 
 impl AnyResult {
     /// The item or job that was taken, or the number after its update.
-    pub fn get<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
+    pub fn get<T: Serialize + DeserializeOwned>(&self) -> Result<T, NoValue> {
         let var = self.result.source.unwrap_or(VarId::root(HostId::DIRECTORY));
         let id = Id { kind: Kind::Bag, var, extent: 0 };
         holding::decoding_for(&self.worker, || unknown::decode(&self.result.value, id))
+            .map_err(|why| self.clone().undecodable(why))
+    }
+
+    fn undecodable(self, why: Error) -> NoValue {
+        NoValue::Undecodable { reason: why.to_string(), item: Box::new(self) }
     }
 
     /// The cluster that it came from.

@@ -106,7 +106,6 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(value: &Value, id: Id) -> 
         id,
         expected: type_name::<T>(),
         reason,
-        result: None,
     })?;
     for loss in losses {
         LOSSES.get_or_init(RwLock::default).write().entry(loss.type_of()).or_insert(loss);

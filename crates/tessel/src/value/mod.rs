@@ -90,12 +90,7 @@ fn encode_with<T: Serialize + ?Sized>(
 
 /// Decodes a value that was found in `id`.
 pub(crate) fn decode<T: DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
-    parse(value).map_err(|reason| Error::WrongType {
-        id,
-        expected: type_name::<T>(),
-        reason,
-        result: None,
-    })
+    parse(value).map_err(|reason| Error::WrongType { id, expected: type_name::<T>(), reason })
 }
 
 pub(crate) fn parse<T: DeserializeOwned>(value: &Value) -> Result<T, String> {

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel::{Dynamic, Error, Storable, TBag, TQueue, TVar, Tessel, binding};
+use tessel::{Dynamic, Error, NoValue, Storable, TBag, TQueue, TVar, Tessel, binding};
 
 use crate::support::*;
 
@@ -186,23 +186,14 @@ async fn an_item_is_not_given_back_once_another_operation_has_seen_it_gone() {
 }
 
 #[tokio::test]
-async fn the_error_for_an_item_of_the_wrong_type_has_that_item() {
+async fn a_deferred_take_of_the_wrong_type_commits_and_its_failure_has_the_item() {
     let (t, _folder) = alone().await;
     let (queue, _) = with_text(&t).await;
     let taken = t.atomically(async |tx| tx.take_later(&[&queue]).await).await.unwrap().get();
-    let Err(Error::WrongType { result: Some(item), .. }) = taken else { panic!("{taken:?}") };
+    let Err(NoValue::Undecodable { item, .. }) = taken else { panic!("{taken:?}") };
+    assert!(matches!(item.get::<u8>(), Err(NoValue::Undecodable { .. })));
     assert_eq!(item.get::<String>().unwrap(), "text");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the item has left its queue")]
-async fn known_issue_an_item_of_the_wrong_type_stays_after_a_deferred_take() {
-    let (t, _folder) = alone().await;
-    let (queue, _) = with_text(&t).await;
-    let taken = t.atomically(async |tx| tx.take_later(&[&queue]).await).await;
-    assert!(matches!(taken.and_then(|it| it.get()), Err(Error::WrongType { .. })));
-    let left = t.atomically(async |tx| queue.len(tx).await).await.unwrap();
-    assert_eq!(left, 1, "the item has left its queue");
+    assert_eq!(t.atomically(async |tx| queue.len(tx).await).await.unwrap(), 0);
 }
 
 #[tokio::test]

@@ -494,7 +494,10 @@ async fn an_insert_or_a_load_reads_the_record_that_it_replaces() {
     let inserted = t.atomically(async |tx| map.insert(tx, 0, Old::default()).await.map(drop));
     assert!(matches!(inserted.await, Err(Error::Misuse(_))));
     forget_losses();
-    assert!(matches!(t.load(&map, [(0, Old::default())], drop).await, Err(Error::Misuse(_))));
+    assert!(matches!(
+        t.load(&map, [(0, Old::default())], drop).await,
+        Err(tessel::PartlyLoaded { cause: Error::Misuse(_), .. })
+    ));
 }
 
 #[tokio::test]

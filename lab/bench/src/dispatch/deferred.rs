@@ -46,9 +46,11 @@ impl Bodies for Deferred {
 
     fn taken(claimed: Claimed) -> tessel::Result<Taken> {
         Ok(match claimed {
-            Claimed::InHand(job) => Taken { job: job.get()?, lease: None, tries: 1 },
+            Claimed::InHand(job) => {
+                Taken { job: job.get().expect("an item is a job"), lease: None, tries: 1 }
+            }
             Claimed::Leased(claim) => {
-                let Claim { job, tries, lease } = claim.get()?;
+                let Claim { job, tries, lease } = claim.get().expect("the claim has committed");
                 Taken { job: job.map_err(|undecodable| undecodable.0)?, lease: Some(lease), tries }
             }
         })

@@ -35,6 +35,6 @@ impl Bodies for Deferred {
     }
 
     fn item(taken: Self::Taken) -> tessel::Result<Option<Serial>> {
-        taken.map(|item| item.get()).transpose()
+        Ok(taken.map(|item| item.get().expect("an item is a serial")))
     }
 }

@@ -76,6 +76,7 @@ impl Client {
 }
 
 fn got(result: &AnyResult) -> tessel::Result<Got> {
-    let number = result.get::<i64>().or_else(|_| result.get::<Item>().map(|item| item.id))?;
+    let number = result.get::<i64>().or_else(|_| result.get::<Item>().map(|item| item.id));
+    let number = number.map_err(|why| Error::Invalid(why.to_string()))?;
     Ok(Got { number, tries: result.lease().map(|(_, tries)| tries) })
 }

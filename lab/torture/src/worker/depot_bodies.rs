@@ -145,7 +145,9 @@ impl Body<'_> {
 
     /// Has the call record this result, if the attempt commits.
     fn expect<T: 'static>(self, later: Later<T>) {
-        self.laters.borrow_mut().push(Box::new(move || later.untyped()));
+        self.laters.borrow_mut().push(Box::new(move || {
+            later.untyped().map_err(|why| tessel::Error::Invalid(why.to_string()))
+        }));
     }
 }
 

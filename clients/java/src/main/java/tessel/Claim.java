@@ -26,8 +26,8 @@ public final class Claim<T> {
   }
 
   /**
-   * The job. If it is not a {@code T} this fails with {@code WRONG_TYPE}, but it is claimed all the
-   * same: leave its lease to run out, and it goes to another worker or the dead letters.
+   * The job. If it is not a {@code T} this throws {@link UndecodableException}, but it is claimed
+   * all the same: leave its lease to run out, and it goes to another worker or the dead letters.
    *
    * <p>In the claiming body, ask {@link #isDecoded} first. An exception there would undo the claim,
    * and leave the job at the front for every worker to fail on.

@@ -14,7 +14,7 @@ record Decoded<T>(T value, TesselException failure) {
 
   T get() {
     if (failure != null) {
-      throw failure;
+      throw new UndecodableException(failure);
     }
     return value;
   }

@@ -32,7 +32,7 @@ public final class JobInfo<T> {
     return JobState.valueOf(((String) parts.get(1)).toUpperCase(Locale.ROOT));
   }
 
-  /** The job. This fails with {@code WRONG_TYPE} if it has ended, or is not a {@code T}. */
+  /** The job. This throws {@link UndecodableException} if it has ended, or is not a {@code T}. */
   public T job() {
     return job.get();
   }

@@ -1,7 +1,6 @@
 package tessel;
 
 import static tessel.TesselException.Kind.MISUSE;
-import static tessel.TesselException.Kind.WRONG_TYPE;
 
 import java.lang.reflect.Type;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,8 +36,8 @@ public final class Later<T> {
   /**
    * The result. This fails with {@code MISUSE} unless its transaction has committed.
    *
-   * <p>If it fails with {@code WRONG_TYPE}, the transaction has committed all the same. The item is
-   * then in {@link #untyped}, and in {@link TesselException#result}.
+   * <p>An item of another type throws {@link UndecodableException}, which has it. It has been taken
+   * all the same.
    */
   @SuppressWarnings("unchecked")
   public T get() {
@@ -50,15 +49,7 @@ public final class Later<T> {
                 result.tries(),
                 result.jobId,
                 () -> result.decode(item))
-        : itemIn(result);
-  }
-
-  private T itemIn(Result result) {
-    try {
-      return result.decode(item);
-    } catch (TesselException failure) {
-      throw failure.kind() == WRONG_TYPE ? new TesselException(failure, result) : failure;
-    }
+        : result.itemAs(item);
   }
 
   /** The result, as {@link Tessel#resolveWithResults} would give it. */

@@ -36,14 +36,14 @@ public final class Result {
     return results;
   }
 
-  /** The item, job or sum. */
+  /** The item, job or sum. One of another type throws {@link UndecodableException}. */
   public <T> T as(Class<T> type) {
-    return decode(type);
+    return itemAs(type);
   }
 
   /** As {@link #as(Class)}, for a generic type. */
   public <T> T as(TypeOf<T> type) {
-    return decode(type.type);
+    return itemAs(type.type);
   }
 
   /** Its lease, if it is a claimed job. */
@@ -54,6 +54,14 @@ public final class Result {
   /** How many times its job has been claimed, or zero if it is not a claimed job. */
   public long tries() {
     return tries;
+  }
+
+  <T> T itemAs(Type type) {
+    try {
+      return decode(type);
+    } catch (TesselException failure) {
+      throw new UndecodableException(failure, this);
+    }
   }
 
   <T> T decode(Type type) {

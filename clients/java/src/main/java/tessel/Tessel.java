@@ -168,17 +168,18 @@ public final class Tessel implements AutoCloseable {
    *
    * <p>Now and then it tells {@code progress} how many of the first entries are on disk. A load is
    * not atomic. If it fails, those entries stay, and so may some later ones. It is safe to go on
-   * from that count, which the exception has in a suppressed {@link PartlyLoaded}. If a key comes
-   * twice, its last value wins.
+   * from that count, which a {@link PartlyLoaded} gives. If a key comes twice, its last value wins.
    */
   public <K, V> long load(
       TMap<K, V> map, Iterable<Map.Entry<K, V>> entries, LongConsumer progress) {
-    refuseNesting();
     long[] loaded = {0};
     try {
+      refuseNesting();
       return loadChunks(map, entries, count -> progress.accept(loaded[0] = count));
+    } catch (TesselException e) {
+      throw new PartlyLoaded(loaded[0], e);
     } catch (RuntimeException e) {
-      e.addSuppressed(new PartlyLoaded(loaded[0]));
+      e.addSuppressed(new PartlyLoaded(loaded[0], null));
       throw e;
     }
   }

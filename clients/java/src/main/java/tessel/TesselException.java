@@ -1,7 +1,6 @@
 package tessel;
 
 import java.util.Locale;
-import java.util.Optional;
 
 /** The call applied nothing, and never will. It is always safe to make it again. */
 public final class TesselException extends RuntimeException {
@@ -42,24 +41,10 @@ public final class TesselException extends RuntimeException {
   }
 
   private final Kind kind;
-  private final transient Result result;
 
   TesselException(Kind kind, String message) {
     super(message);
     this.kind = kind;
-    this.result = null;
-  }
-
-  /** The failure to read {@code result}. */
-  TesselException(TesselException cause, Result result) {
-    super(cause.getMessage() + "; its transaction has committed, and result() has the item", cause);
-    this.kind = cause.kind;
-    this.result = result;
-  }
-
-  /** The item, if {@link Later#get} found it to be of the wrong type after its commit. */
-  public Optional<Result> result() {
-    return Optional.ofNullable(result);
   }
 
   /** What went wrong. */

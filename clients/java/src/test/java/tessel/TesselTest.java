@@ -309,7 +309,7 @@ class TesselTest {
     TWorkQueue<Integer> jobs = untyped.as(new TypeOf<>() {});
     Claim<Integer> bad = tessel.atomically(tx -> jobs.claim(tx, Duration.ZERO));
     assertFalse(bad.isDecoded());
-    assertFails(WRONG_TYPE, bad::job);
+    assertThrows(UndecodableException.class, bad::job);
     assertEquals(7, tessel.atomically(tx -> jobs.claim(tx, Duration.ofHours(1))).job());
     assertEquals("bad", tessel.atomically(jobs.deadLetters()::pop));
   }

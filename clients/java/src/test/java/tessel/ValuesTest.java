@@ -41,9 +41,8 @@ class ValuesTest {
     tessel.run(tx -> texts.put(tx, "tea"));
     var numbers = texts.as(new TypeOf<TBag<Long>>() {});
     Executable take = () -> tessel.atomically(tx -> tx.takeLater(List.of(numbers))).get();
-    var failure = assertThrows(TesselException.class, take);
-    assertEquals(WRONG_TYPE, failure.kind());
-    assertEquals("tea", failure.result().orElseThrow().as(String.class));
+    var failure = assertThrows(UndecodableException.class, take);
+    assertEquals("tea", failure.item().orElseThrow().as(String.class));
   }
 
   @Test
@@ -121,7 +120,9 @@ class ValuesTest {
     for (int count = 0; count < 2; count++) {
       assertEquals(1, tessel.load(map, Map.of("jam", new Older(count)).entrySet(), _ -> {}));
     }
-    assertFails(MISUSE, () -> tessel.load(map, Map.of("tea", new Older(2)).entrySet(), _ -> {}));
+    Executable load = () -> tessel.load(map, Map.of("tea", new Older(2)).entrySet(), _ -> {});
+    var cause = (TesselException) assertThrows(PartlyLoaded.class, load).getCause();
+    assertEquals(MISUSE, cause.kind());
   }
 
   @Test

@@ -43,6 +43,7 @@ import tessel.Guard;
 import tessel.Handle;
 import tessel.InDoubtException;
 import tessel.Later;
+import tessel.PartlyLoaded;
 import tessel.Range;
 import tessel.Result;
 import tessel.Schema;
@@ -508,6 +509,9 @@ public final class Driver {
       return Pattern.compile("_?([A-Z])([A-Z]*)")
           .matcher(known.kind().name())
           .replaceAll(word -> word.group(1) + word.group(2).toLowerCase());
+    }
+    if (error instanceof PartlyLoaded) {
+      return "PartlyLoaded by " + kindOf(error.getCause());
     }
     return error.getClass().getSimpleName().replaceFirst("Exception$", "");
   }
