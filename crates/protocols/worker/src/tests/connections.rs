@@ -225,6 +225,7 @@ fn nor_is_a_folder_from_before_the_cluster_grew() {
     let mut greet = |id| {
         s.disconnect();
         s.worker.connected(true);
+        s.shown = None;
         s.poll();
         s.deliver(id, Response::Welcome(welcome.clone()))
     };
