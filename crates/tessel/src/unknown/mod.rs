@@ -90,14 +90,7 @@ pub fn forget_losses() {
 
 /// Every value that a program gets is decoded here, so that the process remembers what it has lost.
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
-    let (decoded, needs_comparing) = exact::watch(|| {
-        value::decode::<T>(value, id).or_else(|error| match &error {
-            Error::WrongType { reason, .. } => {
-                value::addresses::parse_as_text(value, reason).ok_or(error)
-            }
-            _ => Err(error),
-        })
-    });
+    let (decoded, needs_comparing) = exact::watch(|| value::decode::<T>(value, id));
     let decoded = decoded?;
     if !needs_comparing || exact::is_untyped::<T>() {
         return Ok(decoded);

@@ -90,7 +90,8 @@ fn encode_with<T: Serialize + ?Sized>(
 
 /// Decodes a value that was found in `id`.
 pub(crate) fn decode<T: DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
-    parse(value).map_err(|reason| Error::WrongType { id, expected: type_name::<T>(), reason })
+    let parsed = parse(value).or_else(|why| addresses::parse_as_text(value, &why).ok_or(why));
+    parsed.map_err(|reason| Error::WrongType { id, expected: type_name::<T>(), reason })
 }
 
 pub(crate) fn parse<T: DeserializeOwned>(value: &Value) -> Result<T, String> {
