@@ -16,6 +16,19 @@ Now the listing fails. `key/listed.rs` has the one check, and each client gives 
 Text, numbers, bytes, and tuples or records of those cost no read. A time, a decimal or a set in a plain map may cost one for each page. A listing of the whole map looks among its
 own keys instead, so its limit is unchanged.
 
+## What it costs
+
+These are microseconds of a Python client's CPU for each entry, in three passes through the pages of 20,000. The machine was overloaded, and only the later build had debug assertions.
+
+| keys | release 0.4 | with the check |
+| --- | --- | --- |
+| `str`, which Python does not convert | 1.3 to 2.1 | 1.3 to 3.8 |
+| a tuple of two integers | 2.6 to 3.6 | 7.5 to 7.8, before Python skipped the request for plain keys that are unchanged |
+| a dataclass of two fields | 4.4 to 5.3 | 9.6 to 12.1 |
+| `datetime`, which is looked up again | 5.9 to 7.7 | 22.1 to 23.7 |
+
+At first the check was one request, which failed for a listing with over 8 MB of keys. Go and Java now halve it until it fits.
+
 ## Times with nanoseconds
 
 Python keeps the nanoseconds of a time that it has read. Earlier releases stored such a key at its whole microsecond, and nothing tells that entry from a neighbour's.

@@ -266,6 +266,15 @@ def test_a_listing_fails_or_each_key_finds_its_own_value(kind, keys, everyone): 
                     assert route != "entries" or len(pairs) == t.atomically(map.len), case
 
 
+def test_a_listings_keys_may_be_larger_than_one_request(everyone):  # noqa: F811
+    t, drivers = everyone
+    t.register("long keys", map := t.map())
+    t.load(map, [({"aisle": nth, "site": "s" * 100_000}, nth) for nth in range(100)])
+    for language in LANGUAGES:
+        relist = ["relist", ["name.lookup", "long keys"], "bin", "entries"]
+        assert sorted(drivers[language].ask("snapshot", relist)) == [[it, it] for it in range(100)]
+
+
 @pytest.fixture(scope="module")
 def lone(tmp_path_factory):
     """A connection, and a function that runs the `tessel` command on its cluster."""

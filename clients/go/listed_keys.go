@@ -1,6 +1,9 @@
 package tessel
 
-import "reflect"
+import (
+	"errors"
+	"reflect"
+)
 
 // A key is read as leniently as a value, but is found by its stored form. So each listing has the
 // native library check that its keys would find their own entries.
@@ -56,12 +59,23 @@ func (m Map[K, V]) checked(tx *Tx, listed []listedEntry[K, V], isWhole bool) ([]
 	if len(listed) == 0 || hasNoType[K]() {
 		return entries, nil
 	}
+	if err := m.check(tx, listed, isWhole); err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// check halves a listing whose keys do not fit in one request.
+func (m Map[K, V]) check(tx *Tx, listed []listedEntry[K, V], isWhole bool) error {
 	stored, keys := make([]any, len(listed)), make([]any, len(listed))
 	for i := range listed {
 		stored[i], keys[i] = listed[i].stored, listed[i].entry.Key
 	}
-	if err := tx.do(nil, "map.check_listed", m.Handle, stored, mapKey{keys}, isWhole); err != nil {
-		return nil, err
+	err := tx.do(nil, "map.check_listed", m.Handle, stored, mapKey{keys}, isWhole)
+	if half := len(listed) / 2; half > 0 && errors.Is(err, ErrTooLarge) {
+		if err = m.check(tx, listed[:half], false); err == nil {
+			err = m.check(tx, listed[half:], false)
+		}
 	}
-	return entries, nil
+	return err
 }

@@ -63,7 +63,10 @@ def listed_keys(stored: list[Any], hint: Any) -> tuple[list[Any], tuple[Any, ...
     read = reader_of(hint).read
     with Trial():  # The check refuses any key that has lost a field.
         keys = [frozen(read(copied(it))) for it in stored]
-    return keys, (stored, _native.Key([forms_of(it, hint) for it in keys])) if keys else ()
+    if _native.is_plain(keys, 2) and repr(list(map(_native.as_stored, keys))) == repr(stored):
+        return keys, ()
+    # Each `Key` has a limit of size to itself, which a whole listing may pass.
+    return keys, (list(map(_native.Key, stored)), [_native.Key(forms_of(it, hint)) for it in keys])
 
 
 def _rounded(key: Any, times: list[Any]) -> Any:

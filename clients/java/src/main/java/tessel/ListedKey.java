@@ -18,9 +18,23 @@ record ListedKey<K>(Encoder.Encoded stored, K key) {
     List<Map.Entry<K, V>> entries = new ArrayList<>(listed.size());
     listed.forEach(it -> entries.add(new SimpleImmutableEntry<>(it.getKey().key, it.getValue())));
     if (!listed.isEmpty() && map.content(0) != Object.class) {
-      List<?> stored = listed.stream().map(it -> it.getKey().stored).toList();
-      tx.ask(Object.class, "map.check_listed", map, stored, TMap.keysOf(entries), isWhole);
+      check(tx, map, listed.stream().map(Map.Entry::getKey).toList(), isWhole);
     }
     return entries;
+  }
+
+  /** It halves a listing whose keys do not fit in one request. */
+  private static <K> void check(Tx tx, TMap<K, ?> map, List<ListedKey<K>> listed, boolean isWhole) {
+    List<?> stored = listed.stream().map(ListedKey::stored).toList();
+    List<?> keys = Encoder.keys(listed.stream().map(ListedKey::key).toList());
+    try {
+      tx.ask(Object.class, "map.check_listed", map, stored, keys, isWhole);
+    } catch (TesselException e) {
+      if (e.kind() != TesselException.Kind.TOO_LARGE || listed.size() == 1) {
+        throw e;
+      }
+      check(tx, map, listed.subList(0, listed.size() / 2), false);
+      check(tx, map, listed.subList(listed.size() / 2, listed.size()), false);
+    }
   }
 }
