@@ -31,6 +31,7 @@ Let A and B be a pair, and C be logged out.
 - A replica was to skip past its mark as it joined. Its partner, which may be slower, then finds its own mark passed. So it skips at the partner's first message.
 - A follower took the roll once as it began to stop. In seed 178 of the story with six nodes, it then waited for a repair while another member left, and the leader
   proposed a pair just as it exited with no mark. It now calls the roll every 200 ms.
+- Every replica that joined a pair skipped a term, even a new learner. In seed 115 of that story, a learner so raised the term just after a voter had stopped, and passed its mark. Only voters skip now.
 - Two nodes that are told to stop at the same moment both left at once, so neither could come back alone. Now the second waits until the first is logged out, and the higher number wins a tie.
   Only one of the two can be the pair's member.
 

@@ -19,9 +19,8 @@ GRACE = 45
 def test_a_node_restarts_just_after_another_was_stopped(tmp_path):
     with machines(3, tmp_path) as cluster:
         _, second, third = cluster.nodes
-        third.process.send_signal(signal.SIGTERM)
+        third.stop(signal.SIGTERM)
         second.stop(signal.SIGTERM)
-        third.process.wait()
         second.start()
         expect_within(30, "it is served", lambda: cluster.says("served"))
 
@@ -42,7 +41,7 @@ def test_a_whole_cluster_comes_back_from_planned_stops_and_reboots(tmp_path, has
                 node.boot(f"a{cluster.nodes.index(node)}" if has_firmware_id else "")
                 time.sleep(gap)
             expect_within(30, "it is healthy", lambda: cluster.says("healthy"))
-            assert cluster.ask("get", "stock") == stock
+            assert cluster.ask("get", "stock")["value"] == stock
 
 
 @needs_small_disks

@@ -92,7 +92,7 @@ fn both_of_a_pair_come_back_from_a_crash_by_themselves_and_on_copies_with_an_ope
         }
         [0, 1].into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
         if is_clean {
-            override_until_served(&rig, &[]);
+            override_until_served(&rig, &["--gone", "3"]);
         }
         rig.settle();
         assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");
@@ -118,7 +118,8 @@ fn a_pair_needs_an_operator_after_a_crash_in_which_one_loses_its_folder() {
 fn a_retired_folder_does_not_rebuild_its_partner_in_a_pair() {
     let mut rig = pair();
     let [retired, latest] = ["retired", "latest"].map(|it| rig.node(0).dir().with_extension(it));
-    rig.node_mut(0).stop();
+    // After a clean stop, the retired folder would wait for node 3 in any case.
+    rig.node_mut(0).kill();
     fs::rename(rig.node(0).dir(), &retired).unwrap();
     rig.node_mut(0).restart().unwrap();
     vouch_until_served(&rig);

@@ -15,8 +15,8 @@ fn shut_down(world: &mut World, nodes: &[NodeId], gap_ms: u64) -> Verdict {
 }
 
 /// Stops a cluster and starts it again, twice. The orders and the gaps differ with the seed.
-fn comes_back_unaided(hardware: &Hardware, seeds: u64) {
-    for seed in 0..seeds {
+fn comes_back_unaided(hardware: &Hardware, seeds: impl Iterator<Item = u64>) {
+    for seed in seeds {
         let verdict = tell(hardware, seed, |world| {
             let mut dice = fastrand::Rng::with_seed(seed);
             for _ in 0..2 {
@@ -45,17 +45,20 @@ fn comes_back_unaided(hardware: &Hardware, seeds: u64) {
 
 #[test]
 fn three_nodes_come_back_unaided_in_any_order_and_at_any_pace() {
-    comes_back_unaided(&three(), 60);
+    comes_back_unaided(&three(), 0..60);
 }
 
 #[test]
 fn so_do_five_replicas() {
-    comes_back_unaided(&Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) }, 20);
+    comes_back_unaided(
+        &Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) },
+        0..20,
+    );
 }
 
 #[test]
 fn so_does_a_cluster_that_begins_to_replace_the_first_nodes_to_stop() {
-    comes_back_unaided(&Hardware::plain(6, 1), 20);
+    comes_back_unaided(&Hardware::plain(6, 1), (0..20).chain([115, 178]));
 }
 
 #[test]

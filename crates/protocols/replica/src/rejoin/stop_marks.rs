@@ -98,11 +98,13 @@ impl Replica {
             own.max(is_due.then(|| next(self.term()))).unwrap_or_default();
     }
 
-    /// Keeps rule 3. A message shows that its sender has joined, and so no longer needs its own mark to stand.
+    /// Keeps rule 3. A message shows that its sender has joined, and so no longer needs its own mark to stand. A
+    /// learner skips nothing, or the pair would pass the mark of a voter that has just stopped.
     pub(crate) fn skip_marked_terms(&mut self, from: NodeId, term: Term) {
         let skipped = self.rejoin.stop_marks.skipped;
         if term.max(self.term()) <= skipped
-            && self.configuration().voters.contains(&from)
+            && [from, self.me].iter().all(|node| self.configuration().voters.contains(node))
+            && (self.is_marked() || self.is_short())
             && self.rejoin.nodes_asked().contains(&self.me)
         {
             self.consensus.abstain(next(skipped));
