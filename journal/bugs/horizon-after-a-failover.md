@@ -19,7 +19,7 @@ its withdrawal knows that no program got a reference in between.
 
 **Overrides.** One with intact folders loses nothing. One that loses the end of a log can lose a withdrawal, and at first a
 variable that a silent worker held was then deleted. So the node that is given the order tells the host's other replicas, and each
-voids the logged horizons when it next leads (the rule `OverridesVoidHorizons`). A silent worker then keeps the garbage that was made
+voids the logged horizons when it next leads. A silent worker then keeps the garbage that was made
 up to that moment. The notice is [repeated to the first leader](override-notice-lost.md) that the node follows.
 
 **What it cost.** The log has a new record. After a failover or a broken link there are two for each session that was

@@ -2,12 +2,15 @@
 //! register of the roots, stamps and other copies that stand behind such a variable.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
+use tessel_base::Time;
 use tessel_wire::{Key, Part, Value, VarId, Write};
 
 /// For each copied variable, by the key that the model knows it by: its root, and what that has listed.
+/// Then the times at which their copies were dropped.
 #[derive(Clone, Debug, Default)]
-pub struct CopiedVariables(BTreeMap<Key, (VarId, Vec<VarId>)>);
+pub struct CopiedVariables(BTreeMap<Key, (VarId, Vec<VarId>)>, Vec<(Key, Time)>);
 
 impl CopiedVariables {
     pub fn add(&mut self, key: Key, root: VarId, content: &Value) {
@@ -30,6 +33,15 @@ impl CopiedVariables {
     /// The key that the model knows `key` by.
     pub fn modelled(&self, key: Key) -> Key {
         self.0.iter().find(|(_, it)| it.1.contains(&key.var)).map_or(key, |(key, _)| *key)
+    }
+
+    pub fn note_dropped(&mut self, var: VarId, now: Time) {
+        self.1.push((self.modelled(var.head()), now));
+    }
+
+    /// Whether a copy of the variable that the model knows by `key` was dropped during `span`.
+    pub fn was_dropped(&self, key: Key, span: RangeInclusive<Time>) -> bool {
+        self.1.iter().any(|(of, at)| *of == key && span.contains(at))
     }
 
     /// Notes the copy that this part adds to a root. Returns whether there is one.

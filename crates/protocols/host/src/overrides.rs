@@ -71,9 +71,7 @@ impl Leader {
 
     /// Follows a new override of this very host.
     pub fn follow_own_override(&mut self, name: u64, step: &mut Step) {
-        if rules::OverridesVoidHorizons.kept() {
-            self.participant.void_horizons(step);
-        }
+        self.participant.void_horizons(step);
         self.participant.void_cover_horizons(step);
         self.participant.reprieve_all(step);
         self.lapse_consumers(step);

@@ -222,8 +222,6 @@ tessel_base::rules! {
 
     // Overrides.
 
-    /// After an operator's override, a host does not trust its logged horizons.
-    OverridesVoidHorizons,
     /// A host that follows an override drops its disposable copies.
     OverridesVoidCopies,
     /// A call that is parked on a dropped copy is woken.

@@ -276,6 +276,8 @@ impl State {
                 Mutation::Free(vars) => {
                     vars.iter().any(|&it| self.variables.residence(it) != Residence::Gone)
                 }
+                // The mark is the host's own record, and no program's data.
+                Mutation::Cell(key, _) if *key == Key::override_mark(key.host()) => false,
                 _ => self.change_by(mutation).is_some(),
             }
     }

@@ -129,6 +129,10 @@ pub fn never_for_nothing(history: &History, serial: &Serial) -> Verdict {
 
 fn had_news(history: &History, serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
     let mut read = model::keys(&parked.ops, Act::observes);
+    // By P4's small print, a call reruns when an override has a copy dropped under it.
+    if read.iter().any(|&key| history.copied.was_dropped(key, parked.began..=next.began)) {
+        return true;
+    }
     if parked.parked.is_empty() && !parked.deferred.is_empty() {
         // It stood at a host, which may have applied a commit across hosts long after it was acknowledged.
         let is_news = |Change { commit, .. }: &Change| {

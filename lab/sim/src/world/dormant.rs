@@ -112,10 +112,14 @@ impl World {
                 }
                 Mutation::Free(vars) => {
                     self.probes.hit("reclaim: deleted");
-                    let freed = &mut self.history.borrow_mut().freed;
-                    // A host may drop a disposable copy at any time, and a reader may make it again.
-                    (vars.into_iter().filter(|var| !var.is_disposable()))
-                        .for_each(|var| _ = freed.entry(var).or_insert(self.agenda.now()));
+                    let (history, now) = (&mut *self.history.borrow_mut(), self.agenda.now());
+                    for var in vars {
+                        // A host may drop a disposable copy at any time, and a reader may make it again.
+                        match var.is_disposable() {
+                            true => history.copied.note_dropped(var, now),
+                            false => _ = history.freed.entry(var).or_insert(now),
+                        }
+                    }
                 }
                 Mutation::Sponsors(_, true) => self.probes.hit("reclaim: sponsors listed"),
                 Mutation::Sponsors(_, false) => self.probes.hit("reclaim: sponsors unlisted"),

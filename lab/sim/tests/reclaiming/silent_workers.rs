@@ -46,16 +46,15 @@ fn hands_over(packet: &Packet) -> bool {
 /// still be cut off when the order is given, and the notices that it is sent afterwards may be lost too.
 #[test]
 fn overrides_void_horizons() {
-    let story = |(is_older, is_cut_off, is_lost): (bool, bool, bool), host, format| {
-        let hardware = tessel_sim::Hardware { format, ..tessel_sim::Hardware::plain(5, 5) };
-        let world = &mut World::ready_on(hardware, 0)?;
+    let story = |(is_older, is_cut_off, is_lost): (bool, bool, bool)| {
+        let world = &mut World::ready(5, 5, 0)?;
         make(world, 3, 1)?;
         world.hold(move |packet| {
             let is_notice = matches!(&packet.message, PeerMessage::Reclaim(it) if matches!(it.body, Body::Overridden(_)));
             is_request(packet, Party::Gateway(NodeId(4)), |_| true) || hands_over(packet) || is_notice && is_lost
         });
         world.run_for(2 * MINUTE);
-        let var = plant(world, 4, host, A)?;
+        let var = plant(world, 4, 1, A)?;
         world.inflict(Fault::BackUp(ONE));
         if is_older {
             transact(world, 4, [Append(A.var.at(1))])?;
@@ -86,14 +85,9 @@ fn overrides_void_horizons() {
     for case in
         [(false, false, false), (true, false, false), (true, true, false), (true, true, true)]
     {
-        // A variable that is older than its own host's mark is within every horizon. Before finalising, no other host has a mark.
-        for (host, format, rule) in [
-            (1, tessel_wire::Format::NEWEST, rules::OverridesSkipTerms),
-            (4, tessel_wire::Format::V0_4, rules::OverridesVoidHorizons),
-        ] {
-            assert_eq!(story(case, host, format).unwrap(), Residence::Dormant, "{case:?}");
-            assert_eq!(rule.broken_in(|| story(case, host, format)).unwrap(), Residence::Gone);
-        }
+        assert_eq!(story(case).unwrap(), Residence::Dormant, "{case:?}");
+        let broken = rules::OverridesSkipTerms.broken_in(|| story(case));
+        assert_eq!(broken.unwrap(), Residence::Gone);
     }
 }
 
