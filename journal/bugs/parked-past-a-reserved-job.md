@@ -26,4 +26,4 @@ and the worker took that for "nothing was passed over". The tests had tried two 
 **Not changed.** An `or_else` whose first branch retries with the next job still takes its second branch. The guide lets a claim pass over a job in use,
 and the call might as well have committed with that job. To wait there would make a call that must not block wait for a slow worker.
 
-**What is left.** The question needs format 0.4. `known_issue_so_does_it_before_finalising` shows a call that stays parked without it.
+**What is left.** The question needs format 0.4. Since 0.5 every cluster has that, and commit 3eb9b55d last had the test of one without it.

@@ -428,9 +428,7 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
     let in_doubt = leader.participant().in_doubt();
     match sweep {
         Sweep::Free(vars, clock) => {
-            let must_stay = |var, state: &State| {
-                !leader.participant().may_free(var, state) || in_doubt.contains(&var)
-            };
+            let must_stay = |var, state: &State| !state.dooms().has(var) || in_doubt.contains(&var);
             let vars = spare(vars, must_stay, step);
             leader.free(vars, clock.min(Timestamp::LIMIT), step)
         }

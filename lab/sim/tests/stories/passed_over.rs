@@ -1,7 +1,7 @@
 //! Consumers that pass over a reserved item or job, and retry with the one that they get.
 
-use tessel_sim::{Hardware, rules};
-use tessel_wire::{Format, Value};
+use tessel_sim::rules;
+use tessel_wire::Value;
 use tessel_worker::{JobOptions, Stop, Tx, WorkQueue};
 
 use super::jobs::transact;
@@ -119,19 +119,6 @@ fn a_parked_consumer_gets_the_item_that_it_passed_over() {
             assert_eq!(results, [true, false], "{case:?}");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "it is still parked")]
-fn known_issue_so_does_it_before_finalising() {
-    let hardware = Hardware { format: Format::V0_3, ..Hardware::plain(3, 3) };
-    let world = &mut World::ready_on(hardware, 1).unwrap();
-    let source = Source::new(world, Kind::Bag);
-    source.reserve_first(world, ms(330));
-    let call = source.consume(world, 2, vec![0]);
-    world.run_for(ms(30_000));
-    let end = the_call(world, call).end.expect("it is still parked");
-    assert_eq!(end.1, End::Done);
 }
 
 /// A queue reserves only its front, so a second consumer waits and passes over nothing.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tessel_state::State;
 use tessel_wire::log::Mutation;
 use tessel_wire::snapshot::cover_of;
-use tessel_wire::{Format, HostId, Part, Term, Timestamp, VarId, Write};
+use tessel_wire::{HostId, Part, Term, Timestamp, VarId, Write};
 
 use crate::participant::Participant;
 use crate::{Step, rules};
@@ -44,11 +44,8 @@ impl Participant {
 
     /// An image may come to include the undecided transactions, so there is no horizon while any of those could pass it.
     fn log_cover_horizon(&self, step: &mut Step) {
-        let is_known = self.timer_clocks.format() >= Format::V0_4
-            && !self
-                .intents
-                .transactions()
-                .any(|it| may_refer_beyond(self.host, &it.proposal.part));
+        let is_known =
+            !self.intents.transactions().any(|it| may_refer_beyond(self.host, &it.proposal.part));
         let (cover, horizon) =
             (cover_of(self.host, self.term), is_known.then(|| self.clock.last()));
         if step.state().cover_horizons().get(&cover) != horizon.as_ref() {

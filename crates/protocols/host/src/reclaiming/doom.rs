@@ -11,7 +11,7 @@
 use tessel_state::State;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{CollectionId, Residence};
-use tessel_wire::{Format, RequestId, VarId};
+use tessel_wire::{RequestId, VarId};
 
 use crate::participant::Participant;
 use crate::reclaiming::barrier::{Barrier, vars_of};
@@ -74,11 +74,6 @@ impl Participant {
         for (collection, vars) in step.state().dooms().doomed().clone() {
             vars.into_chunks().for_each(|vars| self.reprieve(collection, vars, step));
         }
-    }
-
-    /// Whether a collection may delete `var`.
-    pub fn may_free(&self, var: VarId, state: &State) -> bool {
-        state.dooms().has(var) || self.timer_clocks.format() < Format::V0_4
     }
 
     /// Whether `work` would use a doomed variable.

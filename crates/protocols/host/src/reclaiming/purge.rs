@@ -26,7 +26,7 @@ use tessel_base::Time;
 use tessel_state::{Position, State, Table, Variable};
 use tessel_wire::host::{Pin, Reply};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Format, Key, ReadCondition, SessionId, Timestamp, VarId};
+use tessel_wire::{Key, ReadCondition, SessionId, Timestamp, VarId};
 
 use crate::Step;
 use crate::jobs::writes::last_vacated;
@@ -139,7 +139,7 @@ impl Purger {
         }
     }
 
-    fn purge_slice(&mut self, format: Format, step: &mut Step) {
+    fn purge_slice(&mut self, step: &mut Step) {
         let mut left = SLICE;
         while left > 0
             && let Some(&var) = self.unfinished.last()
@@ -148,10 +148,8 @@ impl Purger {
             let tombstones = table.into_iter().flat_map(Table::tombstones);
             let old: Vec<_> = tombstones.take_while(|it| it.0 <= self.through).take(left).collect();
             let purge = table.map(|table| table.purge(var, &old)).unwrap_or_default();
-            if format >= Format::V0_3 {
-                old.iter().for_each(|&tombstone| remember(var, tombstone, step));
-                forget_oldest(step);
-            }
+            old.iter().for_each(|&tombstone| remember(var, tombstone, step));
+            forget_oldest(step);
             for mutation in outdated_pins(var, &old, step.state()).into_iter().chain(purge) {
                 step.speculative.mutation(mutation);
                 (self.last_slice, self.is_flushing) = (step.speculative.head(), true);
@@ -220,7 +218,7 @@ impl Participant {
         if self.purger.unfinished.is_empty() {
             self.purger.start_round(self.clock.last(), step.now);
         }
-        self.purger.purge_slice(self.timer_clocks.format(), step);
+        self.purger.purge_slice(step);
     }
 
     /// The start of the validity interval of an exact read of `key`, whose cell has this version.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tessel_state::VarSet;
 use tessel_wire::reclaim::{CollectionId, Party, Reply, Request, Sponsors, Sweep};
-use tessel_wire::{ClusterMap, Format, HostId, Timestamp, VarId};
+use tessel_wire::{ClusterMap, HostId, Timestamp, VarId};
 
 use self::peer::{Peer, next_slice};
 use super::exchange::{Exchange, Response};
@@ -266,14 +266,14 @@ impl Collection {
                 Stage::Horizons
             }
             Stage::Horizons => Stage::MarkRoots,
-            Stage::MarkRoots if self.map.formats.in_use >= Format::V0_4 => Stage::Accuse,
+            Stage::MarkRoots => Stage::Accuse,
             Stage::Accuse => Stage::Doom,
             Stage::Doom if std::mem::take(&mut self.must_accuse_again) => Stage::Accuse,
             Stage::Doom => {
                 self.ask_to_sentence(exchange);
                 Stage::Sentence
             }
-            Stage::MarkRoots | Stage::Sentence => Stage::Judge,
+            Stage::Sentence => Stage::Judge,
             Stage::Judge => Stage::Sweep,
             Stage::Sweep if self.is_interrupted => Stage::Done,
             Stage::Sweep => Stage::Forget,
