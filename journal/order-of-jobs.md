@@ -18,6 +18,23 @@ A job's place is its commit's timestamp. The queue's host learns that only from 
 3. **Votes are late and unlogged again, unless the commit may place a job.** The gateway chooses, by sending `Prepare` or `Commit`. A commit with a decider has one timestamp anyway.
    Finishing or extending a lease places nothing, so the usual pick, which finishes a job and moves stock, votes late.
 
+## What it gained
+
+`0c21cfc4` and `36c0246e`, which differ only by this change, ran alternately on one machine of 32 cores, in release builds. The command was
+`tessel bench dispatch --nodes 8 --workers 2400 --bins 30000000 --unrelated --seconds 10`, flat out and then with `--rate 100000`. The runs are in their order.
+
+| | before | after |
+| --- | --- | --- |
+| flat out, thousands a second | 98, 111, 110 | 117, 132, 125 |
+| its p99 of the worst kind but claims, ms | 127, 114, 121 | 37, 31, 34 |
+| its p99 of claims, ms | 27, 24, 25 | 27, 22, 25 |
+| its µs a commit in nodes | 92, 85, 86 | 79, 72, 76 |
+| offered 100,000: p99 of the worst kind but claims, ms | 156, 73, 1,439 (fell behind) | 220, 40, 38 |
+| its p99 of claims, ms | 203, 23, 2,095 | 86, 24, 22 |
+| seconds for which the CPUs waited for the machine's host, of about 860 used | 25, 3, 27 | 35, 6, 8 |
+
+So the tail of 0.3 is back, but 100,000 a second is still not within 20 ms. The extra flush of a submit across hosts was not timed alone, since `dispatch` has none.
+
 ## The options
 
 | option | why not |

@@ -9,6 +9,8 @@ have a file of their own could do such harm too, though few of them are marked.
 
 ## One file for each bug
 
+[The smaller open bugs](smaller-open-bugs.md) are listed together.
+
 Each file says how its bug showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
 
 Together the fixes cost 3 to 5% of the rate of commits with 256 workers, and [11% with 2,400](../figures-of-0.2.md). These are the medians and ranges of three alternating runs of
