@@ -21,6 +21,18 @@ Beside a commit of 8 MiB at 10 Mbit/s, the slowest of a hundred small commits to
 Release 0.4 (`3eb9b55d`) found the values by searching each large entry for pieces of every load that it kept, once for each follower, on the event loop. It had been tried only on random
 bytes, where a search takes long steps. Text has common phrases, so it went byte by byte, and [nodes stood still for seconds](bugs/search-for-preloads-stops-a-node.md).
 
+One Python worker rewrote a variable on three local nodes, with their folders in memory. These are the ranges of three alternating runs, on a machine that others kept
+busy. Release 0.4 was a release build, and the new code a development build with its assertions, so only the large differences mean anything.
+
+| value | median write in 0.4, ms | now | nodes' CPU for each write in 0.4, ms | now |
+| --- | ---: | ---: | ---: | ---: |
+| text, 1 KB | 0.24 to 0.28 | 0.19 to 0.30 | 0.21 to 0.32 | 0.19 to 0.28 |
+| text, 300 KB | 4.67 to 4.74 | 2.56 to 3.68 | 5.83 to 6.33 | 2.83 to 3.83 |
+| text, 1 MB | 8.45 to 9.54 | 6.19 to 7.45 | 15.00 to 21.17 | 8.50 to 9.67 |
+| random, 1 KB | 0.16 to 0.26 | 0.22 to 0.36 | 0.14 to 0.20 | 0.24 to 0.31 |
+| random, 300 KB | 2.44 to 3.41 | 3.11 to 7.03 | 2.83 to 3.50 | 3.00 to 4.33 |
+| random, 1 MB | 6.28 to 9.77 | 6.55 to 7.54 | 6.67 to 8.83 | 5.83 to 6.83 |
+
 Dropping preloading would have deleted more. But a deferred take beside a large commit would again wake late, which P4 forbids.
 
 ## Which of the two mechanisms is needed
