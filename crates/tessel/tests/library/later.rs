@@ -131,7 +131,8 @@ async fn a_body_cannot_look_at_a_result() {
             }
             Ok(number.add_later(tx, 1, ..).await?.get()?)
         };
-        assert!(matches!(tessel.atomically(body).await, Err(Error::Misuse(_))));
+        let error = tessel.atomically(body).await.unwrap_err();
+        assert!(matches!(error.downcast_ref(), Some(tessel::NoValue::Uncommitted)), "{error}");
     }
     assert_eq!(get(&tessel, &number).await, 0);
 }
