@@ -10,9 +10,12 @@ pub mod dispatch;
 pub mod heap;
 pub mod hot;
 pub mod jobs;
+pub mod joined;
 pub mod long;
+pub mod orders;
 pub mod storm;
 pub mod transfer;
+pub mod values;
 
 mod arrivals;
 mod body_set;
@@ -59,6 +62,12 @@ pub enum Command {
     Hot(hot::Options),
     /// Every worker claims and finishes the jobs of one work queue
     Jobs(jobs::Options),
+    /// Each body reads eight variables at once, and writes one
+    Joined(joined::Options),
+    /// An order service, written as the guide teaches
+    Orders(orders::Options),
+    /// Writes values of one size
+    Values(values::Options),
     /// Long transactions among the short ones of dispatch
     Long(long::Options),
     /// Wakes many workers that are parked on one variable
@@ -88,6 +97,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Transfer(options) => control(&options.common, transfer::run(options, show)),
         Command::Hot(options) => control(&options.common, hot::run(options, show)),
         Command::Jobs(options) => control(&options.common, jobs::run(options, show)),
+        Command::Joined(options) => control(&options.common, joined::run(options, show)),
+        Command::Orders(options) => control(&options.common, orders::run(options, show)),
+        Command::Values(options) => control(&options.common, values::run(options, show)),
         Command::Long(options) => control(&options.common, long::run(options, show)),
         Command::Storm(options) if options.common.place != 0 => {
             options.common.validate()?;

@@ -108,6 +108,9 @@ pub enum Scenario {
     Transfer,
     Hot,
     Jobs,
+    Joined,
+    Orders,
+    Values,
 }
 
 /// A scenario's settings, and the ids of the variables that its controller made. They are encoded,

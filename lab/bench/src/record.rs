@@ -125,6 +125,15 @@ pub enum Operation {
     Put(Serial),
     /// A counter's units have no serial.
     Take(Option<Serial>),
+    /// Reads of these variables, each with the value that it gave, and an increment of the first.
+    Join(Vec<(u32, u32)>),
+    /// An order that was new, and the lots that it took from.
+    Order(Serial, Vec<Line>),
+    /// An order whose key was taken, and the lines that were stored under it.
+    OrderAgain(Serial, Vec<Line>),
+    Write(Serial),
+    /// A read of what that write stored, and whether it was the same.
+    Audit(Serial, bool),
 }
 
 /// A row of the result's table.
@@ -142,12 +151,14 @@ pub enum Kind {
     Increment,
     Put,
     Take,
+    Write,
+    Audit,
 }
 
 impl Kind {
     /// Whether calls of this kind count in `tps` and in the overall latencies.
     pub fn is_in_totals(self) -> bool {
-        !matches!(self, Self::Long | Self::Setting)
+        !matches!(self, Self::Long | Self::Setting | Self::Audit)
     }
 }
 
@@ -174,6 +185,14 @@ pub struct Bin {
 pub struct Change {
     pub bin: Bin,
     pub units: i8,
+}
+
+/// One line of an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    pub sku: u32,
+    pub lot: u32,
+    pub units: i64,
 }
 
 /// A worker waited for a job in `queue` or its host's overflow queue.
@@ -273,17 +292,19 @@ impl Record {
 impl Operation {
     pub fn kind(&self) -> Kind {
         match self {
-            Self::Submit(..) => Kind::Submit,
+            Self::Submit(..) | Self::Order(..) => Kind::Submit,
             Self::Claim(..) | Self::ClaimAgain(..) => Kind::Claim,
             Self::Pick(..) => Kind::Pick,
             Self::Move(_) => Kind::Move,
             Self::Transfer(_) => Kind::Transfer,
-            Self::Look(_) => Kind::Look,
+            Self::Look(_) | Self::OrderAgain(..) => Kind::Look,
             Self::Long(_) => Kind::Long,
             Self::Setting(_) => Kind::Setting,
-            Self::Increment => Kind::Increment,
+            Self::Increment | Self::Join(_) => Kind::Increment,
             Self::Put(_) => Kind::Put,
             Self::Take(_) => Kind::Take,
+            Self::Write(_) => Kind::Write,
+            Self::Audit(..) => Kind::Audit,
         }
     }
 

@@ -196,6 +196,23 @@ impl Testbed {
         self.local.as_mut().context("a run can only kill a node that it started")
     }
 
+    /// Text from which a worker can import `handle` as it starts.
+    pub async fn export(&self, handle: &impl tessel::Handle) -> Result<String> {
+        Ok(self.tessel.export(handle, Duration::from_secs(600)).await?)
+    }
+
+    /// Everything that `collection` holds, from one snapshot.
+    pub async fn scan<C: tessel::Collection>(&self, collection: &C) -> Result<Vec<C::Item>> {
+        let read = async |snapshot: &tessel::Tx| {
+            let (mut scan, mut items) = (snapshot.scan(collection), Vec::new());
+            while let Some(page) = scan.next_page().await? {
+                items.extend(page);
+            }
+            Ok(items)
+        };
+        Ok(self.tessel.snapshot_for(Duration::from_secs(600), read).await?)
+    }
+
     /// Starts a report with what was run, and where.
     pub fn describe(&self, scenario: &str, common: &Common) -> Result<Report> {
         let mut report = Report::default();

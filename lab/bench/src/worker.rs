@@ -24,7 +24,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::arrivals::{Arrivals, closed_loop};
+use crate::arrivals::{Arrivals, closed_loop, keep_open};
 use crate::clock::{Micros, cpu_time, now, until};
 use crate::options::Cores;
 use crate::plan::{Assignment, Configuration, CpuPolicy, EncodedWork, Order, Plan, Round};
@@ -297,6 +297,28 @@ impl Worker {
         let arrivals = Arrivals { span, per_second, burst: round.burst, grain, max_open };
         self.record(Record::Offered(arrivals.offer(self.draw(SmallRng::from_rng), call).await?));
         Ok(())
+    }
+
+    /// Like `offer`, but a closed loop keeps `in_flight` calls open.
+    pub async fn offer_many<F>(
+        &self,
+        round: &Round,
+        share: f64,
+        in_flight: u32,
+        call: impl FnMut(Micros) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        match round.rate {
+            Some(_) => self.offer(round, share, call).await,
+            None => keep_open(round.span.clone(), in_flight as usize, call).await,
+        }
+    }
+
+    /// Returns once the run has been told to stop.
+    pub async fn stopped(&self) {
+        self.process.stop.cancelled().await;
     }
 
     /// Runs `body` until it commits, or the run stops and it is known that it never will.

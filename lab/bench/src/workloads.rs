@@ -6,13 +6,16 @@ use anyhow::Result;
 
 use crate::plan::{EncodedWork, Scenario};
 use crate::worker::{Worker, Workload};
-use crate::{bystander, dispatch, hot, jobs, transfer};
+use crate::{bystander, dispatch, hot, jobs, joined, orders, transfer, values};
 
 pub enum AnyWorkload {
     Dispatch(dispatch::Work),
     Transfer(transfer::Work),
     Hot(hot::Work),
     Jobs(jobs::Work),
+    Joined(joined::Work),
+    Orders(orders::Work),
+    Values(values::Work),
 }
 
 impl Workload for AnyWorkload {
@@ -22,6 +25,9 @@ impl Workload for AnyWorkload {
             Scenario::Transfer => work.decode().map(Self::Transfer),
             Scenario::Hot => work.decode().map(Self::Hot),
             Scenario::Jobs => work.decode().map(Self::Jobs),
+            Scenario::Joined => work.decode().map(Self::Joined),
+            Scenario::Orders => work.decode().map(Self::Orders),
+            Scenario::Values => work.decode().map(Self::Values),
         }
     }
 
@@ -32,6 +38,9 @@ impl Workload for AnyWorkload {
             Self::Transfer(work) => work.run(worker).await,
             Self::Jobs(work) => work.run(worker).await,
             Self::Hot(work) => work.run(worker).await,
+            Self::Joined(work) => work.run(worker).await,
+            Self::Orders(work) => work.run(worker).await,
+            Self::Values(work) => work.run(worker).await,
         }
     }
 }

@@ -6,7 +6,7 @@ mod classic;
 mod deferred;
 mod dispatcher;
 mod feed;
-mod jobs;
+pub(crate) mod jobs;
 mod late;
 pub(crate) mod long_call;
 mod options;
