@@ -125,7 +125,7 @@ async fn a_variable_whose_copies_an_override_has_dropped_is_shown_and_restored()
     let [backup, dump] = ["backup", "dump"].map(|name| rig.dir.path().join(name));
     rig.tessel(&["backup", text(&backup)]).ok();
     let lines = rig.tessel(&["dump"]).ok();
-    let is_copy = |line: &&str| line.contains("\"create\"") && line.contains("\"counter\"");
+    let is_copy = |line: &&str| line.contains("\"create\"") && line.contains("\"count\"");
     assert_eq!(lines.lines().filter(is_copy).count(), 1, "{lines}");
     std::fs::write(&dump, lines).unwrap();
     assert_eq!(rig.tessel(&["get", "price"]).json(), 1);
