@@ -134,7 +134,7 @@ This is a model's reading of the changes from `3eb9b55d` to `5f39d9f3`. It wrote
 | `650c361e` | `a_recovery_finds_the_replica_that_a_lost_machine_brought_in` went, with `LostMajorityAsksAllVisited`. | **A lost proof.** That rule applied to any layout, and two disks can still be lost during a move. A recovery used to wait for the move's target, which may alone have a confirmed write. The two process tests of a repair have only finished moves. |
 | `a4cab4cd` | The Python test of two clean stops waits for the first node to exit, where it signalled both at once. It allows 30 s in place of 50. | **Looser in timing, with no reason given.** `192e4e1f` had removed that wait, because a slow exit hid the bug. With both at once the wrong node may be logged out, but a short gap would do. Only the simulator now has stops that overlap beside a node that stays down. |
 | `36c0246e` | A commit may again have several timestamps after a failover, unless it submits a job. | **Right in kind, but too wide.** Such votes are unlogged on purpose, and the commit must still fit in at its lowest timestamp. But `check_places` sees only new submits of the load of jobs. A failure or a reschedule also places a job, and is excused. No test shows that `check_places` can fail, and the order of claims is still judged only in groups. |
-| `fe5944eb` | A wakeup is excused if a copy of its variable was dropped. The deletion of a disposable copy no longer counts as reclaiming. | **Right after an override, but neither asks for one.** A collector that freed a live copy would now pass both checks. |
+| `c235f291`, `fe5944eb` | A wakeup is excused if a copy of its variable was dropped. The deletion of a disposable copy no longer counts as reclaiming. | **Right after an override, but neither asks for one.** A collector that freed a live copy would now pass both checks. |
 | `83c770bb` | The tests of mixed releases lost `test_a_consumer_of_a_copied_variable_can_go_back_to_the_last_release`. | **A lost proof.** It was a passing test, and copies have just changed. The new test of the feed follows only a plain variable. The others that went were of 0.3. |
 | `18643c70` | Three tests of restores give `--trust-clocks`. | **Sound in two,** whose follower is away. In `each_moment_restores_whole_though_the_follower_and_a_node_are_killed_and_a_host_joins` it runs at every moment, so a needless refusal after a join or a kill would pass. |
 | `bcc0a26b` | A result's variables last as long as its outcome. The story lost its failover, and the Python test takes from a bag or a work queue in place of a queue. | **Stricter in safety, with a small gap.** The promises now say that a failover restarts the time, but no story bounds that. |
