@@ -92,7 +92,9 @@ async def offer(
                 call = asyncio.ensure_future(place(customers.request(), int(due)))
                 call.add_done_callback(forget_unless_failed)
                 calls.add(call)
-        await asyncio.gather(*calls)
+        # `gather` would cancel the calls too, and a second cancellation interrupts a `resolve`.
+        if calls:
+            await asyncio.wait(calls, return_when=asyncio.FIRST_EXCEPTION)
     finally:
         await cancel(list(calls))
 
