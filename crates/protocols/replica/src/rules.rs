@@ -15,6 +15,8 @@ tessel_base::rules! {
     LeaderStaysNearOwnDisk,
     /// An entry of a host of five is durable only once three disks have it, however few voters are left.
     FiveReplicasKeepThreeDisks,
+    /// A restarted replica that finds a majority's disks gone also asks the nodes of unfinished moves.
+    LostMajorityAsksAllVisited,
     /// After a majority is lost, the host uses no term that it may have used.
     LostTermsAreLeapt,
     /// A configuration that may have been lost with that majority shortens no restarted replica's wait.

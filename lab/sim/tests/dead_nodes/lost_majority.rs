@@ -127,6 +127,27 @@ fn no_recovery_begins_by_itself_since_an_unknown_node_may_have_the_last_write() 
     });
 }
 
+/// D takes over from C without an operator, and neither C nor the map learns of that.
+#[test]
+fn a_recovery_finds_the_replica_that_the_lost_majority_brought_in() {
+    needs(rules::LostMajorityAsksAllVisited, &on("abcc"), |world| {
+        happen(world, [Fault::Kill(C)], 1000);
+        world.inflict(Fault::Order(Order::Miss(C)));
+        world.run_until("an order", |world| world.map().moves.contains_key(&HOST))?;
+        world.hold(|packet| matches!(packet.message, PeerMessage::Replica(HostId::DIRECTORY, _)));
+        world.run_until("D to have a vote", |world| replica(world, B).voters.contains(&D))?;
+        write(world, A)?;
+        happen(world, [], 300);
+        assert!(world.map().moves.contains_key(&HOST));
+        world.empty_together(&[A, B]);
+        world.inflict(Fault::Isolate(D));
+        happen(world, [A, B, C].map(|node| Fault::Restart(node, Comeback::Intact)), 3000);
+        attempt(world, C, Read(KEY), 2000);
+        world.held().clear();
+        Ok(())
+    });
+}
+
 /// No operator has accepted a loss. If the copies were old, a leap would have newer replicas discarded.
 #[test]
 fn copies_of_a_host_that_is_all_on_one_machine_do_not_leap() {

@@ -23,7 +23,8 @@
 //! An old disk also has an old configuration. So each answer says which replicas the host has now,
 //! and the replica waits for all those in the newest [`KnownReplicas`] that it hears of. That set
 //! is the true one: if a newer configuration had been committed, some replica in the set would have
-//! it in its log, and would have reported it.
+//! it in its log, and would have reported it. That fails if most of them have lost their logs, so the
+//! replica then also waits for every node that an unfinished move has named.
 //!
 //! All of this assumes that the replica's earlier incarnations have stopped, and that each answer is
 //! from its node's latest. `node/fencing.rs` makes that so. With a node dead, `skipping` makes
@@ -42,9 +43,8 @@ use super::logging_out::Stops;
 use super::lost_terms;
 use super::stop_marks::StopMarks;
 use super::verdict::{Credentials, Knowledge, Shown, Verdict};
-use crate::Replica;
 use crate::peers::Peers;
-use crate::{rules, timing};
+use crate::{Assignment, Replica, rules, timing};
 
 /// Where a founded log starts.
 pub const FIRST: Point = Point { term: Term(1), index: 1 };
@@ -60,6 +60,8 @@ pub struct Rejoin {
     /// The answer of each known replica except this one.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
+    /// Nodes that may have replicas, even if no known configuration names them.
+    suspects: BTreeSet<NodeId>,
     /// Whether an override came before this replica had caught up.
     is_overridden: bool,
     term: Term,
@@ -121,6 +123,7 @@ impl Rejoin {
             vouched: BTreeMap::new(),
             answers,
             waived: BTreeSet::new(),
+            suspects: BTreeSet::new(),
             is_overridden: false,
             term: Term(1),
             callers: BTreeSet::new(),
@@ -151,7 +154,7 @@ impl Rejoin {
         // A node that was skipped is awaited again below, since this news may forbid skipping it.
         self.has_skipped = false;
         self.known_replicas.merge(known_replicas);
-        let nodes = self.known_replicas.nodes.clone();
+        let nodes = &self.known_replicas.nodes | &self.suspects;
         self.answers.retain(|node, _| nodes.contains(node));
         for node in nodes.into_iter().filter(|&node| node != self.me) {
             let answer = if self.waived.contains(&node) { Answer::Waived } else { Answer::Awaited };
@@ -474,8 +477,26 @@ impl Replica {
     }
 
     pub(crate) fn try_to_join(&mut self) {
+        self.widen_search_if_majority_is_lost();
         self.join_if_able();
         self.watch_for_loss();
+    }
+
+    /// Has a restarted replica wait for every node that may have a replica, if most of the settled
+    /// replicas have no log. Those may have been the only ones to know that a move's target had a vote.
+    fn widen_search_if_majority_is_lost(&mut self) {
+        let Assignment { settled, visited, .. } = &self.assignment;
+        let has_no_log = |&&node: &&NodeId| match self.rejoin.answers.get(&node) {
+            Some(&answer) => answer != Answer::Awaited && answer.end().index == 0,
+            None => node == self.me && self.consensus.log().is_blank(),
+        };
+        if self.rejoin.is_asking()
+            && settled.voters.iter().filter(has_no_log).count() > (settled.voters.len() / 2).max(1)
+            && rules::LostMajorityAsksAllVisited.kept()
+        {
+            self.rejoin.suspects = visited.iter().copied().collect();
+            self.rejoin.hear_of(self.me, settled.into());
+        }
     }
 
     /// A replica that has joined still depends on the others' logs until it has caught up. A leader that has
