@@ -158,7 +158,11 @@ fn a_consumer_outlasts_its_worker_but_not_an_override() {
     world.inflict(Fault::ExitWorker(0));
     world.run_for(ms(2000));
     assert_eq!(kept(&world).0, 12);
-    world.inflict(Fault::Kill(NodeId(3)));
+    // An override can cost something only at a replica that is waiting.
+    [NodeId(3), NodeId(1)].into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    world.inflict(Fault::Restart(NodeId(1), Comeback::Intact));
+    world.run_for(ms(500));
+    assert_ne!(kept(&world), (0, 0));
     world.inflict(Fault::Override(NodeId(1), NodeId(3)));
     world.run_for(ms(2000));
     assert_eq!(kept(&world), (0, 0));

@@ -201,10 +201,17 @@ impl Transplant {
     }
 }
 
+#[cfg(test)]
+fn onto_one_host() -> Transplant {
+    let hosts = [HostId::DIRECTORY, HostId(1)].map(|host| (host, Vec::new())).into();
+    Transplant::new(
+        ClusterMap { hosts, name_hosts: vec![HostId(1)], ..ClusterMap::default() }.into(),
+    )
+}
+
 #[test]
 fn a_new_hosts_clock_starts_above_that_of_every_old_host() {
-    let map = ClusterMap { name_hosts: vec![HostId(1)], ..ClusterMap::default() };
-    let mut transplant = Transplant::new(map.into());
+    let mut transplant = onto_one_host();
     let bound = |at| Mutation::TimestampBound(Timestamp(at));
     transplant.mutations(vec![bound(5), bound(9), bound(7)]);
     assert!(transplant.timestamp_bounds().eq([(HostId(1), bound(9))]));
@@ -218,8 +225,7 @@ fn a_dead_jobs_record_is_restored_without_its_payload() {
         Mutation::Cell(bag.at(tessel_wire::jobs::JobKey::Generated.at(3)), cell)
     };
     let dead = Job::of_letter(5, &payload);
-    let map = ClusterMap { name_hosts: vec![HostId(1)], ..ClusterMap::default() };
     let old = vec![Mutation::Create(bag, Shape::Bag, Timestamp(2)), record(dead)];
-    let new = Transplant::new(map.into()).mutations(old);
+    let new = onto_one_host().mutations(old);
     assert_eq!(new[&HostId(1)][1], record(dead.without_payload()));
 }

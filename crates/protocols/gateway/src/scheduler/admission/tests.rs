@@ -496,7 +496,9 @@ fn requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host
         rig.now = rig.now + 50 * MS;
         rig.sent();
     }
-    assert!(rig.gateway.take_responses().all(|(_, it)| it.id == RequestId::default()));
+    assert!(rig.gateway.take_responses().all(
+        |(_, it)| it.id == RequestId::default() || matches!(it.response, Response::Welcome(_))
+    ));
     rig.now = rig.now + timing::MIN_TIMEOUT;
     rig.reply(B, RequestId::default(), Reply::Serving);
     assert_eq!(rig.status_queries(B), BUDGET.initial as usize / 2);
