@@ -52,6 +52,15 @@ at that timestamp, behind the second. Q never changed its leader, and the first 
 
 **A wrong guess** while writing that story: cutting the gateway off from Q was enough. Its decision went round the cut through a third node.
 
+## A reader in between
+
+An outside test on real nodes then reordered two jobs in five trials of five, as it did on 0.4. A host's clock leaps. A commit submits on Q and writes on B. A read-only call sees that write, and a
+second job is then submitted through Q's node, which has not heard of the leap. Only the first *caller* had been held back. So the other participants now get the decision only after Q has recorded it.
+Their intents last a flush and a round trip longer, which was not timed. It could be skipped when Q's own vote is the highest.
+
+**Still open.** A decider shows its part at once, and so may a second host with a job. The other way to close this is for Q to hold each new job until the submits that have voted are decided. Two commits
+that submit on two hosts could then wait for each other, and an outage of B would stop all submits on Q. A round that tells the placers only the timestamp would close the second case.
+
 ## Bags
 
 A gateway sees only a `Put`, and cannot tell a work queue from a bag. Were all puts to wait, a batch that pushes onto a queue and uses a second host would take two flushes where it took one.
@@ -65,5 +74,5 @@ Dropping it afterwards should end the cost to transactions that submit to busy g
 
 ## The checks
 
-`lab/sim/tests/stories/job_order.rs` has a story for each of the three rules, which fails with the rule off. With `--timers`, the simulator holds each submit to one timestamp, which must be above that of
+`lab/sim/tests/stories/job_order.rs` has a story for each rule, which fails with the rule off. With `--timers`, the simulator holds each submit to one timestamp, which must be above that of
 every submit whose outcome was known before it began. Other commits may have several timestamps after a failover, as in 0.3.

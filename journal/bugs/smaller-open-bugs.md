@@ -16,6 +16,7 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 
 ## Backups, the feed and commands
 
+- A continuous backup reads its certificates only as it starts, so restart it when they change.
 - An opening of a feed that is cut short may leave its consumer, which `drop_feed` removes.
 
 ## Security and hostile callers

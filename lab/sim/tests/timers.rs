@@ -170,3 +170,30 @@ fn the_model_of_work_queues_replays_commits_whole_though_they_share_a_timestamp(
     jobs::check(&events).unwrap();
     assert!(jobs::check(&events[..2]).is_err(), "without the claim, the two do not commute");
 }
+
+#[test]
+fn a_job_that_is_placed_ahead_of_an_earlier_one_is_noticed() {
+    let submit = |(call, timestamp, began): (usize, u64, u64)| {
+        let (job, (name, group, priority, delay)) =
+            (FIRST_JOB + 2 * call as u64, Default::default());
+        CommittedEvent {
+            timer_event: TimerEvent::Job(JobEvent::Submitted {
+                job,
+                name,
+                group,
+                priority,
+                delay,
+                is_new: true,
+            }),
+            worker: 0,
+            call,
+            commit: None,
+            timestamp: Timestamp(timestamp),
+            began: Time(began),
+            known: Time(began + 10),
+        }
+    };
+    let check = |second| jobs::check_places(&Default::default(), &[(0, 5, 0), second].map(submit));
+    assert!(check((1, 6, 20)).is_ok() && check((1, 4, 5)).is_ok());
+    assert!(check((1, 4, 20)).is_err());
+}

@@ -7,6 +7,8 @@ tessel_base::rules! {
     DeciderIsAskedLast,
     /// A commit is reported only once the hosts at which it places jobs have durably recorded its decision.
     SubmitsAwaitDecisions,
+    /// Nor do its other participants get the decision before then.
+    PlacersAreToldFirst,
     /// A woken call shares only a read that was sent after its own last answer arrived.
     SharedReadsAreFresh,
 

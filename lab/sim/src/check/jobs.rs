@@ -98,12 +98,14 @@ pub fn check_places(history: &History, events: &[CommittedEvent]) -> Verdict {
         TimerEvent::Job(JobEvent::Submitted { job, is_new: true, .. }) => Some((job % 2, *it)),
         _ => None,
     };
+    for event in events.iter().filter(|it| gives_a_place(it.timer_event)) {
+        let mut verdicts = event.commit.iter().flat_map(|id| &history.commits[id].verdicts);
+        if verdicts.any(|&(_, told)| told.is_some_and(|it| it != event.timestamp)) {
+            return Promise::InOrder.broken(format!("{event:?} has two timestamps"));
+        }
+    }
     let submits = Vec::from_iter(events.iter().filter_map(submit));
     for (queue, later) in &submits {
-        let mut verdicts = later.commit.iter().flat_map(|id| &history.commits[id].verdicts);
-        if verdicts.any(|&(_, told)| told.is_some_and(|it| it != later.timestamp)) {
-            return Promise::InOrder.broken(format!("{later:?} has two timestamps"));
-        }
         let is_overtaken = |(other, earlier): &&(u64, CommittedEvent)| {
             other == queue && earlier.known < later.began && earlier.timestamp >= later.timestamp
         };
@@ -112,6 +114,17 @@ pub fn check_places(history: &History, events: &[CommittedEvent]) -> Verdict {
         }
     }
     Ok(())
+}
+
+fn gives_a_place(event: TimerEvent) -> bool {
+    matches!(
+        event,
+        TimerEvent::Job(
+            JobEvent::Submitted { is_new: true, .. }
+                | JobEvent::Stepped { step: LeaseStep::PutOff(_), was_held: true, .. }
+                | JobEvent::Changed { change: JobChange::Revive, is_done: true, .. }
+        )
+    )
 }
 
 /// Checks events that are in their serial order, each with its commit's timestamp.

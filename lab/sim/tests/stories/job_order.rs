@@ -96,17 +96,22 @@ fn queue_among_nine() -> (World, WorkQueue) {
     (world, queue)
 }
 
-/// The first job's commit also uses a host whose clock has just leapt. If the queue's host `is_deaf`, it hears
-/// nothing but commits from the nodes that know of that.
-fn first_claim_after_a_leap(options: Options, is_deaf: bool) -> u8 {
+/// Returns the queue, and a second one and a key on a host whose clock has just leapt. The queue's host gets no decision. If it `is_deaf`, it hears
+/// nothing but commits from the nodes that know of the leap.
+fn queue_beside_a_leap(is_deaf: bool) -> (World, [WorkQueue; 2], Key) {
     let (mut world, queue) = queue_among_nine();
     let other = VarId::root(HostId(5)).at(101);
+    let second = transact_as(&mut world, 4, async move |tx| {
+        let queue = WorkQueue::create(tx, other.host(), 2)?;
+        tx.write(other.var.at(100), Value::new(b"", vec![queue.root])).map(|()| queue)
+    });
+    world.run_for(ms(2_000));
     transact_as(&mut world, 8, async move |tx| {
         tx.write(other, job(0)).and(tx.write(A.var.at(101), job(0)))
     });
     world.run_for(ms(100));
     world.hold(move |it| match it.request() {
-        Some(Request::Decide(..)) => true,
+        Some(Request::Decide(..)) => it.to.0 <= 3,
         Some(Request::Commit(_) | Request::Prepare(_)) => false,
         _ => is_deaf && it.to.0 <= 3 && it.from.0 > 3,
     });
@@ -115,6 +120,11 @@ fn first_claim_after_a_leap(options: Options, is_deaf: bool) -> u8 {
         world.inflict(fault);
         world.run_for(ms(300));
     }
+    (world, [queue, second], other)
+}
+
+fn first_claim_after_a_leap(options: Options, is_deaf: bool) -> u8 {
+    let (mut world, [queue, _], other) = queue_beside_a_leap(is_deaf);
     add_in_turn(&mut world, [8, 0], (queue, other), options, |world| world.run_for(ms(20)));
     first_claim(&mut world, queue)
 }
@@ -129,7 +139,46 @@ fn jobs_keep_their_order_though_another_hosts_clock_leaps() {
     }
 }
 
-/// The first job's commit also writes to hosts 5 and 7. The queue's node counts its votes again, and gets host 7's from
+/// The second job is submitted once a reader has seen the first's commit on its other host, which may get a job too.
+fn first_claim_after_a_read(has_second_queue: bool) -> u8 {
+    let (mut world, [queue, second], other) = queue_beside_a_leap(true);
+    begin(&mut world, 8, async move |tx| {
+        if has_second_queue {
+            second.put(tx, &job(1))?;
+        }
+        tx.write(other, job(1)).and(queue.put(tx, &job(1)))
+    });
+    let has_read = Rc::new(Cell::new(false));
+    let result = has_read.clone();
+    world.spawn(8, async move |context| {
+        let read = async |tx: &Tx, _: &_| tx.read(other).await;
+        result.set(context.call_with_timer_events(read, ms(20_000)).await == Some(job(1)));
+    });
+    world.run_for(ms(20));
+    if !has_read.get() {
+        world.release();
+        world.run_until("the read", |_| has_read.get()).unwrap();
+    }
+    begin(&mut world, 0, async move |tx| queue.put(tx, &job(2)));
+    world.release();
+    world.run_for(ms(5_000));
+    first_claim(&mut world, queue)
+}
+
+#[test]
+fn a_job_stays_ahead_of_one_that_is_submitted_after_its_commit_was_read() {
+    let first = || first_claim_after_a_read(false);
+    assert_eq!([first(), rules::PlacersAreToldFirst.broken_in(first)], [1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "the later job came first")]
+fn known_issue_so_does_it_if_that_commit_gave_the_readers_host_a_job_too() {
+    assert_eq!(first_claim_after_a_read(true), 1, "the later job came first");
+}
+
+/// The first job's commit also writes to hosts 5 and 7, and gives host 5 a job.
+/// The queue's node counts its votes again, and gets host 7's from
 /// a new leader. Meanwhile host 5 has had the decision, and the second job's transaction has read its value there.
 fn first_claim_after_a_recount(options: Options) -> u8 {
     let (mut world, queue) = queue_among_nine();
@@ -140,12 +189,14 @@ fn first_claim_after_a_recount(options: Options) -> u8 {
         });
     }
     world.run_for(ms(100));
+    let second = transact_as(&mut world, 3, async move |tx| WorkQueue::create(tx, seen.host(), 2));
     let gateway = NodeId(4);
     let is_query = |it: &Packet| matches!(it.request(), Some(Request::QueryAndFence(_)));
     world.hold(move |it| it.from == gateway && matches!(it.request(), Some(Request::Decide(..))));
     world.hold(|it| matches!(it.message, PeerMessage::Envelope(_)));
     world.hold(move |it| is_query(it) && (it.from != ONE || it.to != NodeId(5)));
     begin(&mut world, 3, async move |tx| {
+        second.put(tx, &job(1))?;
         tx.write(seen, job(1)).and(tx.write(third, job(1))).and(add(queue, tx, 1, options).await)
     });
     world.inflict(Fault::Cut(vec![ONE], vec![gateway]));

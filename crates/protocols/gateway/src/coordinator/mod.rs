@@ -38,12 +38,12 @@ use tessel_wire::activity::{Histogram, Stage};
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
 use tessel_wire::worker::Response;
-use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
+use tessel_wire::{Format, HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 
 pub use self::batch::BatchCommit;
 use self::decider::ContendedQueues;
 use self::forgetting::Forgetting;
-use self::placing::{Unplaced, placers};
+use self::placing::{Held, Unplaced, placers};
 use self::round::{Callers, Origin, Phase, Round, Stand};
 use super::activity::CallSummary;
 use super::ids::Caller;
@@ -342,6 +342,9 @@ impl Coordinator {
         transport: &mut Transport,
         now: Time,
     ) {
+        // Once some host has shown the commit, nothing is gained by keeping it from the others.
+        let is_unshown = matches!(self.rounds[&id].phase, Phase::Voting { missing: 0, .. })
+            && transport.map.formats.in_use >= Format::V0_5;
         if let Some(round) = self.rounds.get_mut(&id).filter(|it| it.hosts.len() > 1) {
             self.unplaced.begin(id, std::mem::take(&mut round.placers));
         }
@@ -354,7 +357,11 @@ impl Coordinator {
                 Some(returns) => Request::DecideWith(id, returns.clone()),
                 None => Request::Decide(id, Decision::Commit(timestamp)),
             };
-            self.decisions.push_back((id, decide, round.hosts.clone()));
+            let first = match is_unshown {
+                true => self.unplaced.hold_decision(id, &decide, &round.hosts),
+                false => round.hosts.clone(),
+            };
+            self.decisions.push_back((id, decide, first));
             round.phase = Phase::Deciding { missing: round.hosts.len(), timestamp, released };
             self.rounds.insert(id, round);
         } else if released {
@@ -437,7 +444,10 @@ impl Coordinator {
 
     /// Counts a participant whose durable record of a commit its callers have been waiting for.
     pub fn on_placed(&mut self, id: TxId, host: HostId, now: Time) {
-        self.events.extend(self.unplaced.on_decided(id, host).into_iter().map(Event::Outcome));
+        if let Some(Held { outcomes, decision }) = self.unplaced.on_decided(id, host) {
+            self.events.extend(outcomes.into_iter().map(Event::Outcome));
+            self.decisions.extend(decision.map(|(request, others)| (id, request, others)));
+        }
         self.on_decided(id, now);
     }
 

@@ -4,13 +4,18 @@
 //!
 //! - No caller hears of a commit until each host at which it may have given a job a place has durably recorded the
 //!   decision. So a later claim finds the job, and a later submit gets a higher timestamp, whatever the clocks say.
+//! - The other participants get the decision only after that, so the same holds for whoever reads the commit there.
+//!   That leaves a decider, and a second host with a job, which may show the commit sooner.
 //! - Every participant logs its vote on a commit that may place a job. So the commit has one timestamp through any
 //!   failover, and whatever depends on it has a higher one. A decider's record does as much by itself.
 //!
 //! A gateway cannot tell a work queue's `put` from a bag's. A host that places no job says so in its vote.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use tessel_wire::host::Request;
 use tessel_wire::{HostId, Part, TxId, Write};
 
 use super::Outcome;
@@ -23,14 +28,21 @@ pub fn placers<'a>(parts: impl Iterator<Item = (HostId, &'a Part)>) -> Placers {
     parts.filter(|(_, part)| part.writes.iter().any(Write::may_offer_job)).map(|it| it.0).collect()
 }
 
-/// The outcomes that wait for each transaction's placers. A batch's members wait under the batch's id.
+/// What waits for each transaction's placers. A batch's members wait under the batch's id.
 #[derive(Clone, Debug, Default)]
-pub struct Unplaced(FxHashMap<TxId, (Placers, Vec<Outcome>)>);
+pub struct Unplaced(FxHashMap<TxId, (Placers, Held)>);
+
+#[derive(Clone, Debug, Default)]
+pub struct Held {
+    pub outcomes: Vec<Outcome>,
+    /// The decision, and the other participants.
+    pub decision: Option<(Request, Arc<[HostId]>)>,
+}
 
 impl Unplaced {
     pub fn begin(&mut self, id: TxId, placers: Placers) {
         if !placers.is_empty() && rules::SubmitsAwaitDecisions.kept() {
-            self.0.insert(id, (placers, Vec::new()));
+            self.0.insert(id, (placers, Held::default()));
         }
     }
 
@@ -41,15 +53,31 @@ impl Unplaced {
     /// Keeps an outcome if `id` has placers left, and otherwise returns it.
     pub fn hold(&mut self, id: TxId, outcome: Outcome) -> Option<Outcome> {
         let Some((_, held)) = self.0.get_mut(&id) else { return Some(outcome) };
-        held.push(outcome);
+        held.outcomes.push(outcome);
         None
     }
 
-    /// Notes that `host` has durably recorded a decision. Returns the outcomes that may now be reported.
-    pub fn on_decided(&mut self, id: TxId, host: HostId) -> Vec<Outcome> {
-        let Some((placers, _)) = self.0.get_mut(&id) else { return Vec::new() };
+    /// Keeps a decision from those of `hosts` that must wait for the placers. Returns the rest.
+    pub fn hold_decision(
+        &mut self,
+        id: TxId,
+        decision: &Request,
+        hosts: &Arc<[HostId]>,
+    ) -> Arc<[HostId]> {
+        let Some((placers, held)) =
+            self.0.get_mut(&id).filter(|_| rules::PlacersAreToldFirst.kept())
+        else {
+            return hosts.clone();
+        };
+        let others = hosts.iter().copied().filter(|it| !placers.contains(it));
+        held.decision = Some((decision.clone(), others.collect()));
+        placers[..].into()
+    }
+
+    /// Notes that `host` has durably recorded a decision. Returns what need wait no longer.
+    pub fn on_decided(&mut self, id: TxId, host: HostId) -> Option<Held> {
+        let (placers, _) = self.0.get_mut(&id)?;
         placers.retain(|it| *it != host);
-        let done = placers.is_empty().then(|| self.0.remove(&id)).flatten();
-        done.map(|(_, held)| held).unwrap_or_default()
+        placers.is_empty().then(|| self.0.remove(&id)).flatten().map(|(_, held)| held)
     }
 }
