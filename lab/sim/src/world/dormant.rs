@@ -114,8 +114,8 @@ impl World {
                     self.probes.hit("reclaim: deleted");
                     let (history, now) = (&mut *self.history.borrow_mut(), self.agenda.now());
                     for var in vars {
-                        // A host may drop a disposable copy at any time, and a reader may make it again.
-                        match var.is_disposable() {
+                        // After an override a host drops its disposable copies, and a reader may make them again.
+                        match var.is_disposable() && self.has_overridden {
                             true => history.copied.note_dropped(var, now),
                             false => _ = history.freed.entry(var).or_insert(now),
                         }

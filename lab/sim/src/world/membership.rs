@@ -223,7 +223,6 @@ impl World {
             for host in map.replicas_on(gone) {
                 if self.replicas_of(host).any(waits) {
                     map.holders(host).for_each(|node| self.stop_predecessors(node));
-                    self.has_overridden = true;
                     self.tell_nodes(&Request::Override { host, gone });
                 }
             }
@@ -268,6 +267,7 @@ impl World {
 
     /// Gives one node an operator's request.
     pub fn tell_node(&mut self, node: NodeId, request: &Request) {
+        self.has_overridden |= matches!(request, Request::Override { .. });
         let message = FromWorker { id: RequestId::default(), request: request.clone() };
         self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator));
         self.feed(node, Input::Worker(OPERATOR, message));
