@@ -83,7 +83,6 @@ impl World {
     pub fn consent(&mut self, id: NodeId) {
         self.stop_predecessors(id);
         for host in self.hosts_awaiting(id, Role::OPERATOR) {
-            self.has_overridden = true;
             self.tell_node(id, &Request::Override { host, gone: Role::OPERATOR });
         }
     }
@@ -91,6 +90,7 @@ impl World {
     /// The operator does what `tessel status` asks for, if the manual says that it may ask. A pair gets that
     /// once the faults have ended, and the recovery of a lost machine amid them. Any other wait fails the run.
     pub(super) fn give_needed_words(&mut self) {
+        self.has_lost_two &= self.machines.iter().any(|it| it.suspect);
         if !self.mended && !self.has_lost_two {
             return;
         }
@@ -195,7 +195,6 @@ impl World {
             self.stop_predecessors(id);
         }
         for host in map.replicas_on(id).filter(|host| map.hosts[host].contains(&gone)) {
-            self.has_overridden = true;
             self.tell_node(id, &Request::Override { host, gone });
         }
     }
