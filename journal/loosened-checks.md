@@ -131,13 +131,13 @@ This is a model's reading of the changes from `3eb9b55d` to `5f39d9f3`. It wrote
 
 | change | what changed | verdict |
 | --- | --- | --- |
-| `650c361e` | `a_recovery_finds_the_replica_that_a_lost_machine_brought_in` went, with `LostMajorityAsksAllVisited`. | **A lost proof.** That rule applied to any layout, and two disks can still be lost during a move. A recovery used to wait for the move's target, which may alone have a confirmed write. The two process tests of a repair have only finished moves. |
-| `a4cab4cd` | The Python test of two clean stops waits for the first node to exit, where it signalled both at once. It allows 30 s in place of 50. | **Looser in timing, with no reason given.** `192e4e1f` had removed that wait, because a slow exit hid the bug. With both at once the wrong node may be logged out, but a short gap would do. Only the simulator now has stops that overlap beside a node that stays down. |
+| `650c361e` | `a_recovery_finds_the_replica_that_a_lost_machine_brought_in` went, with `LostMajorityAsksAllVisited`. | **A lost proof.** That rule applied to any layout, and two disks can still be lost during a move. A recovery used to wait for the move's target, which may alone have a confirmed write. The two process tests of a repair have only finished moves. **Since mended:** the story, ported to three machines, lost a confirmed write. The rule is back, and the story needs it. |
+| `a4cab4cd` | The Python test of two clean stops waits for the first node to exit, where it signalled both at once. It allows 30 s in place of 50. | **Looser in timing, with no reason given.** `192e4e1f` had removed that wait, because a slow exit hid the bug. With both at once the wrong node may be logged out, but a short gap would do. Only the simulator now has stops that overlap beside a node that stays down. **Since mended:** a second case signals the two nodes 50 ms apart, and passes. |
 | `36c0246e` | A commit may again have several timestamps after a failover, unless it submits a job. | **Right in kind, but too wide.** Such votes are unlogged on purpose, and the commit must still fit in at its lowest timestamp. But `check_places` sees only new submits of the load of jobs. A failure or a reschedule also places a job, and is excused. No test shows that `check_places` can fail, and the order of claims is still judged only in groups. |
-| `c235f291`, `fe5944eb` | A wakeup is excused if a copy of its variable was dropped. The deletion of a disposable copy no longer counts as reclaiming. | **Right after an override, but neither asks for one.** A collector that freed a live copy would now pass both checks. |
-| `83c770bb` | The tests of mixed releases lost `test_a_consumer_of_a_copied_variable_can_go_back_to_the_last_release`. | **A lost proof.** It was a passing test, and copies have just changed. The new test of the feed follows only a plain variable. The others that went were of 0.3. |
+| `c235f291`, `fe5944eb` | A wakeup is excused if a copy of its variable was dropped. The deletion of a disposable copy no longer counts as reclaiming. | **Right after an override, but neither asks for one.** A collector that freed a live copy would now pass both checks. **Since mended:** both checks excuse a dropped copy only in a run that has had an override. An upgrade needs no excuse here, since the copies that it replaces are not disposable. |
+| `83c770bb` | The tests of mixed releases lost `test_a_consumer_of_a_copied_variable_can_go_back_to_the_last_release`. | **A lost proof.** It was a passing test, and copies have just changed. The new test of the feed follows only a plain variable. The others that went were of 0.3. **Since mended:** the test is back, and runs at each stage of an upgrade from 0.4. |
 | `18643c70` | Three tests of restores give `--trust-clocks`. | **Sound in two,** whose follower is away. In `each_moment_restores_whole_though_the_follower_and_a_node_are_killed_and_a_host_joins` it runs at every moment, so a needless refusal after a join or a kill would pass. |
-| `bcc0a26b` | A result's variables last as long as its outcome. The story lost its failover, and the Python test takes from a bag or a work queue in place of a queue. | **Stricter in safety, with a small gap.** The promises now say that a failover restarts the time, but no story bounds that. |
+| `bcc0a26b` | A result's variables last as long as its outcome. The story lost its failover, and the Python test takes from a bag or a work queue in place of a queue. | **Stricter in safety, with a small gap.** The promises now say that a failover restarts the time, but no story bounds that. **Since mended:** the story has cases with a failover, after which the variable must go within the same time. |
 | `23ecd549`, `d92e9e78`, `a4cab4cd` | A pair that has stopped cleanly waits for its third node, in the stories, the process tests and `stop_both_beside_dead`. The retired folder's node is killed, and no longer stopped. | **Looser in availability, on purpose.** The manual lists the wait, and a story asserts it. The kill keeps that test on its subject. The list of promises rewrote O4 and O30 in place, though its preface says that no row is loosened. Its row 50 admits both. |
 | `5b6347ec` | The story of a survivor that is catching up holds only its appends. | **As strict.** It waits for the same state, and asserts the same. |
 | `064730c3` | The simulator clones a stopped node only if its disk is not in doubt. A seed had failed. | **Still more faults than 0.4,** which cloned no stopped node. It fits the rule that an original which has yet to take part may outbid its replacement. No story or note keeps that seed. |
@@ -149,4 +149,4 @@ This is a model's reading of the changes from `3eb9b55d` to `5f39d9f3`. It wrote
 | `37fb9602` | The new command's `upgrade status` may have more fields than the old one's. | **Sound.** Every old field must still agree. |
 | `b652f885` | `test_late_work.py` expects the body to commit, and the late use to fail. Four Rust tests of unknown fields went. | **Right by the new rules.** The first asserts the exact state. Writes that the others allowed are now refused, and the generated test gained later transactions, floats and nil. |
 | `0c4fdeb0` | Five replicas need an override after a power cut with one machine away. | **Right.** Two of the four disks may have gone back, and `nor_one_if_another_of_the_four_has_restarted_too` shows the loss. The story asserts the wait, the manual lists it, and another story keeps the case that mends itself. |
-| `3e7cb0bc` | A folder that is taken back beside a doubtful one sets `has_lost_two`, which is never cleared. | **Right in kind, but too wide.** Neither folder can prove that it is current, and a lost commit still fails the run. But the doubtful folder need share no host, and the excuse outlasts both. It should end once no folder is in doubt. |
+| `3e7cb0bc` | A folder that is taken back beside a doubtful one sets `has_lost_two`, which is never cleared. | **Right in kind, but too wide.** Neither folder can prove that it is current, and a lost commit still fails the run. But the doubtful folder need share no host, and the excuse outlasts both. It should end once no folder is in doubt. **Since mended:** it now does. |

@@ -137,3 +137,12 @@ def test_each_release_reads_what_the_other_writes_and_goes_on_from_its_place_in_
         run(writer, address, "set", "dock", value)
         assert run(reader, address, "get", "dock")[0]["value"] == value
         assert [it["changes"][0]["value"] for it in run(reader, address, *read)] == [value]
+
+
+def test_a_consumer_of_a_copied_variable_can_go_back_to_the_last_release(address: str) -> None:
+    with tessel.connect(address) as t:
+        t.register("rate", rate := t.copied(t.hosts(), 0))
+        read = ["feed", "rate", "--consumer", "report", "--once"]
+        run(NEW, address, *read)
+        t.atomically(rate.write, 1)
+        assert [it["changes"][0]["value"] for it in run(OLD, address, *read)] == [1]

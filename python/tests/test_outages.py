@@ -16,11 +16,17 @@ import tessel
 GRACE = 45
 
 
-def test_a_node_restarts_just_after_another_was_stopped(tmp_path):
+@pytest.mark.parametrize("do_stops_overlap", [False, True])
+def test_a_node_restarts_just_after_another_was_stopped(tmp_path, do_stops_overlap):
     with machines(3, tmp_path) as cluster:
         _, second, third = cluster.nodes
-        third.stop(signal.SIGTERM)
+        if do_stops_overlap:
+            third.process.send_signal(signal.SIGTERM)
+            time.sleep(0.05)
+        else:
+            third.stop(signal.SIGTERM)
         second.stop(signal.SIGTERM)
+        third.process.wait()
         second.start()
         expect_within(30, "it is served", lambda: cluster.says("served"))
 

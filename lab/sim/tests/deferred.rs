@@ -380,12 +380,22 @@ fn read_results(world: &mut World, id: TxId) -> usize {
 /// Another process may have the id of a dead worker's commit, and ask for its item.
 #[test]
 fn a_dead_workers_item_keeps_its_variable_as_long_as_its_outcome() -> Verdict {
-    for (is_in_worker, periods) in [(false, 8), (true, 8), (false, 40), (true, 40)] {
+    let cases = [(false, 8), (true, 8), (false, 40), (true, 40)];
+    for ((is_in_worker, periods), fails_over) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let retention = tessel_reclaim::Retention(periods);
         let world = &mut World::ready_on(Hardware { retention, ..Hardware::plain(3, 3) }, 0)?;
         let (id, var) = die_in_doubt(world, is_in_worker)?;
         world.run_for(world.pace().0 * periods);
         assert_eq!(read_results(world, id), 1);
+        if fails_over {
+            // The new leader starts the outcome's time again, but only once.
+            world.inflict(Fault::Kill(world.leader(HostId(1)).expect("the host is led")));
+            world.run_for(ms(1000));
+            world.mend();
+            world.run_for(world.pace().0 * periods - ms(1000));
+        }
         world.run_for(world.pace().0 * 7 - ms(1000));
         assert_eq!(world.residence(var), reclaim::Residence::Gone);
         assert_eq!(read_results(world, id), 0);
