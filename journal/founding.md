@@ -48,6 +48,12 @@ which stopped when either did.
 - A folder from before the growth may have confirmed commits of its own. Release 0.4 discarded those when it heard of the grown cluster. Now its node stops, and answers
   no node that its map lacks until then. A welcome says which kind of cluster it is from, so a worker that knows the grown one hangs up.
 
+## A rule that was deleted by mistake
+
+`LostMajorityAsksAllVisited` went with the wait for a second machine, in whose file it was. But any layout can lose two disks during a move, and the move's
+target may then alone have a confirmed write. Its story, ported to three machines, gave a wrong answer without it, so it is back. The search of recoveries
+and the seeds that were run had not noticed. [A second reader](loosened-checks.md) of the deleted tests did.
+
 ## What is left
 
 A new worker that is pointed at such an old folder is served by it, as by any other cluster at that address. A node of the same machine that knows the grown
