@@ -32,6 +32,8 @@ Let A and B be a pair, and C be logged out.
 - A follower took the roll once as it began to stop. In seed 178 of the story with six nodes, it then waited for a repair while another member left, and the leader
   proposed a pair just as it exited with no mark. It now calls the roll every 200 ms.
 - Every replica that joined a pair skipped a term, even a new learner. In seed 115 of that story, a learner so raised the term just after a voter had stopped, and passed its mark. Only voters skip now.
+- A mark was made only if the latest configuration was short. But a restart also counts the settled one, so a pair that had just gained a learner had no mark, and
+  asked for an operator. An outside test met that in three planned stops of three, with five machines on slow links, since the stop itself starts repairs.
 - Two nodes that are told to stop at the same moment both left at once, so neither could come back alone. Now the second waits until the first is logged out, and the higher number wins a tie.
   Only one of the two can be the pair's member.
 

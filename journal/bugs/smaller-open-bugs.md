@@ -14,6 +14,10 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 - A Rust decoder that is written by hand, and renames a field, is also run without that field. If it then panics, the
   read succeeds but prints the panic, or aborts under `panic = "abort"`. Have it return an error.
 
+## Work queues
+
+- A job that release 0.2 leased for its last try counts as delayed, since it is stored exactly as a delayed dead letter is.
+
 ## Backups, the feed and commands
 
 - A continuous backup reads its certificates only as it starts, so restart it when they change.

@@ -31,7 +31,10 @@ const FAR: Duration = Duration::from_secs(1_000_000);
 /// A story that merely failed to set up its situation would break some other promise.
 fn is_wrong_answer(verdict: &Verdict) -> bool {
     use Promise::*;
-    verdict.as_ref().is_err_and(|it| matches!(it.promise, Saved | InOrder | Consistent | Woken))
+    verdict.as_ref().is_err_and(|it| match it.promise {
+        Reclaimed => it.to_string().contains("outlived an override, and was deleted"),
+        other => matches!(other, Saved | InOrder | Consistent | Woken),
+    })
 }
 
 /// Each of these shows in about one seed in a hundred or more, so no lucky seed is needed.

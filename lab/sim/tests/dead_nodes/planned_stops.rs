@@ -2,6 +2,7 @@
 
 use tessel_sim::rules;
 use tessel_wire::Replication;
+use tessel_wire::replica::Body;
 use tessel_wire::worker::Request;
 
 use super::pairs::{pair_up, three, wake_the_original};
@@ -46,6 +47,22 @@ fn comes_back_unaided(hardware: &Hardware, seeds: impl Iterator<Item = u64>) {
 #[test]
 fn three_nodes_come_back_unaided_in_any_order_and_at_any_pace() {
     comes_back_unaided(&three(), 0..60);
+}
+
+#[test]
+fn so_does_a_pair_whose_third_member_is_catching_up() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        write(world, A)?;
+        world.hold(|it| is_for(it, C) && matches!(it.body(), Some(Body::Append { .. })));
+        happen(world, [Fault::Restart(C, Comeback::Intact)], 1500);
+        shut_down(world, &[B, A, C], 7000)?;
+        world.held().clear();
+        world.release();
+        happen(world, [A, B, C].map(|node| Fault::Restart(node, Comeback::Rebooted)), 0);
+        world.run_until("every replica to be back", |world| world.is_healthy())?;
+        write(world, A)
+    });
 }
 
 #[test]

@@ -79,7 +79,9 @@ impl Replica {
 
     /// Whether the host is a pair, or its leader might propose one as this replica stops.
     pub(crate) fn may_become_pair(&self) -> bool {
-        self.is_replicated() && (self.is_short() || self.misses_member())
+        // A restart counts a pair that has only just gained a learner as a pair still.
+        self.is_replicated()
+            && (self.is_short() || self.misses_member() || self.known_replicas().has_pair)
     }
 
     fn misses_member(&self) -> bool {
