@@ -41,6 +41,8 @@ Let A and B be a pair, and C be logged out.
 
 - Among three that are left of five, only one other disk need have seen the election that ended a mark. If that disk goes back just as a clone starts from the marked image, the clone joins
   beside a live original. A loss then needs both other disks to go back later as well. The search does not model this.
+- A stop while a logged-out member is still catching up can need an operator after a reboot, even if that member keeps running. The pair's follower, which stopped first, is the one that
+  waits. That was not traced, and two expected failures in `planned_stops.rs` show it. The fix for a pair that has just gained a learner has only the outside test as its proof.
 - Marks are made only in format 0.5, since release 0.4 would ignore the original's.
 
 ## Evidence

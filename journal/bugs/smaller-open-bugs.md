@@ -75,6 +75,8 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 
 ## Reclaiming
 
+- An armed timer keeps its bag or queue, and all that is in it, until it is due, even if nothing else can reach them.
+  Cancel the timer.
 - If a host changes its leader while a snapshot is open, garbage that was made before the old leader's last snapshot
   [stays until the open one ends](snapshot-and-a-new-leader-keep-garbage.md). So can later garbage, on a host that is always busy storing other hosts' handles.
 - A worker that is paused or cut off while its node crashes keeps older garbage on disk, even what it
