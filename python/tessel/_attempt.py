@@ -19,7 +19,7 @@ from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_write, revive, unchanged
 from ._values.checking import stored_form
 from ._values.keys import listed_keys
-from ._values.overwriting import Loss
+from ._values.overwriting import Loss, check_plain_data
 from ._values.parts import copied
 from ._values.reading import reader_of
 from ._variables import Variables
@@ -295,6 +295,10 @@ class Attempt(Variables):
         self._admit()
         if kind in ("var", "mvar") and args:
             check_write(args[0], types[0], is_first=True)
+        if kind in ("var", "mvar", "copied") and args:
+            check_plain_data(args[-1], types[0])
+        elif kind in ("array", "spread_array") and types[0]:
+            check_plain_data(args[-1], *types[0].__args__)
         handle = _encoded(self._native.create, kind, host, args).now()
         return handle.of(*types) if any(types) else handle
 

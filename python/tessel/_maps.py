@@ -14,7 +14,7 @@ from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values import check_write, revive, type_of
 from ._values.checking import check_writes, stored_form
 from ._values.keys import spelled
-from ._values.overwriting import objection_to, read_aside
+from ._values.overwriting import check_plain_data, objection_to, read_aside
 from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
@@ -182,6 +182,9 @@ class TMap(Handle, Generic[K, T]):
     def _load_many(self, tx: Attempt, entries: list[tuple[K, T]]) -> Any:
         """As `insert_many`, for a load, which may replace values of another type."""
         (keys, values), hint = keys_and_values(entries), self._type(1)
+        for key, value in entries:
+            check_plain_data(key, self._type(0))
+            check_plain_data(value, hint)
 
         def check(found: list[Any]) -> None:
             for at, stored in found:

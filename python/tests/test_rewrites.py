@@ -227,6 +227,28 @@ def test_a_type_that_has_lacked_a_field_does_not_replace_a_newer_record_later(t,
     assert t.atomically(var.of().read) == {"count": 2}
 
 
+@pytest.mark.parametrize(
+    "store",
+    [
+        lambda t, it, kind: t.load(t.map(of=(int, kind)), {1: it}),
+        lambda t, it, kind: t.load(t.map(of=(int, list[kind])), {1: [it]}),
+        lambda t, it, kind: t.load(t.ordered_map(of=(int, kind)), {1: it}),
+        lambda t, it, kind: t.atomically(lambda tx: tx.var(it, of=kind)),
+        lambda t, it, kind: t.mvar(it, of=kind),
+        lambda t, it, kind: t.array(2, it, of=kind),
+        lambda t, it, kind: t.spread_array(None, 2, it, of=kind),
+        lambda t, it, kind: t.copied([], it, of=kind),
+    ],
+)
+def test_plain_data_for_a_model_that_has_lacked_a_field_is_not_loaded_or_a_first_value(t, store):
+    kind = create_model("Old", count=int)
+    store(t, {"count": 2}, kind)
+    dumped = t.atomically(t.var(NEWER).of(kind).read).model_dump()
+    with pytest.raises((tessel.Misuse, tessel.PartlyLoaded), match=r"Old lacks \(`note`\)"):
+        store(t, dumped | {"count": 2}, kind)
+    t.atomically(lambda tx: (tx.drop_unknown_fields(), tx.var(dumped, of=kind)))
+
+
 def test_a_dataclass_that_has_lacked_a_field_may_replace_anything_else(t):
     kind = record("dataclass", count=int)
     t.atomically(t.var(NEWER).of(kind).read)

@@ -11,11 +11,12 @@ from collections.abc import Iterator
 from .. import _native
 from .._running import is_from_signal, running
 from .._typing import Any
-from .hints import fields_of, is_dataclass, is_plain_type
+from .hints import fields_of, is_dataclass, is_plain_type, is_record
 from .parts import attributes_of, walk
 from .reading import revive
 from .unknown import (
     Trial,
+    check_unmarked,
     class_of,
     layout_of,
     marked_kinds,
@@ -69,6 +70,13 @@ def read_aside(value: Any, hint: Any) -> Any:
         return None
     finally:
         running.reset(token)
+
+
+def check_plain_data(value: Any, hint: Any) -> None:
+    """Fails if `value` stands for a record of a class that this process has read with a loss."""
+    if marked_kinds and hint is not None and not is_record(class_of(value)):
+        for part in walk(read_aside(value, hint)):
+            check_unmarked(part)
 
 
 def _overwritten(old: Any, new: Any) -> str | None:
