@@ -20,7 +20,7 @@ const TRUE: u8 = 3;
 const ZERO: u8 = 20;
 const FAR_BELOW: u8 = ZERO - 10;
 const FAR_ABOVE: u8 = ZERO + 9;
-pub(crate) const TEXT: u8 = 32;
+const TEXT: u8 = 32;
 const BYTES: u8 = 33;
 pub(crate) const TUPLE: u8 = 34;
 

@@ -163,6 +163,35 @@ async fn known_issue_so_are_those_that_look_like_uuids() {
 }
 
 #[tokio::test]
+async fn a_bookmark_is_refused_once_a_rebuild_has_declared_any_of_its_fields_a_number() {
+    let (t, _folder) = alone().await;
+    let schema = Schema::new().index("all", &["shop", "price", "count"]);
+    let map = t.ordered_map::<u32, Dynamic>(&schema).await.unwrap();
+    let lot = |n: u32| {
+        let fields =
+            [("shop", "east".into()), ("price", format!("1.{n}").into()), ("count", n.into())];
+        Dynamic::Map(fields.map(|(name, it)| (name.into(), it)).into())
+    };
+    t.load(&map, (0..4).map(|n| (n, lot(n))), drop).await.unwrap();
+    let page =
+        async |range: Range| t.atomically(async |tx| map.range_page(tx, range.clone()).await).await;
+    for field in ["price", "count"] {
+        let (all, mut stale) = (Range::by("all").limit(2), Vec::new());
+        for (range, rest) in [(all.clone(), [2, 3]), (all.reverse(), [1, 0])] {
+            let next = range.clone().resume(page(range).await.unwrap().1.unwrap());
+            assert_eq!(keys(&t, &map, next.clone()).await, rest);
+            stale.push(next);
+        }
+        let choices = Choices { numbers: vec![field.into()], ..Choices::default() };
+        rebuild(&t, &map.erase(), &choices).await.unwrap();
+        for range in stale {
+            let why = page(range).await.expect_err("the range went on").to_string();
+            assert!(why.contains("start the range again"), "{why}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_rebuild_loses_no_write_and_leaves_no_call_parked() {
     let (t, _folder) = alone().await;
     let texts = Vec::from_iter((0..3000).map(|it| format!("{it}.5")));

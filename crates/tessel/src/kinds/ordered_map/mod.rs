@@ -300,7 +300,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
             let last = found.last().filter(|_| found.len() == most);
             let entries = records.entries_at(tx, &cells).await?;
             let entries = tx.typed_keys(&self.any, entries, Extent::Part).await?;
-            Ok((entries, last.map(|it| Bookmark(it.to_vec().into()))))
+            let order = range.order(&layout)?;
+            Ok((entries, last.map(|it| range.bookmark_at(it, order))))
         };
         Box::pin(tx.listing("`TOrderedMap::range`", read)).await
     }

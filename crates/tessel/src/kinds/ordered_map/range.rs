@@ -106,6 +106,27 @@ impl Range {
         self
     }
 
+    /// The bookmark of a page that ends with `last`. It is a place just beyond that entry, which ends in the
+    /// [stamp](Self::stamp). So a client of 0.4, which knows no stamps, goes on from the right place too.
+    pub(super) fn bookmark_at(&self, last: &[u8], order: &Order) -> Bookmark {
+        let (mut place, stamp) = (last.to_vec(), self.stamp(order));
+        if let Some(hash) = place.last_chunk_mut().filter(|_| self.is_reverse && !stamp.is_empty())
+        {
+            *hash = u64::from_be_bytes(*hash).saturating_sub(1).to_be_bytes();
+        }
+        place.extend(stamp);
+        Bookmark(place.into())
+    }
+
+    /// What its bookmarks end with. A rebuild changes the sort form of each field that it declares a number, and
+    /// never takes a declaration back. So their count tells the orders apart.
+    pub(super) fn stamp(&self, order: &Order) -> Vec<u8> {
+        match (0..order.fields.len()).filter(|&nth| order.is_number(nth)).count() {
+            0 => Vec::new(),
+            count => [&(count as u64).to_be_bytes()[..], &[self.is_reverse.into()]].concat(),
+        }
+    }
+
     pub(super) fn order<'a>(
         &self,
         OrderedLayout { orders, .. }: &'a OrderedLayout,

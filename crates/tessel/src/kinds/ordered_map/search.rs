@@ -6,7 +6,7 @@ use tessel_worker::tree::{Entry, Span};
 use super::layout::{ALIAS, Order, OrderedLayout, entry_in, hash_in, start_of_alias};
 use super::range::{Bookmark, Edge, Range};
 use super::spans::{allowed_by, intersect};
-use crate::key::sorting::{TEXT, TUPLE};
+use crate::key::sorting::TUPLE;
 use crate::key::{Mark, spellings, times, wide};
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::{Attempt, Dynamic, Error, Result, Tx, value};
@@ -47,11 +47,10 @@ impl<'a> Search<'a> {
             is_one_value: is_one_value(&bounds),
             lacks_aliases: false,
         };
-        let is_stale = |Bookmark(last): &Bookmark| last.get(order.opening().len()) == Some(&TEXT);
-        if order.is_number(0) && range.bookmark.as_ref().is_some_and(is_stale) {
-            return Err(Error::Invalid(
-                "the map has been rebuilt since that bookmark; start the range again".into(),
-            ));
+        if range.bookmark.as_ref().is_some_and(|it| !it.0.ends_with(&range.stamp(order))) {
+            let why = "that bookmark is of another range, of release 0.4, or from before the map was rebuilt; \
+                start the range again";
+            return Err(Error::Invalid(why.into()));
         }
         search.spans = search.spans_within(&bounds)?;
         let is_spelled = |(edge, bound): &mut (Edge, Dynamic)| {
