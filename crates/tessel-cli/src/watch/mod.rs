@@ -6,7 +6,7 @@ mod members;
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use serde_json::Value;
 use tessel::feed::{Change, Feed, Op, Options};
 use tessel::{AnyHandle, Attempt, Dynamic, Error, Kind, Tessel, Tx, binding};
@@ -27,6 +27,7 @@ const ALERT: Duration = Duration::from_millis(300);
 const REST: Duration = Duration::from_secs(1);
 const SILENT: &str = "some host did not answer";
 const MOVED: &str = "the path has come to lead to another variable";
+const REBUILT: &str = "the map has been rebuilt in another order";
 
 #[derive(clap::Args)]
 pub struct Watch {
@@ -63,6 +64,8 @@ struct Mirror {
     steps: Vec<Step>,
     /// If the path ends in a whole collection, these take the place of the value, once the feed is open.
     members: Option<Members>,
+    /// The stored layout that the members are sorted by, if they are an ordered map's.
+    layout: Option<tessel_wire::Value>,
 }
 
 impl Watch {
@@ -140,9 +143,15 @@ impl Watch {
         let mut printed = Printed::default();
         self.print(sight, &mut printed)?;
         let (stirring, mut stirred) = watch::channel(Instant::now());
-        let mut moved = std::pin::pin!(self.await_move(tessel, &variable, &stirring));
-        let is_in_place =
-            async |tx: &Tx| Ok(self.target.last_variable(tessel, tx).await?.0 == variable);
+        let layout = mirror.layout.clone();
+        let obstacle = async |tx: &Tx| {
+            if self.target.last_variable(tessel, tx).await?.0 != variable {
+                return Ok(Some(MOVED));
+            }
+            let Some(layout) = &layout else { return Ok(None) };
+            Ok((binding::read(tx, variable.id().key()).await? != *layout).then_some(REBUILT))
+        };
+        let mut stopped = std::pin::pin!(self.await_obstacle(tessel, &obstacle, &stirring));
         while !self.is_done(&printed) {
             let rests = mirror.members.is_some() && stirred.borrow_and_update().elapsed() > ALERT;
             let poll = async {
@@ -152,21 +161,20 @@ impl Watch {
                 feed.poll().await
             };
             let transactions = tokio::select! {
-                           moved = &mut moved => return Err(moved.map_or_else(Into::into, |()| refusal(MOVED))),
-                           transactions = poll => transactions.map_err(|why| match why {
-            Error::FeedLost(_) => refusal("the hosts no longer keep the changes that it has yet to print"),
-            other => other.into(),
-            })?,
-                       };
+                why = &mut stopped => return Err(why.map_or_else(Into::into, refusal)),
+                transactions = poll => transactions.map_err(|why| match why {
+                    Error::FeedLost(_) => refusal("the hosts no longer keep the changes that it has yet to print"),
+                    other => other.into(),
+                })?,
+            };
             if transactions.is_empty() {
                 continue;
             }
             stirring.send_replace(Instant::now());
-            // Changes from after a move are not the path's.
-            ensure!(
-                through_outages(async || tessel.atomically(&is_in_place).await).await?,
-                refusal(MOVED)
-            );
+            // Changes from after a move are not the path's, and those from after a rebuild sort otherwise.
+            if let Some(why) = through_outages(async || tessel.atomically(&obstacle).await).await? {
+                return Err(refusal(why));
+            }
             for transaction in transactions {
                 transaction.changes.into_iter().try_for_each(|it| mirror.apply(it, tessel))?;
                 self.print(mirror.sight().ok_or_else(|| refusal(MOVED))?, &mut printed)?;
@@ -175,30 +183,30 @@ impl Watch {
         Ok(())
     }
 
-    /// Waits until the path no longer ends in this variable. Meanwhile it tells `stirring` when the variable was last
-    /// seen to change.
-    async fn await_move(
+    /// Waits until `obstacle` gives a reason to stop. Meanwhile it tells `stirring` when the variable was last seen to
+    /// change.
+    async fn await_obstacle(
         &self,
         tessel: &Tessel,
-        variable: &AnyHandle,
+        obstacle: impl AsyncFn(&Tx) -> Attempt<Option<&'static str>>,
         stirring: &watch::Sender<Instant>,
-    ) -> tessel::Result<()> {
-        let has_moved = async |tx: &Tx| {
+    ) -> tessel::Result<&'static str> {
+        let reason = async |tx: &Tx| {
             stirring.send_replace(Instant::now());
-            let (last, steps) = self.target.last_variable(tessel, tx).await?;
-            if last != *variable {
-                return Ok(());
+            if let Some(why) = obstacle(tx).await? {
+                return Ok(why);
             }
+            let (last, steps) = self.target.last_variable(tessel, tx).await?;
             // This read lets `tessel why` and `status` list the watch among the variable's waiters.
-            if variable.kind() == Kind::Var || steps.is_empty() {
+            if last.kind() == Kind::Var || steps.is_empty() {
                 Place::Variable(last).content(tx, self.limit).await?;
             }
             tx.retry()
         };
-        match through_outages(async || tessel.atomically(&has_moved).await).await {
+        match through_outages(async || tessel.atomically(&reason).await).await {
             // An id leads to the same variable for ever.
             Err(Error::EmptyRetry) => std::future::pending().await,
-            moved => moved,
+            why => why,
         }
     }
 
@@ -260,7 +268,11 @@ impl Mirror {
             }
             _ => return Ok(None),
         };
-        Ok(Some(Self { variable, key, value, steps, members: None }))
+        let layout = match (variable.kind(), &key) {
+            (Kind::OrderedMap, None) => Some(binding::read(tx, variable.id().key()).await?),
+            _ => None,
+        };
+        Ok(Some(Self { variable, key, value, steps, members: None, layout }))
     }
 
     fn is_of_collection(&self) -> bool {

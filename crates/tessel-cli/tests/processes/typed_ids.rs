@@ -174,3 +174,17 @@ async fn watch_stops_if_it_loses_its_feed_or_its_path_leads_elsewhere() {
     moved.fails_with("another variable");
     assert_eq!(latest.line(), "2");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watch_stops_when_its_map_is_rebuilt() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let lots = worker.ordered_map(&tessel::Schema::new().index("price", &["price"])).await.unwrap();
+    worker.register("lots", &lots).await.unwrap();
+    let prices = ["10", "9.5"].map(|price| serde_json::json!({ "price": price }));
+    worker.load(&lots, (0_u8..).zip(prices), drop).await.unwrap();
+    let mut watcher = rig.tessel(&["watch", "lots", "--json", "--timeout", "50"]);
+    watcher.line();
+    rig.tessel(&["rebuild", "lots", "--number", "price"]).ok();
+    watcher.fails_with("rebuilt in another order; add `--latest`");
+}
