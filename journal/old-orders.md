@@ -31,7 +31,7 @@ A rebuild reuses the freeze of `tessel spread`, on the trees alone. The records 
 - A write that edits no old tree is not held. That matters if its entries would change in the new order. So such a write to an old map reads a cell of a tree, and a number cannot be made text again.
 - Wide integers are not converted. Their keys would move, and a worker that remembers the old layout looks a key up without using a tree, so it would miss the entry.
 
-The command never guesses whether text is a decimal. A restore has no one to ask, so it takes text with a decimal point for proof, and otherwise leaves the map as it was.
+The command never guesses whether text is a decimal. A restore has no one to ask, so it leaves such a map as it was. At first it took text with a decimal point for proof, which made the versions "3.1" and "3.10" equal.
 
 ## What is left
 

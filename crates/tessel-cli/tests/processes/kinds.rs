@@ -96,6 +96,34 @@ async fn an_ordered_map_is_shown_and_restored_with_its_index() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_does_not_guess_whether_text_in_an_index_of_release_0_3_is_a_number() {
+    let rig = Rig::new(1);
+    let old = rig.worker(0).await;
+    let boxes = old.ordered_map(&Schema::new().index("version", &["version"])).await.unwrap();
+    // The layouts of that release lack the list of numbers.
+    let id = format!("var:{}", boxes.id().variable()).parse().unwrap();
+    let layout: tessel::TVar<Vec<tessel::Dynamic>> = old.handle(id).unwrap().cast().unwrap();
+    let shorten = async |tx: &tessel::Tx| layout.write(tx, layout.read(tx).await?[..2].to_vec());
+    old.atomically(shorten).await.unwrap();
+    old.register("boxes", &boxes).await.unwrap();
+    let versions = ["3.1", "3.9", "3.10"].map(|version| json!({ "version": version }));
+    old.load(&boxes, (0_u8..).zip(versions), drop).await.unwrap();
+    let dump = rig.dir.path().join("dump");
+    fs::write(&dump, rig.tessel(&["dump"]).ok()).unwrap();
+
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::with_flags(dir.path(), 1, &["--restore", text(&dump)]);
+    let new = Tessel::connect(up.addresses()).await.unwrap();
+    let boxes: TOrderedMap<u8, Value> = new.lookup("boxes").await.unwrap();
+    let find = async |tx: &tessel::Tx| boxes.range(tx, Range::by("version").equal("3.10")).await;
+    let why = in_time(new.atomically(&find)).await.expect_err("the range answered").to_string();
+    assert!(why.contains("`tessel rebuild`"), "{why}");
+    crate::rig::tessel(&["rebuild", "boxes", "--text", "version", "--address", &up.addresses()[0]])
+        .ok();
+    assert_eq!(in_time(new.atomically(&find)).await.unwrap(), [(2, json!({ "version": "3.10" }))]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn entries_keep_their_expiries_through_a_backup_or_a_dump() {
     let rig = Rig::new(1);
     let (hour, date) = (Duration::from_secs(3600), UNIX_EPOCH + Duration::from_secs(4_000_000_000));

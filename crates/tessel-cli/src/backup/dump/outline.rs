@@ -17,8 +17,9 @@ use super::lines::Lines;
 use super::references::References;
 use super::values::{Values, handles_in, value_in, variable};
 use super::{Line, field};
-use crate::inspector::{parts_in, parts_of_work_queue};
+use crate::inspector::{self, parts_in, parts_of_work_queue};
 use crate::json::text;
+use crate::output::note;
 
 #[derive(Default)]
 pub struct Outline {
@@ -146,11 +147,16 @@ impl Outline {
             if let Room::Orders(layout) = room
                 && layout.orders[0].collation == Collation::V0_3
                 && self.vouched_for.contains(root)
-                && let Some(numbers) = findings
-                    .get(&layout.records.variable())
-                    .unwrap_or(&none)
-                    .evident_numbers(layout)
             {
+                let findings = findings.get(&layout.records.variable()).unwrap_or(&none);
+                let Some(numbers) = findings.evident_numbers(layout) else {
+                    note(format_args!(
+                        "the ordered map {} keeps the order of release 0.3, since its values do not show their \
+                         types; some ranges are refused until you run `tessel rebuild` on it",
+                        inspector::id(Kind::OrderedMap, *root, 0)
+                    ));
+                    continue;
+                };
                 let renewed = Arc::new(layout.with_numbers(&numbers));
                 let own = self.ordered_maps.values_mut().filter(|it| Arc::ptr_eq(it, layout));
                 own.for_each(|it| *it = renewed.clone());

@@ -48,9 +48,8 @@ enum Evidence {
     #[default]
     None,
     Numbers,
-    /// Text of digits, which may be whole decimals or codes.
+    /// Text that spells a number. It may be a decimal, a code or a version.
     Digits,
-    Fractions,
     NoNumbers,
 }
 
@@ -64,7 +63,6 @@ impl Findings {
             let evidence = match field.as_str() {
                 _ if field.is_nil() => continue,
                 _ if !is_number(field) => Evidence::NoNumbers,
-                Some(text) if text.contains('.') => Evidence::Fractions,
                 Some(_) => Evidence::Digits,
                 None => Evidence::Numbers,
             };
@@ -75,11 +73,9 @@ impl Findings {
         }
     }
 
-    /// The fields that are numbers, if text that has decimal fractions counts as proof and nothing else is in doubt.
+    /// The fields to declare numbers, unless that takes a [choice](Choices).
     pub fn evident_numbers(&self, layout: &OrderedLayout) -> Option<Vec<String>> {
-        let fractions = self.fields.iter().filter(|it| *it.1 == Evidence::Fractions);
-        let numbers = fractions.map(|(name, _)| name.clone()).collect();
-        self.numbers(layout, &Choices { numbers, ..Choices::default() }).ok()
+        self.numbers(layout, &Choices::default()).ok()
     }
 
     /// The fields to declare numbers. It fails if one is in doubt, and has not been chosen.
