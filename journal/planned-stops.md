@@ -34,6 +34,7 @@ Let A and B be a pair, and C be logged out.
 - Every replica that joined a pair skipped a term, even a new learner. In seed 115 of that story, a learner so raised the term just after a voter had stopped, and passed its mark. Only voters skip now.
 - A mark was made only if the latest configuration was short. But a restart also counts the settled one, so a pair that had just gained a learner had no mark, and
   asked for an operator. An outside test met that in three planned stops of three, with five machines on slow links, since the stop itself starts repairs.
+  The first fix asked whether the running replica knew of a pair, and still failed one run in three: it had settled the learner's configuration, which a restart forgets. It now counts voters.
 - Two nodes that are told to stop at the same moment both left at once, so neither could come back alone. Now the second waits until the first is logged out, and the higher number wins a tie.
   Only one of the two can be the pair's member.
 
@@ -41,8 +42,6 @@ Let A and B be a pair, and C be logged out.
 
 - Among three that are left of five, only one other disk need have seen the election that ended a mark. If that disk goes back just as a clone starts from the marked image, the clone joins
   beside a live original. A loss then needs both other disks to go back later as well. The search does not model this.
-- A stop while a logged-out member is still catching up can need an operator after a reboot, even if that member keeps running. The pair's follower, which stopped first, is the one that
-  waits. That was not traced, and two expected failures in `planned_stops.rs` show it. The fix for a pair that has just gained a learner has only the outside test as its proof.
 - Marks are made only in format 0.5, since release 0.4 would ignore the original's.
 
 ## Evidence

@@ -66,14 +66,12 @@ fn reboot_beside_a_learner(nodes: &[NodeId]) {
 }
 
 #[test]
-#[should_panic(expected = "waited in vain for every replica to be back")]
-fn known_issue_so_does_a_pair_whose_third_member_is_catching_up() {
+fn so_does_a_pair_whose_third_member_is_catching_up() {
     reboot_beside_a_learner(&[B, A]);
 }
 
 #[test]
-#[should_panic(expected = "waited in vain for every replica to be back")]
-fn known_issue_so_does_it_if_that_member_reboots_too() {
+fn so_does_it_if_that_member_reboots_too() {
     reboot_beside_a_learner(&[B, A, C]);
 }
 

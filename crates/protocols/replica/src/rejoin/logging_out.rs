@@ -79,9 +79,11 @@ impl Replica {
 
     /// Whether the host is a pair, or its leader might propose one as this replica stops.
     pub(crate) fn may_become_pair(&self) -> bool {
-        // A restart counts a pair that has only just gained a learner as a pair still.
-        self.is_replicated()
-            && (self.is_short() || self.misses_member() || self.known_replicas().has_pair)
+        // A restart cannot tell that the last configuration was committed, so a pair with a learner is a pair to it.
+        let has_few_voters = self.configuration().voters.len() <= self.assignment.fewest_members();
+        let was_pair = self.assignment.replicas.len() > 2
+            && (has_few_voters || self.known_replicas().has_pair);
+        self.is_replicated() && (self.is_short() || self.misses_member() || was_pair)
     }
 
     fn misses_member(&self) -> bool {
