@@ -16,6 +16,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [decider](decider.md) | a queue's host that commits last, so that pushes across hosts do not conflict | current |
 | [host-split](host-split.md) | separating a host's commit kernel from its scheduler | current |
 | [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go | current |
+| [cost-of-0.5](cost-of-0.5.md) | the benchmarks of 0.4 beside the fixes of 0.5 | current |
 | [order-of-jobs](order-of-jobs.md) | keeping jobs in order across hosts without clocks, and which votes are logged | current |
 | [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first | current |
 | [work-queues](work-queues.md) | priorities, ids and groups as cells of a bag, and a comparison with `SKIP LOCKED` | current |

@@ -68,20 +68,20 @@ def test_the_stored_map_of_release_0_3_is_named_until_it_has_the_present_order(f
         assert t.atomically(ordered.range, index="sku") == before and len(before) == 6
 
 
-def test_a_dump_comes_back_in_the_right_order_unless_that_is_in_doubt(lone, tmp_path):
+def test_a_dump_keeps_the_old_order_of_text_that_may_be_numbers(lone, tmp_path):
     with tessel.connect(lone.address) as t:
         make_old(t, "fractions", ["9.5", "10"])
         make_old(t, "digits", ["9", "10"])
     dump = tmp_path / "dump.jsonl"
     dump.write_bytes(subprocess.check_output([BUILD / "tessel", "dump", "--address", lone.address]))
     with restored(dump, tmp_path / "restored") as (cluster, t):
-        assert keys_by_price(t, t.lookup("fractions")) == [0, 1]
-        assert old_maps(cluster) == ["digits"]
-        with pytest.raises(tessel.Misuse, match="index `price`.*`tessel rebuild`"):
-            keys_by_price(t, t.lookup("digits"))
-        for flag, keys in [("--text", [1, 0]), ("--number", [0, 1])]:
-            cluster.ask("rebuild", "digits", flag, "price")
-            assert keys_by_price(t, t.lookup("digits")) == keys
+        assert sorted(old_maps(cluster)) == ["digits", "fractions"]
+        for name in ["digits", "fractions"]:
+            with pytest.raises(tessel.Misuse, match="index `price`.*`tessel rebuild`"):
+                keys_by_price(t, t.lookup(name))
+            for flag, keys in [("--text", [1, 0]), ("--number", [0, 1])]:
+                cluster.ask("rebuild", name, flag, "price")
+                assert keys_by_price(t, t.lookup(name)) == keys
 
 
 def test_a_rebuild_that_is_killed_harms_no_writer_and_no_consumer(lone):

@@ -428,7 +428,8 @@ impl Write {
             Some((key, value)) if JobKey::of(key.index) == JobKey::Lease => {
                 !matches!(Ending::of(value), Some(Ending::Finish | Ending::Extend(_)))
             }
-            Some((_, record)) => Job::of(record).is_some_and(|it| it.stage.lease().is_none()),
+            Some((_, record)) => Job::of(record)
+                .is_some_and(|it| it.stage.lease().is_none() || it.place.0 == Timestamp::NEVER),
             None => matches!(self, Self::Put(..) | Self::PutResult(..)),
         }
     }

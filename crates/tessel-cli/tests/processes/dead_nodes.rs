@@ -184,6 +184,11 @@ fn a_node_is_declared_gone_though_its_hosts_have_yet_to_elect_leaders() {
     let mut rig = Rig::new(3);
     rig.kill_all();
     (0..2).for_each(|index| rig.node_mut(index).restart().unwrap());
+    let began = std::time::Instant::now();
+    while (0..2).any(|index| std::net::TcpStream::connect(rig.node(index).address()).is_err()) {
+        assert!(began.elapsed() < PATIENCE, "a restarted node does not listen");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
     rig.tessel(&["remove", "3", "--gone", "--timeout", "1"]).fails_with("would not be served");
     let removal = rig.tessel(&["remove", "3", "--gone", "--no-wait", "--timeout", "60"]);
     std::thread::sleep(std::time::Duration::from_secs(1));
