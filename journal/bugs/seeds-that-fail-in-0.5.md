@@ -1,10 +1,11 @@
 # Seeds that fail in 0.5
 
-**Found by** the test command's seeds, on the first build that had all of 0.5's fixes. Eight failed. One is fixed, and seven are expected failures in `lab/sim/tests/seeds.rs`,
+**Found by** the test command's seeds, on the first build that had all of 0.5's fixes. Ten failed. Three are settled, and seven are expected failures in `lab/sim/tests/seeds.rs`,
 whose other seeds are still judged. A change to a protocol rerolls them, and the marks must then be dropped.
 
 | seeds | how it shows | what is known |
 | --- | --- | --- |
 | 323, 417 and 747 of `--feed --reshape`; 214 of `--grow --deferred --kinds --snapshots` | A consumer is lost, a copy is dropped, or a backup has an override's record, though no override was given. | **Open, and new.** In the three traces that were read, a blank replica of a new host leaps 2²⁰ terms, as replicas do that may have lost a majority's logs. The host's first leader takes any gap of terms for an override. A gap alone cannot tell the two apart, so the replica must say which it is. |
-| 129 of `--deferred --kinds`; 288 and 783 with `--timers --feed` too | A variable that no one can reach is kept. | **Open, and untraced.** It may be the outcomes that now hold their results' variables, or the checker's model of them. |
+| 129 of `--deferred --kinds`; 288 and 783 with `--timers --feed` too | A variable that no one can reach is kept. | **Open, and untraced.** In seed 129, the variable's last use is a take whose outcome holds it, which is new. That record or the checker's model of it is the likely cause. |
 | 863 of `--deferred --kinds --timers --feed` | A submit has two timestamps. | **Fixed.** A job that was submitted and claimed in one transaction was taken to place nothing, so its votes were not logged. |
+| 648 and 657 of `--deferred --restore` | A backup has a cell that no transaction wrote. | **The checker was wrong.** An override now leaves its record in that cell, which the checker now skips. No one else has read that change. |

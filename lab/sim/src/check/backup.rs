@@ -28,7 +28,8 @@ pub fn check(history: &History, backup: &Backup) -> Verdict {
         commits().filter(|it| came_after(it)).map(|it| it.attempt).collect();
 
     let keys: BTreeSet<Key> = serial.keys().chain(things.keys().copied()).collect();
-    for key in keys {
+    // The override mark is a host's own record, which no transaction writes.
+    for key in keys.into_iter().filter(|&key| key != Key::override_mark(key.host())) {
         let (changes, first) = (serial.changes(key), Thing::at_first(key));
         let found = things.get(&key).unwrap_or(&first);
         let was_freed = history.freed.get(&key.var).is_some_and(|&at| at <= backup.cut);
