@@ -18,4 +18,21 @@
 | seconds for which the CPUs waited for the machine's host, of about 1,000 used | 1, 14, 2 | 1, 12, 3 |
 
 The gain in `dispatch` is that of [late votes](order-of-jobs.md#what-it-gained). The rates of `--real` and `jobs` differ by less than the noise. The median p99 of claims in `--real`
-rose by half, within 0.4's range, and was not traced. Large values were timed only [on a busy machine](preloading.md).
+rose by half, within 0.4's range, and was not traced.
+
+## Large values, and ordinary programs
+
+Release 0.4 with the new benchmarks added (`c9da8c1e` and `75d693be`) and `04403637` ran in the same way. The CPUs waited under 0.2 s in each round, and every check passed.
+The commands were `tessel bench values --bytes N --content text --seconds 2`, `joined --nodes 8 --workers 16 --seconds 3` and `orders --nodes 8 --seconds 3`, in Rust.
+
+| | 0.4 | with the fixes |
+| --- | --- | --- |
+| texts of 1 KB, calls a second | 8,989; 7,621; 6,746 | 8,439; 8,165; 8,884 |
+| of 300 KB | 577; 564; 568 | 985; 955; 1,103 |
+| of 1 MB | 267; 310; 329 | 323; 376; 387 |
+| `joined`, thousands a second | 41; 37; 38 | 37; 40; 44 |
+| its p99, ms | 197; 236; 213 | 222; 204; 189 |
+| `orders`, orders a second | 395; 357; 418 | 365; 413; 342 |
+| its p99, ms | 936; 1,020; 964 | 1,166; 899; 1,159 |
+
+`orders` shows the cliff that it was written to show. The runs with random bytes failed on a mistake in their command line, so those have been timed only [on a busy machine](preloading.md).
