@@ -58,8 +58,20 @@ An outside test on real nodes then reordered two jobs in five trials of five, as
 second job is then submitted through Q's node, which has not heard of the leap. Only the first *caller* had been held back. So the other participants now get the decision only after Q has recorded it.
 Their intents last a flush and a round trip longer, which was not timed. It could be skipped when Q's own vote is the highest.
 
-**Still open.** A decider shows its part at once, and so may a second host with a job. The other way to close this is for Q to hold each new job until the submits that have voted are decided. Two commits
-that submit on two hosts could then wait for each other, and an outage of B would stop all submits on Q. A round that tells the placers only the timestamp would close the second case.
+## Exposed submits
+
+A decider shows its part at once, and so may a second host with a job. The queue's host Q cannot tell a history in which a reader has seen that from one in which nobody has,
+so a later submit must exchange a message with someone before it gets its place. Its request now waits at Q for the **exposed** submits whose yes left before it came (`jobs/exposed.rs`).
+`Prepare` marks those, and Q logs the vote of any part that may place a job. A new leader takes all the submits that it inherits to be exposed.
+
+| option, all argued | why not |
+| --- | --- |
+| Every undecided submit holds later ones. | It needs no mark, and the held decisions above could go. But most programs submit beside a write on some other host, so any host's failover would stop every submit. |
+| Count a submit from its prepare, and not from its yes. | Two commits that submit on two hosts would deadlock whenever their prepares crossed. From the yes, they must cross by more than a flush. The younger then gives way after 100 ms. |
+| The decider refuses a timestamp over a bound that Q has promised. | Later submits must go above the bound, so clocks would run away. |
+| The later submit's gateway reads the other hosts' clocks. | It cannot deadlock, but needs two new messages, and waits through the same outages. |
+
+The price is that an exposed submit whose other host has lost its majority stops submits to its queue. Other exposed submits rerun ten times a second meanwhile.
 
 ## Bags
 

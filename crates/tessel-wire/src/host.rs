@@ -66,8 +66,8 @@ pub enum Request {
     Snapshot(Box<snapshot::Message>),
     /// Passes on to a new host what the directory has said of the feed.
     Introduced(Box<feed::Reply>),
-    /// As [`Self::Commit`], for a transaction with other participants that does not need to have just one
-    /// timestamp. The vote is cast once the prepare is durable, and is not logged. Since format 0.5.
+    /// As [`Self::Commit`], for a transaction that another participant may show before this one has the decision.
+    /// Unless the part may place a job, the vote is cast once the prepare is durable, and is not logged. Since format 0.5.
     Prepare(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
 }
 

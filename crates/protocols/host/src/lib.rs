@@ -50,7 +50,7 @@ use tessel_wire::log::Arrival;
 use tessel_wire::overrides::Overrides;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
-    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
+    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Refusal, Term, Timestamp, TxId, VarId,
 };
 
 use self::claims::Claims;
@@ -352,7 +352,7 @@ impl Leader {
                 self.submit(asker, Work::Commit(Commit::new(proposal, None)), step)
             }
             Request::Prepare(proposal) => {
-                let commit = Commit { logs_vote: false, ..Commit::new(proposal, None) };
+                let commit = Commit { is_exposed: true, ..Commit::new(proposal, None) };
                 self.submit(asker, Work::Commit(commit), step)
             }
             Request::CommitLast(proposal, votes) => {
@@ -499,6 +499,15 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
+        let ahead = || self.participant.exposed.ahead_of(&commit.proposal.part, arrived);
+        let latest = ahead().next();
+        if let Some(submit) = latest.filter(|_| commit.stands_until.is_none()) {
+            if !scheduler::gives_way(commit, ahead(), step.now - arrived) {
+                return Err(Wait::Blocked(submit.key));
+            }
+            self.participant.refuse(asker, commit.proposal.id, Refusal::Conflict.into(), step);
+            return Ok(());
+        }
         let result = match commit.proposal.part.has_operations() && !commit.is_prepare() {
             true => self.run_operations(asker, commit, arrived, step),
             false => self.accept(asker, commit, step),
@@ -527,7 +536,7 @@ impl Leader {
         self.claims.uses.note_part(&proposal.part);
         if commit.is_prepare() {
             self.watches.inheritance.on_prepare(&proposal.part, step);
-            if let Some(vote) = self.participant.prepare(asker, valid, commit.logs_vote, step) {
+            if let Some(vote) = self.participant.prepare(asker, valid, commit.is_exposed, step) {
                 self.vote(vote, step);
             }
             self.scheduler.large.on_logged(proposal, step.speculative.head());

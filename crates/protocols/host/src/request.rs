@@ -41,13 +41,13 @@ pub struct Commit {
     pub stands_until: Option<Time>,
     /// Its timestamp, if it is a claim that takes effect as of a look at its guard.
     pub as_of: Option<Timestamp>,
-    /// Whether its vote is to be logged, if it is a prepare.
-    pub logs_vote: bool,
+    /// Whether it is a prepare whose commit another host may show before this one has the decision.
+    pub is_exposed: bool,
 }
 
 impl Commit {
     pub fn new(proposal: Arc<Proposal>, votes: Option<Timestamp>) -> Self {
-        Self { proposal, votes, stands_until: None, as_of: None, logs_vote: true }
+        Self { proposal, votes, stands_until: None, as_of: None, is_exposed: false }
     }
 
     /// Whether the transaction has no other participant.

@@ -214,6 +214,8 @@ tessel_base::rules! {
     JobsArePlacedByTimestamp,
     /// A claim waits for the undecided transactions that have only looked its best job up.
     ClaimsAwaitReaders,
+    /// A new job waits for the undecided submits to its queue that another host may have shown.
+    JobsAwaitExposedSubmits,
 
     // Dropping the outcomes of sessions that are gone.
 

@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tessel_sim::rules;
-use tessel_wire::{Format, Value};
+use tessel_wire::deferred::Update;
+use tessel_wire::{Bounds, Format, Value};
 use tessel_worker::{JobOptions, Stop, Supply, Tx, WorkQueue};
 
 use super::jobs::*;
@@ -139,14 +140,29 @@ fn jobs_keep_their_order_though_another_hosts_clock_leaps() {
     }
 }
 
-/// The second job is submitted once a reader has seen the first's commit on its other host, which may get a job too.
-fn first_claim_after_a_read(has_second_queue: bool) -> u8 {
+/// What a commit that submits a job does on its other host, besides a write.
+#[derive(Clone, Copy)]
+enum Besides {
+    Nothing,
+    Submit,
+    /// That host is then the decider.
+    Update,
+}
+
+/// The second job is submitted once a reader has seen the first's commit on its other host. The queue's host may change its leader in between.
+fn first_claim_after_a_read(besides: Besides, fails_over: bool) -> u8 {
     let (mut world, [queue, second], other) = queue_beside_a_leap(true);
     begin(&mut world, 8, async move |tx| {
-        if has_second_queue {
-            second.put(tx, &job(1))?;
+        match besides {
+            Besides::Nothing => tx.write(other, job(1))?,
+            Besides::Submit => tx.write(other, job(1)).and(second.put(tx, &job(1)))?,
+            Besides::Update => {
+                let (guard, range) = (Bounds::ANY, Bounds::ANY);
+                tx.update_later(Update { key: other, path: vec![], amount: 1, guard, range })
+                    .await?;
+            }
         }
-        tx.write(other, job(1)).and(queue.put(tx, &job(1)))
+        queue.put(tx, &job(1))
     });
     let has_read = Rc::new(Cell::new(false));
     let result = has_read.clone();
@@ -159,7 +175,11 @@ fn first_claim_after_a_read(has_second_queue: bool) -> u8 {
         world.release();
         world.run_until("the read", |_| has_read.get()).unwrap();
     }
-    begin(&mut world, 0, async move |tx| queue.put(tx, &job(2)));
+    if fails_over {
+        world.inflict(Fault::Kill(world.leader(A.host()).unwrap()));
+    }
+    begin(&mut world, usize::from(fails_over), async move |tx| queue.put(tx, &job(2)));
+    world.run_for(ms(if fails_over { 600 } else { 20 }));
     world.release();
     world.run_for(ms(5_000));
     first_claim(&mut world, queue)
@@ -167,14 +187,42 @@ fn first_claim_after_a_read(has_second_queue: bool) -> u8 {
 
 #[test]
 fn a_job_stays_ahead_of_one_that_is_submitted_after_its_commit_was_read() {
-    let first = || first_claim_after_a_read(false);
+    let first = || first_claim_after_a_read(Besides::Nothing, false);
     assert_eq!([first(), rules::PlacersAreToldFirst.broken_in(first)], [1, 2]);
 }
 
 #[test]
-#[should_panic(expected = "the later job came first")]
-fn known_issue_so_does_it_if_that_commit_gave_the_readers_host_a_job_too() {
-    assert_eq!(first_claim_after_a_read(true), 1, "the later job came first");
+fn so_does_it_if_the_readers_host_got_a_job_too_or_decided() {
+    for besides in [Besides::Submit, Besides::Update] {
+        let first = || first_claim_after_a_read(besides, false);
+        assert_eq!([first(), rules::JobsAwaitExposedSubmits.broken_in(first)], [1, 2]);
+        assert_eq!(first_claim_after_a_read(besides, true), 1);
+    }
+}
+
+#[test]
+fn two_commits_that_submit_on_two_hosts_never_wait_for_each_other_for_good() {
+    let (mut world, [queue, second], _) = queue_beside_a_leap(false);
+    world.release();
+    world.run_for(ms(2_000));
+    // Each has voted at one host by the time that its other prepare arrives.
+    world.hold(move |it| {
+        let late = if it.from == NodeId(9) { queue } else { second }.root.host;
+        matches!(it.request(), Some(Request::Prepare(it)) if it.part.writes[0].cell().host() == late)
+    });
+    for worker in [7, 8] {
+        begin(&mut world, worker, async move |tx| {
+            queue.put(tx, &job(worker as u8)).and(second.put(tx, &job(worker as u8)))
+        });
+    }
+    world.run_for(ms(10));
+    assert_eq!(world.held().len(), 2);
+    world.release();
+    world.run_for(ms(300));
+    let began = world.now();
+    let firsts = [queue, second].map(|it| first_claim(&mut world, it));
+    assert_eq!(firsts[0], firsts[1]);
+    assert!(world.now() - began < ms(100), "they were still undecided");
 }
 
 /// The first job's commit also writes to hosts 5 and 7, and gives host 5 a job.
@@ -226,7 +274,10 @@ fn first_claim_after_a_recount(options: Options) -> u8 {
 fn a_job_stays_ahead_of_one_that_depends_on_its_commit() {
     for options in WITH_AND_WITHOUT_RECORDS {
         let first = || first_claim_after_a_recount(options);
-        assert_eq!([first(), rules::VotesAreLogged.broken_in(first)], [1, 2]);
+        assert_eq!(first(), 1);
+        // The second job would also wait for the first's decision.
+        let with_and_without = || [first(), rules::VotesAreLogged.broken_in(first)];
+        assert_eq!(rules::JobsAwaitExposedSubmits.broken_in(with_and_without), [1, 2]);
     }
 }
 

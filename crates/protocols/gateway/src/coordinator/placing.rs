@@ -5,7 +5,8 @@
 //! - No caller hears of a commit until each host at which it may have given a job a place has durably recorded the
 //!   decision. So a later claim finds the job, and a later submit gets a higher timestamp, whatever the clocks say.
 //! - The other participants get the decision only after that, so the same holds for whoever reads the commit there.
-//!   That leaves a decider, and a second host with a job, which may show the commit sooner.
+//!   A decider or a second host with a job may show the commit sooner. The prepare says so, and the queue's host then
+//!   keeps later jobs waiting for the decision.
 //! - Every participant logs its vote on a commit that may place a job. So the commit has one timestamp through any
 //!   failover, and whatever depends on it has a higher one. A decider's record does as much by itself.
 //!

@@ -133,16 +133,17 @@ impl Round {
         let Phase::Unsent { proposals, decider } = &mut self.phase else { return };
         assert_eq!(proposals.len(), self.hosts.len(), "every participant must vote");
         let mut last = None;
-        let places_job =
-            || proposals.iter().flat_map(|it| &it.part.writes).any(Write::may_place_job);
-        let votes_late = self.hosts.len() > 1
-            && transport.map.formats.in_use >= Format::V0_5
-            && (self.placers.is_empty() || decider.is_some() || !places_job());
+        let places_job = |it: &Arc<Proposal>| it.part.writes.iter().any(Write::may_place_job);
+        let may_expose = self.hosts.len() > 1 && transport.map.formats.in_use >= Format::V0_5;
+        let votes_late =
+            self.placers.is_empty() || decider.is_some() || !proposals.iter().any(places_job);
+        let is_exposed =
+            |it: &_| may_expose && (votes_late || (self.placers.len() > 1 && places_job(it)));
         let purpose =
             if self.stand == Stand::Unasked { Purpose::Claim(id) } else { Purpose::Vote(id) };
         for (at, (proposal, &host)) in proposals.drain(..).zip(self.hosts.iter()).enumerate() {
             let request = match (proposal, *decider == Some(at)) {
-                (proposal, false) if votes_late => Request::Prepare(proposal),
+                (proposal, false) if is_exposed(&proposal) => Request::Prepare(proposal),
                 (proposal, false) => Request::Commit(proposal),
                 (proposal, true) if rules::DeciderIsAskedLast.kept() => {
                     last = Some((host, proposal));

@@ -1,8 +1,9 @@
 //! A host's part in [work queues](tessel_wire::jobs).
 //!
-//! [`access`] says how their writes conflict, and [`writes`] applies them. Both belong to the commit kernel's
+//! [`access`] says how their writes conflict, [`exposed`] when they must wait, and [`writes`] applies them. Those belong to the commit kernel's
 //! trusted code. [`alarms`] only chooses when a delay or lease ends.
 
 pub mod access;
 pub mod alarms;
+pub mod exposed;
 pub mod writes;

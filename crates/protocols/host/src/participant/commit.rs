@@ -46,12 +46,12 @@ impl Participant {
         changed
     }
 
-    /// Logs a prepare and leaves its intents. Returns its vote if that `needs_log`.
+    /// Logs a prepare and leaves its intents. Returns its vote if that is to be logged.
     pub fn prepare(
         &mut self,
         asker: Asker,
         valid: Valid,
-        needs_log: bool,
+        is_exposed: bool,
         step: &mut Step,
     ) -> Option<OwedVote> {
         let reading = self.accept(&valid, step);
@@ -61,14 +61,12 @@ impl Participant {
         step.mark(|| Edit::Accepted(id.seal, Some(self.acceptance(reading))));
         step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));
         let (since, recovery) = (Some(step.now), Recovery::new(Some(asker.node), step.now));
-        self.add_prepared(Prepared {
-            proposal,
-            accesses,
-            vote: None,
-            since,
-            recovery,
-            placed: None,
-        });
+        let prepared = Prepared { proposal, accesses, vote: None, since, recovery, placed: None };
+        let needs_log = !is_exposed || valid.proposal.part.writes.iter().any(Write::may_place_job);
+        if is_exposed && needs_log {
+            self.exposed.add(&prepared, step.state());
+        }
+        self.add_prepared(prepared);
         self.owe_vote(OwedVote { id, asker, needs_log }, step)
     }
 

@@ -60,6 +60,7 @@ pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::OwedVote;
 use crate::Step;
 use crate::freezing::Frozen;
+use crate::jobs::exposed::Exposed;
 use crate::overrides::Voiding;
 use crate::reclaiming::barrier::Barrier;
 use crate::reclaiming::doom::Dooms;
@@ -89,6 +90,7 @@ pub struct Participant {
     pub commits: u64,
     pub(crate) frozen: Frozen,
     pub(crate) intents: Intents,
+    pub(crate) exposed: Exposed,
     members: BatchMembers,
     decisions: Decisions,
     extremes: Extremes,
@@ -134,6 +136,7 @@ impl Participant {
             commits: 0,
             frozen: Frozen::of(host, step.state(), step.now),
             intents: Intents::default(),
+            exposed: Exposed::default(),
             members: BatchMembers::default(),
             decisions: Decisions::default(),
             extremes: Extremes::default(),
@@ -168,7 +171,10 @@ impl Participant {
                     let part = &proposal.part;
                     let accesses = Preview::new(step.state(), part).accesses(part);
                     let accesses = accesses.expect("a prepared part stays valid");
-                    self.add_prepared(Prepared::inherited(proposal.clone(), accesses, step.now));
+                    let prepared = Prepared::inherited(proposal.clone(), accesses, step.now);
+                    self.exposed.add(&prepared, step.state());
+                    self.exposed.on_yes(id, Time(0));
+                    self.add_prepared(prepared);
                     self.inherit_vote(id, step);
                 }
                 Outcome::Committed(_) | Outcome::Returned(_) | Outcome::Holding(_) => {}

@@ -51,6 +51,7 @@ impl Participant {
         let vote = match step.state().outcome(id) {
             Some(Outcome::Prepared(_)) => {
                 let timestamp = self.log_vote(id, step);
+                self.exposed.on_yes(id, step.now);
                 self.yes(id, timestamp, step)
             }
             Some(outcome) if let Some(returns) = outcome.returns() => {
@@ -173,6 +174,7 @@ impl Participant {
 
     fn remove_prepared(&mut self, id: TxId, step: &mut Step) -> Option<Prepared> {
         let prepared = self.intents.remove(id)?;
+        self.exposed.on_decided(id);
         assert!(
             matches!(step.state().outcome(id), Some(Outcome::Prepared(_)))
                 || !rules::MembersAreFenced.kept(),

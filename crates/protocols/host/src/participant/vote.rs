@@ -8,8 +8,8 @@
 //! - A yes is sent only once its prepare is durable. The vote is cast only then, so that readers pass it meanwhile.
 //! - A new leader takes every prepare to have voted, and proposes afresh. So hosts may apply one commit at
 //!   different timestamps. It is ordered at the lowest.
-//! - A job's place is its commit's timestamp, so a commit that may place one needs a single timestamp. Its gateway
-//!   asks for **logged** votes. Such a yes is sent only once its timestamp is durable too, and every later
+//! - A job's place is its commit's timestamp, so a commit that may place one needs a single timestamp. Its votes
+//!   are **logged**. Such a yes is sent only once its timestamp is durable too, and every later
 //!   leader repeats that timestamp. A status query does not say which kind it needs, so its answer is logged.
 
 use tessel_base::Time;
@@ -67,6 +67,7 @@ impl Participant {
             let timestamp = self.cast_vote(vote.id, step.now);
             let yes =
                 if is_in_doubt { self.yes(vote.id, timestamp, step) } else { Vote::Yes(timestamp) };
+            self.exposed.on_yes(vote.id, step.now);
             self.outbox.now(vote.asker, Reply::Vote(yes));
         }
     }

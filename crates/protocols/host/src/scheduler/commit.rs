@@ -8,10 +8,13 @@
 //! A part that commits in one step leaves no intent. So it is in no one's way on the keys that it only reads,
 //! and passes their locks.
 
+use std::time::Duration;
+
 use tessel_base::Time;
 use tessel_wire::{Access, Priority};
 
 use super::Scheduler;
+use crate::jobs::exposed::Submit;
 use crate::participant::{CommitPolicy, KeyAccess, Objection, View};
 use crate::request::{Commit, Wait};
 use crate::{rules, timing};
@@ -43,6 +46,18 @@ impl CommitAttempt<'_> {
                 || (self.commit.proposal.part.has_operations() && !awaits_lock())
                 || awaits_only_bounds(wait, view))
     }
+}
+
+/// Whether a commit that has `waited` for the [exposed submits](crate::jobs::exposed) `ahead` of it is refused.
+/// Those may be waiting for it at another host, and then the youngest in the cycle gives way.
+pub fn gives_way(
+    commit: &Commit,
+    mut ahead: impl Iterator<Item = Submit>,
+    waited: Duration,
+) -> bool {
+    (commit.is_exposed || commit.votes.is_some())
+        && waited >= timing::COMMIT_WAIT_TIMEOUT
+        && ahead.any(|it| it.priority <= commit.proposal.priority)
 }
 
 /// Whether a commit would rewrite a count that undecided transactions merely rely on, as every transaction

@@ -37,6 +37,7 @@ use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::{Access, Key, Priority, VarId};
 
 use self::barrier::Barriers;
+pub use self::commit::gives_way;
 use self::items::Reservations;
 use self::large::LargeCommits;
 use self::leases::Leases;
