@@ -25,7 +25,7 @@ The order goes to a replica that is not the leader, and often never will be.
 
 A first idea was to divide the terms into eras, and to have an override begin the next. But ordinary elections would then cross a boundary now and then, and end the feed's
 consumers. So a leader compares its term with a logged one, which it renews every 4,096 terms. The gap of 16,384 is far below the leap of
-[lost terms](two-machines.md), which discards replicas. Such a leap counts as a gap too, so a host that leapt under 0.4 follows one needless override after the upgrade.
+[lost terms](two-machines.md), which discards replicas. Such a leap counts as a gap too, so [only an override causes one](bugs/leap-taken-for-an-override.md) now. A host that leapt under 0.4 follows one needless override after the upgrade.
 
 A replica that has caught up skips nothing, since its order can lose nothing. In 0.4 such an order still ended the consumers.
 

@@ -10,6 +10,7 @@ have a file of their own could do such harm too, though few of them are marked.
 ## One file for each bug
 
 [The smaller open bugs](smaller-open-bugs.md) are listed together. So are [the seeds that fail in 0.5](seeds-that-fail-in-0.5.md).
+- [A new host followed an override that no one gave](leap-taken-for-an-override.md).
 
 Each file says how its bug showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
 

@@ -125,6 +125,7 @@ impl World {
     /// Settles, ends every call and learns every outcome. Returns a new worker, which can still call.
     pub(crate) fn conclude(&mut self) -> Verdict<usize> {
         self.settle()?;
+        self.check_gaps()?;
         self.end_calls()?;
         let auditor = self.start_worker(self.nodes()[0]);
         self.learn_outcomes(auditor).map(|()| auditor)

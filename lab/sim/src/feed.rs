@@ -292,6 +292,8 @@ fn contents(hosts: &Hosts, var: VarId) -> Option<(BTreeMap<u64, Content>, Vec<Va
         Mutation::Cells(first, cells) => first.index..first.index + cells.len() as u64,
         _ => 0..1,
     });
+    // The override mark is a host's own record. The feed leaves it out, and so does a restore.
+    let indexes = indexes.filter(|&index| var.at(index) != Key::override_mark(var.host));
     let cells = indexes.filter_map(|index| Some((index, timeless(&variable.cell(index)?.content))));
     let mut cells = BTreeMap::from_iter(cells.filter(|(index, it)| !it.is_blank_at(*index)));
     let mut items =

@@ -59,8 +59,7 @@ fn so_do_they_while_hosts_are_made_and_moved() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 214: Reclaimed: 3.fffffffe")]
-fn known_issue_so_do_they_there_with_every_kind_of_call() {
+fn so_do_they_there_with_every_kind_of_call() {
     let grows = Options { grows: true, ..Options::default() };
     let with_all = Options { deferred: true, kinds: true, snapshots: true, ..grows };
     check_many_seeds(SEEDS / 2, with_all, &["deferred: run by a host", "snapshot: taken"]);
@@ -130,8 +129,7 @@ fn so_do_they_beside_snapshots_and_slow_readers() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 3\nseed 323: Saved: the feed")]
-fn known_issue_so_does_the_feed_while_hosts_fail_join_and_move() {
+fn so_does_the_feed_while_hosts_fail_join_and_move() {
     let (feed, paths) =
         (Options { feed: true, ..Options::default() }, ["feed: a replay gave a later backup"]);
     check_many_seeds(SEEDS / 3, Options { reshapes: true, ..feed }, &paths);

@@ -19,6 +19,8 @@ tessel_base::rules! {
     LostMajorityAsksAllVisited,
     /// After a majority is lost, the host uses no term that it may have used.
     LostTermsAreLeapt,
+    /// A replica leaps over such terms only if it has been given an override.
+    OnlyOverridesLeap,
     /// A configuration that may have been lost with that majority shortens no restarted replica's wait.
     LostConfigurationsAreDoubted,
     /// A replica is discarded if it took entries for committed that were lost with that majority.

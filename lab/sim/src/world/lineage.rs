@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use tessel_node::{Origin, add_predecessors, confirmed_claim};
+use tessel_wire::overrides::TERM_GAP;
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::worker::Request;
 use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId, WallTime};
 
 use super::World;
+use crate::verdict::{Promise, Verdict};
 
 impl World {
     /// Makes the folder's claim, and records its predecessor. Returns false if the folder is retired.
@@ -110,6 +112,16 @@ impl World {
                 self.probes.hit("loss accepted");
                 self.consent(id);
             }
+        }
+    }
+
+    /// Checks that no replica shows a gap in its terms, which its leader would take for an override, unless one was given.
+    pub(crate) fn check_gaps(&self) -> Verdict {
+        let nodes = self.nodes().into_iter().filter(|_| !self.has_overridden);
+        let mut copies = nodes.filter_map(|id| self.node(id)).flat_map(|it| it.status().copies);
+        match copies.find(|it| it.replica.term.0 >= TERM_GAP) {
+            Some(it) => Promise::Saved.broken(format!("host {} skipped terms unasked", it.host)),
+            None => Ok(()),
         }
     }
 

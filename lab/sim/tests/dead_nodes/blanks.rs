@@ -1,10 +1,10 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
 use tessel_sim::{Order, rules};
-use tessel_wire::Standing;
 use tessel_wire::placement::Wish;
-use tessel_wire::replica::Message;
+use tessel_wire::replica::{Body, Message};
 use tessel_wire::worker::Request;
+use tessel_wire::{Replication, Standing};
 
 use super::*;
 
@@ -29,6 +29,48 @@ fn one_lost_disk_mends_itself_beside_a_follower_that_has_never_had_a_log() {
         assert!(!world.needs_consent(lost) && world.leader(NEW).is_some());
         let replicas = world.node(lost).expect("it is up").status().copies;
         assert!(replicas.iter().all(|it| it.replica.term.0 < 1000), "it leapt as if two were lost");
+        Ok(())
+    });
+}
+
+/// Tells a story in which no override is given, and `host` follows none. It follows one if replicas may leap unasked.
+fn follows_no_override(hardware: &Hardware, host: HostId, story: impl Fn(&mut World) -> Verdict) {
+    let story = |world: &mut World| {
+        story(world)?;
+        world.run_until("every replica to be back", |world| world.is_healthy())?;
+        world.run_for(ms(1000));
+        let state = world.node(world.map().hosts[&host][0]).and_then(|it| it.state(host));
+        let mark = state.expect("the home is up").state().version(Key::override_mark(host));
+        assert!(mark.0 <= 1, "it has followed an override");
+        Ok(())
+    };
+    holds(hardware, story);
+    let verdict = rules::OnlyOverridesLeap.broken_in(|| tell(hardware, 0, story));
+    assert!(verdict.is_err_and(|it| it.evidence.contains("it has followed an override")));
+}
+
+/// Both followers are still blank when one of them restarts, though the joiner has been elected.
+#[test]
+fn a_new_host_does_not_take_its_blank_followers_for_an_override() {
+    follows_no_override(&Hardware::plain(3, 1), NEW, |world| {
+        world.hold(|it| {
+            matches!(it.message, PeerMessage::Replica(NEW, _))
+                && matches!(it.body(), Some(Body::Append { .. } | Body::Chunk(_)))
+        });
+        happen(world, [Fault::Order(Order::Join)], 500);
+        let follower = world.map().hosts[&NEW][1];
+        happen(world, restart(follower, Comeback::Intact), 500);
+        world.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_does_a_host_of_five_that_has_lost_two_disks() {
+    let five = Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) };
+    follows_no_override(&five, HOST, |world| {
+        world.empty_together(&[B, C]);
+        happen(world, [B, C].map(|node| Fault::Restart(node, Comeback::Intact)), 1000);
         Ok(())
     });
 }

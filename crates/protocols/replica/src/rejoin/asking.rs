@@ -523,11 +523,12 @@ impl Replica {
         if !self.rejoin.is_asking() || (!may_join() && rules::AskBeforeVoting.kept()) {
             return;
         }
-        let lost = self.last_lost_term();
         if self.rejoin.is_overridden {
             self.skip_terms();
+        } else if !rules::OnlyOverridesLeap.kept() {
+            self.leap_lost_terms();
         }
-        self.start_after(self.rejoin.term.max(lost.unwrap_or_default()));
+        self.start_after(self.rejoin.term);
         self.plan_skip(self.knowledge().is_in_pair());
         self.rejoin.phase = Phase::Behind;
         for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
@@ -552,10 +553,12 @@ impl Replica {
         self.rejoin.is_overridden && self.rejoin.phase != Phase::CaughtUp
     }
 
+    /// The next leader takes any such gap for an override, so nothing else may make one.
     fn skip_terms(&mut self) {
         if rules::OverridesSkipTerms.kept() {
             self.consensus.abstain(Term(self.term().max(self.rejoin.term).0 + TERM_GAP));
         }
+        self.leap_lost_terms();
     }
 
     /// Begins to take part, in terms after the last in which this replica may have voted.

@@ -13,8 +13,9 @@
 //! 3. A replica from before a leap is discarded once a leader from after it has another entry in the place of
 //!    one that the replica took for committed. Raft would never replace that entry.
 //!
-//! Such a recovery begins only once an operator has accepted the loss (`verdict`). Copies of a host that is all on one
-//! machine start unasked, so they never leap. If they were old, rule 3 would have the true replicas discard their logs.
+//! Such a recovery begins only once an operator has accepted the loss (`verdict`), so **a replica leaps only as it obeys an
+//! override**. Logs that go on unasked were no quorum, or were never written. A leap would tell the next leader of an override
+//! that no one gave (`host/src/overrides.rs`), and rule 3 might discard a sound log.
 
 use tessel_wire::log::Point;
 use tessel_wire::replica::{Body, Footing};
@@ -38,11 +39,12 @@ pub fn may_be_lost(at: Point, term: Term) -> bool {
 }
 
 impl Replica {
-    /// Keeps rule 1: the last term that this replica's machine may have used and lost.
-    pub(crate) fn last_lost_term(&self) -> Option<Term> {
-        let last = self.rejoin.furthest_end().max(self.end()).term;
-        (self.has_lost_log_with_another() && rules::LostTermsAreLeapt.kept())
-            .then(|| Term(last.0.saturating_add(LEAP)))
+    /// Keeps rule 1. Call this on obeying an override.
+    pub(crate) fn leap_lost_terms(&mut self) {
+        if self.has_lost_log_with_another() && rules::LostTermsAreLeapt.kept() {
+            let last = self.rejoin.furthest_end().max(self.end()).term;
+            self.consensus.abstain(Term(last.0.saturating_add(LEAP)).max(self.term()));
+        }
     }
 
     fn has_lost_log_with_another(&self) -> bool {

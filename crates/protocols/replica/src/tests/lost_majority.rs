@@ -3,6 +3,7 @@
 
 use tessel_wire::Member;
 use tessel_wire::log::{Entry, Point, Record};
+use tessel_wire::overrides::TERM_GAP;
 use tessel_wire::status::Role;
 
 use super::disk::Image;
@@ -25,9 +26,23 @@ fn go_on_without_a(group: &mut Group) -> Image {
     group.image(B)
 }
 
-fn recover_and_bring_back(group: &mut Group, copy: Image) {
-    [B, C].into_iter().for_each(|member| group.restart_from(member, Image::default()));
+/// B and C come back on replacement folders, and wait until an operator accepts the loss.
+fn replace_both(group: &mut Group) {
+    let credentials = Credentials { is_rebuilding: true, ..Credentials::IN_PLACE };
     group.restart(A);
+    for member in [B, C] {
+        group.restart_from(member, Image::default());
+        group.replica(member).set_credentials(credentials);
+    }
+    group.run(2000);
+    for member in [B, C] {
+        assert_eq!(group.role(member), Some(Role::Waiting(vec![Role::OPERATOR])));
+        group.replica(member).override_wait(Role::OPERATOR, Default::default());
+    }
+}
+
+fn recover_and_bring_back(group: &mut Group, copy: Image) {
+    replace_both(group);
     group.converge();
     group.restart_from(B, copy);
     group.run(2000);
@@ -39,7 +54,7 @@ fn no_lost_term_is_used_again_though_the_replacements_are_on_two_machines() {
     let copy = go_on_without_a(group);
     let last_lost = copy.read().ballot.term;
     recover_and_bring_back(group, copy);
-    assert!(group.replica(A).end().term > last_lost);
+    assert!(group.replica(A).end().term.0 > last_lost.0 + 2 * TERM_GAP, "they did not leap");
 }
 
 /// Each entry that the copy took for committed has the place of one that A logged before the leap.
@@ -64,8 +79,7 @@ fn the_copy_waits_for_a_survivor_that_only_the_lost_logs_had_dropped() {
         group.crash(A, 0);
         group.run(47_000);
         let copy = group.image(B);
-        [B, C].into_iter().for_each(|member| group.restart_from(member, Image::default()));
-        group.restart(A);
+        replace_both(group);
         group.converge();
         group.crash(A, 0);
         group.restart(C);
@@ -76,19 +90,8 @@ fn the_copy_waits_for_a_survivor_that_only_the_lost_logs_had_dropped() {
     assert!(waits() && !rules::LostConfigurationsAreDoubted.broken_in(waits));
 }
 
-/// B and C come back on replacement folders, and must wait for an operator and then leap.
 fn expect_recovery_by_replacements(group: &mut Group, copy: &Image) {
-    let credentials = Credentials { is_rebuilding: true, ..Credentials::IN_PLACE };
-    group.restart(A);
-    for member in [B, C] {
-        group.restart_from(member, Image::default());
-        group.replica(member).set_credentials(credentials);
-    }
-    group.run(2000);
-    for member in [B, C] {
-        assert_eq!(group.role(member), Some(Role::Waiting(vec![Role::OPERATOR])));
-        group.replica(member).override_wait(Role::OPERATOR, Default::default());
-    }
+    replace_both(group);
     group.run_until(|group| group.serves(A));
     assert!(group.replica(A).end().term > copy.read().ballot.term);
 }
@@ -112,4 +115,27 @@ fn so_they_do_though_the_map_has_both_as_newcomers() {
         machine.map.members = [(node(A), on("a")), (node(B), on("b")), (node(C), on("c"))].into();
     }
     expect_recovery_by_replacements(group, &copy);
+}
+
+/// All three join on empty folders, with nothing to go on from. The loss shows only once the survivor's folder is back.
+#[test]
+fn so_they_do_if_they_had_joined_before_the_survivor_came_back() {
+    let group = &mut Group::running(1);
+    let survivor = group.image(A);
+    let copy = go_on_without_a(group);
+    let credentials = Credentials { is_rebuilding: true, ..Credentials::IN_PLACE };
+    for member in [A, B, C] {
+        group.restart_from(member, Image::default());
+        group.replica(member).set_credentials(credentials);
+    }
+    group.run(2000);
+    group.restart_from(A, survivor);
+    group.run(2000);
+    for member in [B, C] {
+        assert!(group.replica(member).has_joined() && !group.serves(A));
+        group.replica(member).override_wait(Role::OPERATOR, Default::default());
+    }
+    group.run_until(|group| group.serves(A));
+    let last_lost = copy.read().ballot.term;
+    assert!(group.replica(A).end().term.0 > last_lost.0 + 2 * TERM_GAP, "they did not leap");
 }
