@@ -33,8 +33,23 @@ A rebuild reuses the freeze of `tessel spread`, on the trees alone. The records 
 
 The command never guesses whether text is a decimal. A restore has no one to ask, so it leaves such a map as it was. At first it took text with a decimal point for proof, which made the versions "3.1" and "3.10" equal.
 
+## What only the reader knows
+
+Two cases stayed wrong at first, because they were judged from the stored bytes. Both are now judged by the reader's types.
+
+**Wide integers.** Sixteen bytes counted as negative only if they began with 48 ones, so that maps of UUIDs would work. Now a Rust reader also decodes one entry for each
+place at which the order has 16 bytes, with each first bit, and sees whether it gets a negative integer. To ask the type alone, with a made-up deserializer, was rejected: it stops at the first field
+that validates its input. The same look showed that a bound of `5` was compared with bytes, so it now stands for both. A rebuild used to pass such a map without `--bytes`, after which its keys were not found.
+
+**UUIDs as text.** Python says where its types have UUIDs, and `uuids.rs` also reads the text that ties with a span's ends. With no such text, that is one more look at a leaf.
+
+| option | why not |
+| --- | --- |
+| Refuse a range that meets such text. | TypeScript has no other natural way to write a UUID. |
+| Merge the span of the text with that of the bytes. | It is exact only for lower case with hyphens. |
+| Read all the text in every range. | `equal` is the usual query, so it skips through the spellings in a few reads. Other ranges do read it all. |
+
 ## What is left
 
 - A client of 0.4 neither refuses a range nor raises the counters. If it adds the first doubtful value to an order, a connection that has checked that order notices only once a range finds the value.
-- Sixteen bytes count as a negative integer only if they begin with 48 ones, so a map whose negative values are all below -2⁸⁰ is not noticed.
 - If a client of 0.4 respells a time in another zone and changes no index, just during or after a rebuild, a prefix may miss that record.

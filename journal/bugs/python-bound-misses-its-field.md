@@ -26,8 +26,8 @@ rounds also moved the bound. Another outside test found both.
 **What it cost.** A typed bound reads two spans of the tree for each UUID in it, and at most 64. Once a process has read a time with
 nanoseconds, it looks through each key that it lists or converts.
 
-**What is left.** Text sorts before bytes in the stored trees, which all five languages share, and which do not know that a field is a UUID. To sort
-such text as bytes would reorder the text keys of programs that never meant them as UUIDs.
+**What was left.** Text sorts before bytes in the stored trees, which all five languages share, and which do not know that a field is a UUID. To sort
+such text as bytes would reorder the text keys of programs that never meant them as UUIDs. So [the reader now sorts it](../old-orders.md#what-only-the-reader-knows).
 
 The fallback to a microsecond cannot be made right, so [since release 0.5 it is a refusal](../listed-keys.md#times-with-nanoseconds). The manual of 0.3 says that a time loses its nanoseconds in a key. So one program has stored an event under
 its time, and must find it there, while another has stored a neighbour at the whole microsecond, and should not. Both maps have the same bytes, and both

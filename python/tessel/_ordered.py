@@ -6,7 +6,14 @@ from ._maps import TRecordMap
 from ._native import Key
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
-from ._values.keys import conversions, converted, is_prefix_as_given, spelled_bound
+from ._values.keys import (
+    bound_on_keys,
+    conversions,
+    converted,
+    is_prefix_as_given,
+    uuids_in,
+    uuids_in_fields,
+)
 
 if TYPE_CHECKING:
     from typing_extensions import TypedDict, Unpack
@@ -99,8 +106,10 @@ class TOrderedMap(TRecordMap[K, T]):
                 continue
             if "index" in given:
                 on_fields += conversions(given[name], self._type(1))
-            given[name] = spelled_bound(given[name], None if "index" in given else self._type(0))
-        return Key(given | {"conversions": on_fields})
+            given[name] = bound_on_keys(given[name], None if "index" in given else self._type(0))
+        in_fields = uuids_in_fields(self._type(1)) if "index" in given else None
+        uuids = [uuids_in(self._type(0)), in_fields]
+        return Key(given | {"conversions": on_fields, "uuids": uuids})
 
     # An index sorts by what is stored, so plain data must be stored as its declared type is.
     def _checked(self, values: list[T]) -> list[Any]:

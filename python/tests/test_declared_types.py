@@ -234,6 +234,15 @@ def test_a_bound_finds_a_uuid_that_is_stored_as_text(t, bound):
             assert [key for key, _ in found] == sorted([0, 1], reverse=reverse)
 
 
+UUID_SPELLINGS = [
+    lambda id: id,
+    str,
+    lambda id: str(id).upper(),
+    lambda id: id.hex,
+    lambda id: id.urn,
+    lambda id: f"{{{id}}}",
+    lambda id: str(id)[:18] + str(id)[18:].upper(),
+]
 EDGES = {"start": ge, "after": gt, "before": lt, "through": le, "equal": eq}
 
 
@@ -253,7 +262,7 @@ def test_any_bounds_find_uuids_whether_those_are_stored_as_text_or_as_bytes(t, i
     keys = list(itertools.product(ids, (1, 2), ids))
 
     def spelled(parts):
-        return tuple(dice.choice([it, str(it)]) if isinstance(it, UUID) else it for it in parts)
+        return tuple(dice.choice(UUID_SPELLINGS)(it) if type(it) is UUID else it for it in parts)
 
     def sorted_by(key):
         return {"by": key[:1], "pair": key[::2]}.get(index, key)
@@ -268,10 +277,10 @@ def test_any_bounds_find_uuids_whether_those_are_stored_as_text_or_as_bytes(t, i
         edges = dice.sample(list(EDGES), dice.randint(1, 2))
         bounds = {edge: sorted_by(dice.choice(keys))[:width] for edge in edges}
         given = {edge: spelled(bound) for edge, bound in bounds.items()}
-        found = found_in_pages(reverse=dice.random() < 0.5, **given)
-        assert sorted(key for key, _ in found) == [
+        found = found_in_pages(reverse=(reverse := dice.random() < 0.5), **given)
+        assert [key for key, _ in found] == [
             key
-            for key in sorted(keys)
+            for key in sorted(keys, key=lambda key: (sorted_by(key), key), reverse=reverse)
             if all(EDGES[edge](sorted_by(key)[:width], it) for edge, it in bounds.items())
         ], given
     for id in ids:
@@ -410,19 +419,31 @@ def test_a_named_tuples_field_may_be_none_if_that_is_its_default(t):
 def test_a_uuid_key_that_is_stored_as_text_is_never_given_out_of_its_order(t):
     visits = t.ordered_map(of=(UUID, int))
     t.load(visits.of(), {UUID(int=1): 1, str(UUID(int=2)): 2})
+    assert t.atomically(visits.first) == (UUID(int=1), 1)
     with pytest.raises(tessel.WrongType, match=str(UUID(int=2))):
-        t.atomically(visits.first)
+        t.atomically(visits.last)
 
 
-class Mismatched(Exception):
-    """A range is out of order."""
-
-
-@pytest.mark.xfail(strict=True, raises=Mismatched)
-def test_known_issue_an_indexed_uuid_that_is_stored_as_text_sorts_by_its_value(t):
+def test_an_indexed_uuid_that_is_stored_as_text_sorts_by_its_value(t):
     refunds = t.ordered_map(indexes={"by": ["by"]}, of=(int, Refund))
     t.load(
         refunds.of(), {1: {"at": TEN, "by": UUID(int=1)}, 2: {"at": TEN, "by": str(UUID(int=2))}}
     )
-    if t.atomically(refunds.first, index="by")[0] == 2:
-        raise Mismatched
+    assert [t.atomically(end, index="by")[0] for end in (refunds.first, refunds.last)] == [1, 2]
+
+
+def test_equal_finds_every_spelling_of_a_uuid_among_many(t):
+    @dataclass
+    class Sale:
+        price: Decimal
+        by: UUID
+
+    dice = random.Random(0)
+    ids = [UUID(int=dice.getrandbits(bits)) for bits in [128] * 100 + [12] * 50]
+    sales = t.ordered_map(indexes={"by": ["by"], "both": ["price", "by"]}, of=(int, Sale))
+    stored = [spell(id) for id in ids for spell in UUID_SPELLINGS]
+    t.load(sales.of(), {key: {"price": "-1.5", "by": by} for key, by in enumerate(stored)})
+    for id in dice.sample(ids, 20):
+        keys = [key for key in range(len(stored)) if ids[key // len(UUID_SPELLINGS)] == id]
+        for index, equal in [("by", id), ("both", (Decimal("-1.5"), id))]:
+            assert [key for key, _ in t.atomically(sales.range, index=index, equal=equal)] == keys

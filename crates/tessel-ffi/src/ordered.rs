@@ -71,6 +71,7 @@ fn range(options: Dynamic) -> Result<Range, Error> {
                     it.text().map(|field| range.converting(field, it.value(), it.value()))
                 },
             )?,
+            "uuids" => given.list().map(|mut it| range.with_uuids(it.value(), it.value()))?,
             "limit" => range.limit(given.number()?),
             "resume" => range.resume(from_value(given.value()).map_err(wrong)?),
             "reverse" if from_value(given.value()).map_err(wrong)? => range.reverse(),

@@ -19,6 +19,7 @@ from .hints import (
     is_record,
     is_typed_dict,
     item_hints,
+    items_of,
     split,
     unstored,
 )
@@ -77,24 +78,33 @@ def _rounded(key: Any, times: list[Any]) -> Any:
     return deepcopy(key, kept | {id(it): without_note(it) for it in times})
 
 
-def spelled_bound(bound: Any, hint: Any) -> Any:
-    """As `bound_on_keys`. If it has a type, each of its UUIDs also stands for that UUID's text."""
-    own = bound_on_keys(bound, hint)
-    return own if hint is None or _is_mixed(hint) else _with_texts(own)
+def uuids_in_fields(hint: Any) -> dict[str, Any]:
+    """What `uuids_in` gives for each field of a record that has UUIDs."""
+    if not (uuid := _uuid_class()):
+        return {}
+    patterns: dict[str, Any] = {}
+    for kind, name, field in _fields(hint):
+        pattern = uuids_in(field)
+        # A model's own serializer gives all its UUIDs one spelling, and the bounds too.
+        if pattern is True and serialized(uuid(int=0), kind, name) is not None:
+            pattern = None
+        patterns[name] = pattern if patterns.get(name, pattern) == pattern else None
+    return {name: it for name, it in patterns.items() if it}
 
 
-def _is_mixed(hint: Any) -> bool:
-    """Whether some part may have several types, so that a text there need not be a UUID's."""
+def uuids_in(hint: Any, within: tuple[Any, ...] = ()) -> Any:
+    """Where text is read as a UUID in a value of this type, as `Range::with_uuids` takes that."""
+    if hint is None or hint in within or not (uuid := _uuid_class()):
+        return None
     kind, parts = split(hint)
-    if kind is UnionType and sum(split(it)[0] is not type(None) for it in parts) > 1:
-        return True
-    return kind in (UnionType, tuple) and any(_is_mixed(it) for it in parts if it is not ...)
-
-
-def _with_texts(bound: Any) -> Any:
-    if _is_tuple(bound):
-        return list(map(_with_texts, bound))
-    return Spellings(str(bound), bound) if _is_uuid(bound) else bound
+    if kind is UnionType:
+        others = [it for it in parts if split(it)[0] is not type(None)]
+        return uuids_in(others[0], (*within, hint)) if len(others) == 1 else None
+    if not isinstance(kind, type) or not issubclass(kind, (list, tuple)):
+        return kind is uuid or None
+    hints, is_repeated = items_of(kind, parts)
+    items = [uuids_in(it, (*within, hint)) for it in hints]
+    return None if not any(items) else {"each": items[0]} if is_repeated else items
 
 
 def bound_on_keys(bound: Any, hint: Any) -> Any:
@@ -118,10 +128,8 @@ def conversions(bound: Any, hint: Any) -> Iterator[tuple[str, Any, Any]]:
             if (stored := serialized(part, kind, name)) is not None:
                 yield name, part, stored
             elif _is_stored_otherwise(part, own := bound_on_keys(part, field)):
-                yield name, part, own if _is_mixed(field) else _with_texts(own)
+                yield name, part, own
                 yield name, part, part
-            elif any(map(_is_uuid, walk(own))):
-                yield name, part, own if _is_mixed(field) else _with_texts(own)
 
 
 def is_prefix_as_given(prefix: Any) -> bool:
@@ -130,8 +138,8 @@ def is_prefix_as_given(prefix: Any) -> bool:
     return isinstance(prefix, (str, bytes)) or type(prefix) is day
 
 
-def _is_uuid(value: Any) -> bool:
-    return isinstance(value, getattr(sys.modules.get("uuid"), "UUID", ()))
+def _uuid_class() -> Any:
+    return getattr(sys.modules.get("uuid"), "UUID", None)
 
 
 def _fields(hint: Any) -> list[tuple[type, str, Any]]:

@@ -19,9 +19,10 @@ const TRUE: u8 = 3;
 /// A number's tag says how many bytes its floor takes, or that the floor is beyond 64 bits.
 const ZERO: u8 = 20;
 const FAR_BELOW: u8 = ZERO - 10;
+const WIDE_BELOW: u8 = FAR_BELOW - 1;
 const FAR_ABOVE: u8 = ZERO + 9;
-const TEXT: u8 = 32;
-const BYTES: u8 = 33;
+pub(crate) const TEXT: u8 = 32;
+pub(crate) const BYTES: u8 = 33;
 pub(crate) const TUPLE: u8 = 34;
 
 /// The rules by which an ordered map sorts. Its trees store sort forms, so a map keeps its rules until it is
@@ -101,7 +102,7 @@ impl Collation {
             Dynamic::Ext(wide::FAR_NEGATIVE, bytes)
                 if bytes.len() == size_of::<i128>() && self == Self::V0_4 =>
             {
-                write_run(FAR_BELOW - 1, bytes, out)
+                write_run(WIDE_BELOW, bytes, out)
             }
             Dynamic::Ext(..) => return unordered("a handle"),
         }
@@ -141,12 +142,26 @@ pub(crate) fn write_number(field: &Dynamic, out: &mut Entry) -> Result<()> {
     Ok(())
 }
 
+/// Takes what [`write_number`] has written off the start of a sort form.
+pub(crate) fn skip_number(form: &mut &[u8]) {
+    const DIGITS_FROM: usize = 1 + size_of::<i64>();
+    let len = match form.first() {
+        Some(&tag) if tag.abs_diff(ZERO) == 1 => {
+            let end = if tag < ZERO { !END } else { END };
+            let digits = form.iter().skip(DIGITS_FROM).take_while(|&&byte| byte != end);
+            DIGITS_FROM + digits.count() + 1
+        }
+        _ => 1,
+    };
+    *form = form.get(len..).unwrap_or_default();
+}
+
 /// Whether a field that is declared a number could hold this, other than as a wide integer.
 pub(crate) fn is_number(field: &Dynamic) -> bool {
     !matches!(field, Dynamic::Binary(_)) && write_number(field, &mut Entry::new()).is_ok()
 }
 
-/// Takes a key off the start of a sort form of [`Collation::V0_3`]. A time is spelled as it sorts.
+/// Takes a key off the start of a sort form. A time is spelled as it sorts.
 pub(crate) fn read_form(form: &mut &[u8]) -> Dynamic {
     fn take<'a>(form: &mut &'a [u8], count: usize) -> &'a [u8] {
         form.split_off(..count).unwrap_or_else(|| std::mem::take(form))
@@ -161,14 +176,18 @@ pub(crate) fn read_form(form: &mut &[u8]) -> Dynamic {
         END | NIL => Dynamic::Nil,
         tag @ (FALSE | TRUE) => (tag == TRUE).into(),
         tag @ (FAR_BELOW | FAR_ABOVE) => float(form, tag == FAR_BELOW),
-        tag @ (TEXT | BYTES) => {
+        tag @ (TEXT | BYTES | WIDE_BELOW) => {
             let mut run = Vec::new();
             while let &[byte] = take(form, 1)
                 && (byte != 0 || take(form, 1) == [u8::MAX])
             {
                 run.push(byte);
             }
-            if tag == TEXT { String::from_utf8_lossy(&run).into() } else { run.into() }
+            match tag {
+                TEXT => String::from_utf8_lossy(&run).into(),
+                BYTES => run.into(),
+                _ => Dynamic::Ext(wide::FAR_NEGATIVE, run),
+            }
         }
         TUPLE => {
             let mut items = Vec::new();
@@ -214,7 +233,7 @@ fn write_float(number: f64, out: &mut Entry) {
 }
 
 /// A run of bytes ends with 0 and 1, and a zero within it is followed by 255.
-fn write_run(tag: u8, bytes: &[u8], out: &mut Entry) {
+pub(crate) fn write_run(tag: u8, bytes: &[u8], out: &mut Entry) {
     out.push(tag);
     for part in bytes.split_inclusive(|&byte| byte == 0) {
         out.extend_from_slice(part);

@@ -41,14 +41,47 @@ pub(crate) fn has_negative(marked: &Dynamic) -> bool {
     }
 }
 
+/// Whether a marked key has any wide integer.
+pub(crate) fn has_any(marked: &Dynamic) -> bool {
+    match Mark::on(marked) {
+        Some((Mark::Signed | Mark::Unsigned, _)) => true,
+        _ => marked.as_array().is_some_and(|items| items.iter().any(has_any)),
+    }
+}
+
+/// A marked bound, in which each plain integer also stands for the bytes that release 0.3 stored for a wide one.
+pub(crate) fn with_bytes(marked: &Dynamic) -> Dynamic {
+    match (marked, marked.as_u64()) {
+        (Dynamic::Array(items), _) if Mark::on(marked).is_none() => {
+            items.iter().map(with_bytes).collect()
+        }
+        (_, Some(number)) => {
+            vec![Mark::Spellings.to_dynamic(), bytes(number.into()), marked.clone()].into()
+        }
+        _ => marked.clone(),
+    }
+}
+
+/// Gives each value of 16 bytes in a stored key to `visit`, as the path to it and its first bit.
+pub(crate) fn each_place(stored: &Dynamic, path: &[usize], visit: &mut impl FnMut(&[usize], bool)) {
+    match stored {
+        Dynamic::Array(items) => {
+            let items = items.iter().enumerate();
+            items.for_each(|(nth, item)| each_place(item, &[path, &[nth]].concat(), visit));
+        }
+        Dynamic::Binary(bytes) if bytes.len() == size_of::<i128>() => visit(path, bytes[0] >= 0x80),
+        _ => {}
+    }
+}
+
 /// Whether a stored key has 16 bytes that look like a negative integer. One UUID in 2⁴⁸ does.
 pub(crate) fn may_be_negative(stored: &Dynamic) -> bool {
     has_bytes(stored, |bits| bits.leading_ones() >= 48)
 }
 
-/// Whether it has 16 bytes that look like an integer which the present order would store otherwise.
+/// Whether it has 16 bytes that the present order would store otherwise if they were an integer. Half of all UUIDs are such.
 pub(crate) fn may_be_one(stored: &Dynamic) -> bool {
-    may_be_negative(stored) || has_bytes(stored, |bits| u64::try_from(bits).is_ok())
+    has_bytes(stored, |bits| bits.cast_signed() < 0 || u64::try_from(bits).is_ok())
 }
 
 fn has_bytes(stored: &Dynamic, is_such: fn(u128) -> bool) -> bool {

@@ -1,12 +1,13 @@
 //! The lists of parts that a connection has read.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessel_wire::{Value, VarId};
 
 use super::ordered_map::layout::OrderedLayout;
+use super::ordered_map::old_order::Undoubted;
 use super::record_map::layout::RecordLayout;
 use super::spread::Directory;
 use crate::{Attempt, Result, Tx};
@@ -20,8 +21,7 @@ pub(crate) struct Directories {
     pub(super) parts: Remembered<Directory>,
     pub(super) layouts: Remembered<RecordLayout>,
     pub(super) orders: Remembered<OrderedLayout>,
-    /// The first tree of each order of release 0.3 that has been found with no doubtful entry.
-    pub(super) undoubted: Mutex<HashSet<VarId>>,
+    pub(super) undoubted: Mutex<Undoubted>,
 }
 
 /// The contents of some variables that change only when their collections are spread anew or rebuilt.

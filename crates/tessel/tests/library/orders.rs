@@ -154,12 +154,37 @@ async fn negative_wide_integers_of_release_0_3_are_refused_and_never_rebuilt_by_
 }
 
 #[tokio::test]
-#[should_panic(expected = "the range answered")]
-async fn known_issue_so_are_those_that_look_like_uuids() {
+async fn so_are_those_that_look_like_uuids() {
     let (t, _folder) = alone().await;
     let map = as_of_0_3::<i128, Holds<u8>>(&t).await;
-    t.load(&map, [i128::MIN, 7].map(|key| (key, Holds { it: 0 })), drop).await.unwrap();
+    t.load(&map, [(7, Holds { it: 0 })], drop).await.unwrap();
+    assert_eq!(keys(&t, &map, Range::all()).await, [7]);
+    t.load(&map, [(i128::MIN, Holds { it: 0 })], drop).await.unwrap();
     assert_refused(&t, &map, Range::all()).await;
+    assert_refused(&t, &map, Range::all().before(3_i128)).await;
+
+    let indexed = as_of_0_3::<u8, Holds<(u8, i128)>>(&t).await;
+    t.load(&indexed, [(0, Holds { it: (1, 1 << 100) })], drop).await.unwrap();
+    assert_eq!(keys(&t, &indexed, Range::by("it")).await, [0]);
+    t.load(&indexed, [(1, Holds { it: (1, -1 << 100) })], drop).await.unwrap();
+    assert_refused(&t, &indexed, Range::by("it")).await;
+    assert_eq!(keys(&t, &indexed, Range::all()).await, [0, 1]);
+    assert!(rebuild(&t, &indexed.erase(), &Choices::default()).await.is_err());
+}
+
+#[tokio::test]
+async fn the_same_bytes_are_in_order_for_a_reader_that_takes_them_for_bytes_or_unsigned() {
+    let (t, _folder) = alone().await;
+    let map = as_of_0_3::<u128, Holds<u8>>(&t).await;
+    assert_eq!(keys(&t, &map, Range::all()).await, []);
+    t.load(&map, [3, 7, 1 << 127].map(|key| (key, Holds { it: 0 })), drop).await.unwrap();
+    // These bounds are of the type `i32`.
+    assert_eq!(keys(&t, &map, Range::all().before(5)).await, [3]);
+    assert_eq!(keys(&t, &map, Range::all().start(-1).after(3)).await, [7, 1 << 127]);
+    let bytes: TOrderedMap<Bytes, Holds<u8>> = map.erase().cast().unwrap();
+    assert_eq!(keys(&t, &bytes, Range::all()).await.len(), 3);
+    assert_refused(&t, &map.erase().cast::<TOrderedMap<i128, Holds<u8>>>().unwrap(), Range::all())
+        .await;
 }
 
 #[tokio::test]

@@ -1,11 +1,12 @@
 //! Maps that are sorted by their keys, and by any indexes on their records' fields.
 
 pub(crate) mod layout;
-mod old_order;
+pub(super) mod old_order;
 mod range;
 pub(crate) mod rebuild;
 mod search;
 mod spans;
+mod uuids;
 mod writing;
 
 use std::borrow::Borrow;
@@ -292,7 +293,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
             let found = match layout.orders[0].collation {
                 Collation::V0_3 => {
                     let map = (self.id(), &*layout, &*tables);
-                    Box::pin(old_order::search(tx, map, range, most)).await?
+                    Box::pin(old_order::search(tx, map, &records, range, most)).await?
                 }
                 Collation::V0_4 => Search::new(range, &layout)?.run(tx, &tables, most).await?,
             };

@@ -8,24 +8,79 @@
 //! - A connection remembers the orders that it has found with no doubtful entry while their counters were zero.
 //!
 //! Clients of 0.4 do not raise the counters, so a range also looks at the entries that it finds.
+//!
+//! A wide integer is 16 bytes, as a UUID is. Only the reader's types tell them apart, so it decodes a few such entries.
 
+use std::any::type_name;
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tessel_wire::{Shape, VarId};
 use tessel_worker::tree::{Edit, Entry, Span};
 
 use super::layout::{Order, OrderedLayout, hash_in};
 use super::range::Range;
-use super::search::Search;
+use super::search::{Search, cells_of};
+use crate::key::listed::Extent;
+use crate::key::marking::marked;
 use crate::key::sorting::{Collation, is_number, read_form};
 use crate::key::{spellings, wide};
 use crate::kinds::record_map::layout::RecordLayout;
-use crate::{Attempt, Dynamic, Error, Id, Result, Tx};
+use crate::{Attempt, Dynamic, Error, Id, Result, TRecordMap, Tx, exact};
 
 const REMEDY: &str = "run `tessel rebuild` with its name or id";
 
+/// The orders that have been found with no doubtful entry, by their first trees and their readers' types.
+pub(crate) type Undoubted = HashMap<(VarId, &'static str), Sixteens>;
+
+/// What a reader makes of the values of 16 bytes in an order.
+#[derive(Clone, Default)]
+pub(crate) struct Sixteens {
+    /// The path to each that it has decoded, with its first bit. One stands for all that have the same.
+    seen: BTreeSet<(Vec<usize>, bool)>,
+    has_integers: bool,
+    has_negative: bool,
+}
+
+impl Sixteens {
+    /// Decodes those of `entries` that have such a value where none has been seen.
+    async fn learn<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
+        &mut self,
+        tx: &Tx,
+        (order, tables, records): (&Order, &RecordLayout, &TRecordMap<K, V>),
+        entries: &[Entry],
+    ) -> Attempt<()> {
+        if exact::is_untyped::<K>() && exact::is_untyped::<V>() {
+            return Ok(());
+        }
+        let is_new = |entry: &&Entry| {
+            let before = self.seen.len();
+            let mut note = |path: &[usize], bit| _ = self.seen.insert((path.into(), bit));
+            wide::each_place(&order.values_in(entry).into(), &[], &mut note);
+            self.seen.len() > before
+        };
+        let samples = Vec::from_iter(entries.iter().filter(is_new).cloned());
+        if samples.is_empty() {
+            return Ok(());
+        }
+        let samples = records.entries_at(tx, &cells_of(tables, &samples)).await?;
+        for (key, record) in tx.typed_keys::<K, V>(&records.erase(), samples, Extent::Part).await? {
+            let record = if order.fields.is_empty() { Dynamic::Nil } else { marked(&record)? };
+            let fields = order.fields.iter().map(|name| record[&name[..]].clone());
+            let values = fields.chain([marked(&key)?]).collect();
+            self.has_integers |= wide::has_any(&values);
+            self.has_negative |= wide::has_negative(&values);
+        }
+        Ok(())
+    }
+}
+
 /// The first `most` entries of a range of the map `id`.
-pub(super) async fn search(
+pub(super) async fn search<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
     tx: &Tx,
     (id, layout, tables): (Id, &OrderedLayout, &RecordLayout),
+    records: &TRecordMap<K, V>,
     range: &Range,
     most: usize,
 ) -> Attempt<Vec<Entry>> {
@@ -50,26 +105,42 @@ pub(super) async fn search(
     }
     // Wherever the range answers, the stored entries have the present forms. So its bounds must have those too.
     let present = layout.with_numbers(&[]);
-    let search = Search::new(&range, &present).map_err(|why| match why {
-        Error::Invalid(why) => {
-            Error::Invalid(format!("{why}; {id} has the order of release 0.3, so {REMEDY}"))
-        }
-        other => other,
-    })?;
+    let find = async |sixteens: &Sixteens| {
+        let mut range = range.clone();
+        let bounds = range.bounds.iter_mut().filter_map(|(_, bound)| bound.as_mut().ok());
+        bounds.filter(|_| sixteens.has_integers).for_each(|it| *it = wide::with_bytes(it));
+        let search = Search::new(&range, &present).map_err(|why| match why {
+            Error::Invalid(why) => {
+                Error::Invalid(format!("{why}; {id} has the order of release 0.3, so {REMEDY}"))
+            }
+            other => other,
+        })?;
+        search.without_aliases().run(tx, tables, most).await
+    };
     let counters = Vec::from_iter(order.trees.iter().map(|tree| tree.at(Shape::TURNOVER)));
     let is_unmarked = tx.core.count_many(&counters).await?.iter().all(|&count| count == 0);
-    let found = search.without_aliases().run(tx, tables, most).await?;
-    let known = &tx.directories.undoubted;
-    let is_known = is_unmarked && known.lock().contains(&order.trees[0]);
-    if is_known && !found.iter().any(|entry| order.is_doubtful(entry)) {
-        return Ok(found);
+    let (known, reader) = (&tx.directories.undoubted, (order.trees[0], type_name::<(K, V)>()));
+    let remembered = known.lock().get(&reader).filter(|_| is_unmarked).cloned();
+    if let Some(mut sixteens) = remembered {
+        let (found, seen) = (find(&sixteens).await?, sixteens.seen.len());
+        sixteens.learn(tx, (order, tables, records), &found).await?;
+        if sixteens.seen.len() == seen && !found.iter().any(|entry| order.is_doubtful(entry)) {
+            return Ok(found);
+        }
     }
+    known.lock().remove(&reader);
     let all = tx.core.range(&order.trees, Span::all(), false, usize::MAX).await?;
+    let mut sixteens = Sixteens::default();
+    sixteens.learn(tx, (order, tables, records), &all).await?;
+    if sixteens.has_negative {
+        return Err(refusal(super::rebuild::COPY_INTEGERS).into());
+    }
+    let found = find(&sixteens).await?;
     if !all.iter().any(|entry| order.is_doubtful(entry)) {
-        known.lock().extend(is_unmarked.then_some(order.trees[0]));
+        // An empty order has shown nothing of its reader's types.
+        known.lock().extend((is_unmarked && !all.is_empty()).then_some((reader, sixteens)));
         return Ok(found);
     }
-    known.lock().remove(&order.trees[0]);
     range.bookmark = None;
     match disorder(layout, &range, &all)? {
         Some(why) => Err(refusal(why).into()),
@@ -142,12 +213,15 @@ impl Order {
 }
 
 impl OrderedLayout {
-    /// The trees of the old order in which these edits add or remove a doubtful entry.
-    pub(super) fn doubted_by(&self, edits: &[Edit]) -> Vec<VarId> {
+    /// The trees of the old order in which these edits add or remove a doubtful entry. `negatives` has the entries that
+    /// their writer knows to have a negative wide integer.
+    pub(super) fn doubted_by(&self, edits: &[Edit], negatives: &HashSet<Entry>) -> Vec<VarId> {
         let old = self.orders.iter().filter(|order| order.collation == Collation::V0_3);
         let of_order = |order: &Order| {
-            let is_doubtful =
-                |it: &&Edit| order.trees.contains(&it.tree) && order.is_doubtful(&it.entry);
+            let is_doubtful = |it: &&Edit| {
+                order.trees.contains(&it.tree)
+                    && (order.is_doubtful(&it.entry) || negatives.contains(&it.entry))
+            };
             Vec::from_iter(edits.iter().filter(is_doubtful).map(|it| it.tree))
         };
         old.flat_map(of_order).collect()

@@ -17,6 +17,7 @@ pub struct Range {
     index: Option<String>,
     pub(super) bounds: Vec<(Edge, Result<Dynamic, String>)>,
     pub(super) conversions: Vec<(String, Dynamic, Dynamic)>,
+    pub(super) uuids: Option<(Dynamic, Dynamic)>,
     pub(super) is_reverse: bool,
     pub(super) limit: Option<usize>,
     pub(super) bookmark: Option<Bookmark>,
@@ -104,6 +105,14 @@ impl Range {
     pub fn converting(mut self, field: String, given: Dynamic, converted: Dynamic) -> Self {
         self.conversions.push((field, given, converted));
         self
+    }
+
+    /// Says where the reader takes text for a UUID, so that it sorts as that UUID's bytes do. `key` is a *pattern*, and
+    /// `record` maps fields to patterns. A pattern is true for a UUID, nil for what has none, a list of patterns for a
+    /// tuple, or `{"each": pattern}` for a list.
+    #[doc(hidden)]
+    pub fn with_uuids(self, key: Dynamic, record: Dynamic) -> Self {
+        Self { uuids: Some((key, record)), ..self }
     }
 
     /// The bookmark of a page that ends with `last`. It is a place just beyond that entry, which ends in the

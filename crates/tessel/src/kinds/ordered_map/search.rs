@@ -6,6 +6,7 @@ use tessel_worker::tree::{Entry, Span};
 use super::layout::{ALIAS, Order, OrderedLayout, entry_in, hash_in, start_of_alias};
 use super::range::{Bookmark, Edge, Range};
 use super::spans::{allowed_by, intersect};
+use super::uuids::Uuids;
 use crate::key::sorting::TUPLE;
 use crate::key::{Mark, spellings, times, wide};
 use crate::kinds::record_map::layout::RecordLayout;
@@ -27,6 +28,8 @@ pub(super) struct Search<'a> {
     is_one_value: bool,
     /// Whether the trees are in the order of release 0.3, and so have no aliases.
     lacks_aliases: bool,
+    /// Where the entries have UUIDs that may be stored as text. The spans, and all that is found, have them as bytes.
+    uuids: Option<Uuids<'a>>,
 }
 
 impl<'a> Search<'a> {
@@ -38,7 +41,11 @@ impl<'a> Search<'a> {
             wide::settle(order.collation, &marked, &mut bound);
             bounds.push((*edge, bound));
         }
+        // A prefix of text asks for what is stored as text.
+        let asks_for_text = bounds.iter().any(|it| matches!(it.0, Edge::Prefix) && it.1.is_str());
+        let uuids = range.uuids.as_ref().and_then(|patterns| Uuids::of(order, patterns));
         let mut search = Self {
+            uuids: uuids.filter(|it| !(asks_for_text && it.lead())),
             range,
             order,
             spans: Vec::new(),
@@ -98,16 +105,19 @@ impl<'a> Search<'a> {
     }
 
     async fn read(&self, tx: &Tx, spans: &[Span], most: usize) -> Attempt<Vec<Entry>> {
-        let (trees, mut found) = (&self.order.trees, Vec::new());
+        let (trees, is_reverse, mut found) = (&self.order.trees, self.range.is_reverse, Vec::new());
         for span in spans {
-            found.append(
-                &mut tx
-                    .core
-                    .range(trees, span.clone(), self.range.is_reverse, most - found.len())
-                    .await?,
-            );
+            let most = most - found.len();
+            found.append(&mut match &self.uuids {
+                Some(uuids) => Box::pin(uuids.read(tx, span, is_reverse, most)).await?,
+                None => tx.core.range(trees, span.clone(), is_reverse, most).await?,
+            });
         }
         Ok(found)
+    }
+
+    fn settled(&self, form: Entry) -> Entry {
+        self.uuids.as_ref().map(|uuids| uuids.settled(&form)).unwrap_or(form)
     }
 
     /// The entries that have an alias with this prefix, and that the other bounds allow.
@@ -122,9 +132,9 @@ impl<'a> Search<'a> {
             });
             return Ok(entries);
         }
-        let span = [Span::of_prefix(&start_of_alias(prefix))];
-        let mut entries =
-            Vec::from_iter(self.read(tx, &span, usize::MAX).await?.iter().map(entry_in));
+        let span = Span::of_prefix(&start_of_alias(prefix));
+        let aliases = tx.core.range(&self.order.trees, span, false, usize::MAX).await?;
+        let mut entries = Vec::from_iter(aliases.iter().map(|it| self.settled(entry_in(it))));
         entries.retain(|entry| self.unspelled.iter().any(|span| span.has(entry)));
         self.sort(&mut entries);
         Ok(entries)
@@ -212,7 +222,7 @@ impl<'a> Search<'a> {
                     false => order.write_field(nth, field, &mut form)?,
                 }
             }
-            Ok(form)
+            Ok(self.settled(form))
         };
         let fields = fields.unwrap_or(std::slice::from_ref(bound)).iter().enumerate();
         let all = spellings::all(&fields.map(|(nth, it)| self.converted(nth, it)).collect());

@@ -7,7 +7,7 @@ use super::range::Edge;
 /// The spans that a bound allows, in order. It has one of these sort `forms` for each spelling in which it may be stored.
 ///
 /// Each entry is compared with the form that is spelled as it is. A form's share of the tree begins at the first byte
-/// that tells it from the one before. For a UUID's text and bytes, that is where all text ends.
+/// that tells it from the one before. For an integer and its 16 bytes, that is where bytes begin.
 pub(super) fn allowed_by(edge: Edge, mut forms: Vec<Entry>) -> Vec<Span> {
     forms.sort();
     forms.dedup();

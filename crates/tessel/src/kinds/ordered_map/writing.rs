@@ -14,6 +14,7 @@ use tessel_worker::tree::{Edit, Entry};
 use super::TOrderedMap;
 use super::layout::OrderedLayout;
 use crate::key::marking::marked;
+use crate::key::sorting::Collation;
 use crate::key::wide;
 use crate::kinds::record_map::slot::Slot;
 use crate::{AnyMap, Attempt, Dynamic, Result, Tx, exact, value};
@@ -26,6 +27,8 @@ struct Change {
     record: Option<(Value, Dynamic)>,
     /// The new record's entries in the trees. A removal has none.
     entries: Vec<(VarId, Entry)>,
+    /// Whether an indexed field has a negative wide integer.
+    has_negative: bool,
 }
 
 impl Change {
@@ -38,10 +41,11 @@ impl Change {
         // Only its marks show that a key has a part with no order.
         slot.key().marked.iter().try_for_each(|key| collation.write(key, &mut Entry::new()))?;
         let Some(new) = new else {
-            return Ok(Self { hash, key, record: None, entries: Vec::new() });
+            return Ok(Self { hash, key, record: None, entries: Vec::new(), has_negative: false });
         };
         let encoded = tx.encode(new)?;
         let mut record = value::decode(&encoded, layout.records)?;
+        let mut has_negative = false;
         if let Dynamic::Map(fields) = &mut record
             && layout.orders.len() > 1
             && !exact::is_untyped::<V>()
@@ -50,12 +54,13 @@ impl Change {
             let indexed = || layout.orders.iter().flat_map(|order| &order.fields);
             for (name, field) in fields {
                 if let Some(name) = indexed().find(|it| name.as_str() == Some(it)) {
+                    has_negative |= wide::has_negative(&marked[&name[..]]);
                     wide::settle(collation, &marked[&name[..]], field);
                 }
             }
         }
         let entries = layout.entries_for(&key, hash, &record)?;
-        Ok(Self { hash, key, record: Some((encoded, record)), entries })
+        Ok(Self { hash, key, record: Some((encoded, record)), entries, has_negative })
     }
 
     /// The edits that it makes, if the key has this record now.
@@ -98,6 +103,14 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         let changes =
             slots.iter().zip(entries).map(|(slot, it)| Change::new(tx, &layout, slot, it.1));
         let changes = changes.collect::<Result<Vec<_>>>()?;
+        let mut negatives = HashSet::new();
+        if layout.orders[0].collation == Collation::V0_3 {
+            for (change, (key, _)) in changes.iter().zip(entries) {
+                if change.has_negative || wide::has_negative(&marked(key)?) {
+                    negatives.extend(change.entries.iter().map(|it| it.1.clone()));
+                }
+            }
+        }
         if let ([slot], [change]) = (&slots[..], &changes[..]) {
             tx.core.look_ahead(&slot.cells()?, &change.likely_edits(&layout)?).await?;
         }
@@ -111,7 +124,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
                 edits.append(&mut change.edits(&layout, slot.reload()?.record()?.as_ref())?);
             }
             layout.use_a_tree(tx, &edits).await?;
-            let doubted = layout.doubted_by(&edits);
+            let doubted = layout.doubted_by(&edits, &negatives);
             Ok((tx.core.plan_edits(edits).await?, doubted))
         });
         let (plan, doubted) = plan.await?;
