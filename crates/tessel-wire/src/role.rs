@@ -94,6 +94,7 @@ impl Request {
             | Self::Unheard(_)
             | Self::Awaited
             | Self::Load
+            | Self::Packets
             | Self::NewHost(_)
             | Self::Status => Role::Worker,
         }
@@ -146,6 +147,7 @@ impl Request {
             | Self::Unheard(_)
             | Self::Awaited
             | Self::Load
+            | Self::Packets
             | Self::NewHost(_)
             | Self::Status
             | Self::Why(_)

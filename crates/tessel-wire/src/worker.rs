@@ -114,6 +114,8 @@ pub enum Request {
     /// Asks for a page of the unheard workers of the hosts that are led here, from this session on. The
     /// response is `Reclaiming`. Since format 0.5.
     Unheard(SessionId),
+    /// Asks how many packets the node has sent to other nodes. The response is `Packets`. Since format 0.5.
+    Packets,
 }
 
 impl Request {
@@ -260,6 +262,8 @@ pub enum Response {
     },
     /// It is `None` until each host that is led here has finished a collection. Since format 0.5.
     Reclaiming(Option<Box<crate::reclaim::Progress>>),
+    /// Each kind of packet, and how many have been sent since the node started. Since format 0.5.
+    Packets(Vec<(String, u64)>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

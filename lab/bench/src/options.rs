@@ -92,6 +92,9 @@ pub struct Common {
     /// Give place 0 no workers, so that it can check the answers on a machine that is not measured
     #[arg(long, requires = "meet", help_heading = "A running cluster")]
     pub controller_apart: bool,
+    /// Time bare commits beside the load too, which costs each machine 120 flushes a second
+    #[arg(long, help_heading = "A running cluster")]
+    pub bare_beside: bool,
 }
 
 impl Common {
@@ -105,6 +108,7 @@ impl Common {
         ensure!(self.workers_per_process > 0, "--workers-per-process must be at least 1");
         ensure!(self.place < self.machines, "--place counts from 0, so must be below --machines");
         ensure!(!self.controller_apart || self.machines > 1, "--controller-apart needs --machines");
+        ensure!(!self.bare_beside || self.machines > 1, "--bare-beside needs --machines");
         let is_sane = |rate: f64| rate.is_finite() && rate > 0.0;
         ensure!(self.rate.is_none_or(is_sane), "--rate must be a number above 0");
         Ok(())

@@ -55,8 +55,8 @@ pub enum Record {
     },
     /// The round trip from which a relay estimates its clock's offset.
     RoundTrip(Micros),
-    /// How long each of a machine's bare commits took, or why it could not make them.
-    BareCommits(Result<Vec<Micros>, String>),
+    /// A machine's place, and how long each of its bare commits took, or why it could not make them.
+    BareCommits(usize, Result<Vec<Micros>, String>),
 }
 
 /// One call to `atomically`, together with any repeats after `Unreachable`.
@@ -281,7 +281,7 @@ impl Record {
             Self::Ready | Self::Quiet | Self::Stopped | Self::Failed(_) => {}
             Self::Offered(_)
             | Self::RoundTrip(_)
-            | Self::BareCommits(_)
+            | Self::BareCommits(..)
             | Self::Lapsed(_)
             | Self::OrderSeen(_)
             | Self::Dying(_) => {}

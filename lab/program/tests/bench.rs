@@ -358,8 +358,12 @@ fn a_fleet_runs_real_dispatch() {
 
 #[test]
 fn a_fleet_times_bare_commits_and_can_start_its_workers_afresh() {
-    let flags = "dispatch --bins 5000 --rate 300 --seconds 1 --unrelated";
-    let result = passes_on_a_fleet(flags, "bare_commit_p50_ms bare_commit_p99_ms");
+    let flags = "dispatch --bins 5000 --rate 300 --seconds 1 --unrelated --bare-beside";
+    let figures = "bare_commit_p50_ms bare_commit_p99_ms bare_beside_p99_ms";
+    let result = passes_on_a_fleet(flags, figures);
+    for name in ["p99_ms_by_place", "bare_beside_p99_ms_by_place"] {
+        assert!(result[name].as_object().unwrap().keys().eq(["0", "1", "2"]), "{result}");
+    }
     assert!(result["bare_commit_p50_ms"].as_f64() > Some(0.0), "{result}");
     assert_eq!(result["forked"], false);
 }

@@ -85,6 +85,7 @@ impl Gateway {
             | Request::Unheard(_)
             | Request::Awaited
             | Request::Load
+            | Request::Packets
             | Request::NewHost(_)
             | Request::Backup(..)
             | Request::Snapshot(..)

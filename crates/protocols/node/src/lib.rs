@@ -21,6 +21,7 @@ mod new_hosts;
 mod outbox;
 mod override_news;
 mod overrides;
+mod packets;
 mod repeats;
 mod reports;
 mod retirement;
@@ -65,6 +66,7 @@ pub use self::machines::{NewMachine, Outdated};
 use self::outbox::Outbox;
 use self::override_news::OverrideNews;
 pub use self::overrides::add_predecessors;
+pub use self::packets::{PacketCounts, PacketKind};
 use self::repeats::Repeats;
 use self::reports::Reports;
 use self::retirement::Retirement;
@@ -370,6 +372,11 @@ impl Node {
     /// The failure detector's current timeout, which follows recent round trips.
     pub fn timeout(&self, now: Time) -> Duration {
         self.detector.timeout(now)
+    }
+
+    /// The packets that this node has sent to other nodes.
+    pub fn packets(&self) -> PacketCounts {
+        self.outbox.sent
     }
 
     /// The newest map that this node has seen.

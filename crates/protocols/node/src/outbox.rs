@@ -15,6 +15,7 @@ use tessel_wire::replica::{Body, Message};
 use tessel_wire::{ClusterMap, HostId, NodeId, Predecessors, Runs};
 
 use super::Effect;
+use crate::packets::{PacketCounts, PacketKind};
 use crate::timing;
 
 #[derive(Default)]
@@ -24,6 +25,7 @@ pub struct Outbox {
     /// A time no later than when the first waiting message is due.
     due: Option<Time>,
     map: Option<Arc<ClusterMap>>,
+    pub sent: PacketCounts,
 }
 
 impl Outbox {
@@ -67,21 +69,24 @@ impl Outbox {
             effects.insert(first, Effect::Disk(DiskJob::Map(map)));
         }
         effects.append(&mut self.ready);
-        // Each packet's receiver, and whether the packet holds only a follower's answers.
-        let mut packets: Vec<_> = detector.take_due().into_iter().map(|to| (to, false)).collect();
+        // Each reason for a packet: its receiver, its kind, and whether it is a follower's answer.
+        let ping = |to| (to, PacketKind::Ping, false);
+        let mut reasons = Vec::from_iter(detector.take_due().into_iter().map(ping));
         for effect in &effects[first..] {
             if let Effect::Peer(to, message) = effect {
-                packets.push((*to, is_followers_answer(message)));
+                reasons.push((*to, PacketKind::of(message), is_followers_answer(message)));
             }
         }
         if self.due.is_some_and(|due| due <= now) {
             let dues = self.lingering.iter().map(|(&to, &(due, _))| (to, due));
-            packets.extend(dues.clone().filter(|&(_, due)| due <= now).map(|(to, _)| (to, false)));
+            let overdue = dues.clone().filter(|&(_, due)| due <= now);
+            reasons.extend(overdue.map(|(to, _)| (to, PacketKind::Tidying, false)));
             self.due = dues.map(|(_, due)| due).filter(|&due| now < due).min();
         }
-        packets.sort_unstable();
-        packets.dedup_by_key(|&mut (to, _)| to);
-        for (to, only_answers) in packets {
+        reasons.sort_unstable();
+        for packet in reasons.chunk_by(|a, b| a.0 == b.0) {
+            let ((to, kind, _), only_answers) = (packet[0], packet.iter().all(|it| it.2));
+            self.sent.add(kind);
             let lingering = self.lingering.remove(&to).map(|(_, all)| all).unwrap_or_default();
             let timing = match only_answers && lingering.is_empty() {
                 true => detector.stamp_last_word(to, now),

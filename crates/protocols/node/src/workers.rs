@@ -29,6 +29,9 @@ impl Node {
                 Response::Awaited(activity::Awaited::worst(all))
             }
             Request::Load => return self.inquire(conn, message.id, Inquiry::Load, now),
+            Request::Packets => {
+                Response::Packets(self.packets().iter().map(|(_, name, count)| (name.into(), count)).collect())
+            }
             Request::NewHost(wish) => self.ask_for_host(wish, now),
             Request::Condemn(_) => Response::Invalid(
                 "an order for a whole machine could end a later worker; use `tessel gone` of release 0.5".into(),

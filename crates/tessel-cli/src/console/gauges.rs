@@ -174,3 +174,11 @@ pub fn wanted_replicas(probe: Probe, status: &NodeStatus) -> Vec<(HostId, usize)
     };
     status.copies.iter().map(|it| (it.host, map.wanted_count(it.host))).collect()
 }
+
+/// How many packets of each kind the node has sent to other nodes.
+pub fn packets(probe: Probe) -> Vec<(String, u64)> {
+    match probe.open().and_then(|mut line| line.ask(Request::Packets)) {
+        Ok(Response::Packets(counts)) => counts,
+        _ => Vec::new(),
+    }
+}

@@ -76,6 +76,7 @@ const FEED_GAUGES: [Metric<Backlog>; 3] = [
 pub struct Report {
     pub status: NodeStatus,
     pub wanted: Vec<(HostId, usize)>,
+    pub packets: Vec<(String, u64)>,
     pub queues: Vec<Queue>,
     pub jobs: Vec<(String, Counts)>,
     pub backlogs: Vec<Backlog>,
@@ -112,6 +113,17 @@ impl Report {
         load.hosts
             .iter()
             .try_for_each(|it| busy.encode_family(&[("host", it.host.0)])?.encode_gauge(&it.busy))
+    }
+
+    fn encode_packets(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "Packets that this node has sent to other nodes, by what each was for";
+        let mut packets =
+            out.encode_descriptor("tessel_packets", help, None, MetricType::Counter)?;
+        self.packets.iter().try_for_each(|(kind, count)| {
+            packets
+                .encode_family(&[("kind", escaped(kind))])?
+                .encode_counter::<NoLabelSet, _, u64>(count, None)
+        })
     }
 
     fn encode_feed(&self, out: &mut DescriptorEncoder) -> fmt::Result {
@@ -202,6 +214,7 @@ impl Collector for Report {
         let help = "The time to write and flush one batch of the log";
         histogram(&mut out, "tessel_flush_seconds", help, &status.flushes)?;
         self.encode_load(&mut out)?;
+        self.encode_packets(&mut out)?;
         self.encode_feed(&mut out)?;
         self.encode_surroundings(&mut out)
     }

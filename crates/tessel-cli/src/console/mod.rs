@@ -123,8 +123,9 @@ impl Console {
         let (queues, disk) = (gauges::queues(probe, led), gauges::Disk::of(&self.folder));
         let jobs = gauges::jobs(probe, &queues);
         let (backlogs, expiries) = (gauges::backlogs(probe, &status), gauges::expiries());
-        let wanted = gauges::wanted_replicas(probe, &status);
-        Ok(metrics::Report { status, wanted, queues, jobs, backlogs, disk, expiries }.into_text())
+        let (wanted, packets) = (gauges::wanted_replicas(probe, &status), gauges::packets(probe));
+        Ok(metrics::Report { status, wanted, packets, queues, jobs, backlogs, disk, expiries }
+            .into_text())
     }
 
     /// What `tessel status --json` prints, and the counters that the page draws its plots from.

@@ -157,6 +157,9 @@ fn health_readiness_metrics_and_logs_follow_a_node() {
     ] {
         assert!(metrics.lines().any(|it| it == line), "no {line:?} in:\n{metrics}");
     }
+    let replicated = "tessel_packets_total{kind=\"replication\"} ";
+    let count = metrics.lines().find_map(|it| it.strip_prefix(replicated)?.parse::<u64>().ok());
+    assert!(count >= Some(3), "{metrics}");
 
     // A restarted replica waits for all the others, and one of them is down.
     cluster.node_mut(1).kill();

@@ -5,6 +5,7 @@
 mod latency;
 mod leads;
 pub mod ledger;
+mod machines;
 mod outage;
 mod tally;
 mod usage;
@@ -38,6 +39,8 @@ const DRAIN_TIMEOUT: Micros = 60 * SECOND;
 /// A backlog is draining while calls end at this fraction of the offered rate, or faster. Without a
 /// floor, a cluster that has collapsed to a few commits a second would keep a run going for days.
 const MIN_DRAIN_SHARE: f64 = 0.01;
+/// How long the machines then get to report their bare commits.
+const BARE_COMMITS_TIMEOUT: Micros = 20 * SECOND;
 const STARTING: Micros = 300 * SECOND;
 /// Long enough for an order to reach every worker, or a worker's report to reach the controller.
 const DELIVERY: Micros = 300 * MILLISECOND;
@@ -179,6 +182,9 @@ impl<'a, L: Ledger> Harness<'a, L> {
         let burst = load.burst.map(|burst| burst.after(self.common.warm_up));
         let round = Round { number: self.rounds, span: begin..end, rate, burst, with_long };
         self.pool.order(&Order::Run(round)).await?;
+        if self.common.bare_beside {
+            self.tally.machines.awaited = self.pool.time_bare_commits(start, load.seconds).await?;
+        }
 
         self.stage(format!("warming up for {} s", self.common.warm_up));
         for (moment, action) in self.timed_actions(start, load) {
@@ -193,6 +199,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
                 self.tally.time(Kind::Claim, since, self.slowest());
             }
         }
+        self.listen(now() + BARE_COMMITS_TIMEOUT, |this| this.tally.machines.awaited == 0).await?;
         Ok(std::mem::take(&mut self.tally))
     }
 
@@ -320,7 +327,10 @@ impl<'a, L: Ledger> Harness<'a, L> {
             Record::Failed(failure) => bail!(failure),
             Record::Usage(usage) => self.meter.enter(usage),
             Record::RoundTrip(took) if self.rounds > 0 => self.round_trips.push(took),
-            Record::RoundTrip(_) | Record::BareCommits(_) => {}
+            Record::RoundTrip(_) => {}
+            Record::BareCommits(place, times) => {
+                self.tally.machines.enter_bare_commits(place, times)
+            }
             // A node that has been removed is not lost.
             Record::Lost { .. } if self.growth.has_begun() => {}
             Record::Lost { node, noticed } => {
@@ -345,6 +355,9 @@ impl<'a, L: Ledger> Harness<'a, L> {
                 _ => call.timing.ended - call.timing.due,
             };
             self.tally.time(kind, call.timing.due, took);
+            if kind.is_in_totals() && self.tally.window.contains(&call.timing.due) {
+                self.tally.machines.enter_call(self.pool.place_of(call.worker), took);
+            }
             self.outage.enter(call, configuration.home_of(call.worker));
         }
         if let Some(wait) = self.ledger.enter(call) {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::latency::Latency;
+use super::machines::MachineTails;
 use crate::clock::{Micros, SECOND, in_ms};
 use crate::record::{Call, Kind, Offered, Outcome};
 use crate::report::{Check, Report, Row, Second, rounded};
@@ -31,6 +32,7 @@ pub struct Tally {
     /// The time from the end of the load until no call was open and no job waited. `None` if that
     /// never happened.
     pub drained_after: Option<Micros>,
+    pub(super) machines: MachineTails,
 }
 
 #[derive(Clone, Default)]
@@ -236,6 +238,7 @@ impl Tally {
             report.set("light_p99_ms", self.light.quantile_ms(0.99));
             report.set("light_max_ms", self.light.quantile_ms(1.0));
         }
+        self.machines.report(report);
         report.calls_waiting = self.calls_waiting();
         report.kinds = self.kinds.iter().map(|(&kind, counts)| (kind, self.row(counts))).collect();
         report.timeline = self.timeline();

@@ -72,18 +72,22 @@ impl Probe {
         Ok(self.listener.local_addr()?)
     }
 
-    /// Makes bare commits for `seconds`, as the machine at `place`, and returns how long each took.
+    /// Makes bare commits for `seconds`, as the machine at `place`, and returns how long each took. They begin
+    /// after `delay`, or once the links have had time to be made.
     pub fn time(
         &self,
         mut machines: Vec<SocketAddr>,
         place: usize,
+        delay: Micros,
         seconds: u32,
     ) -> impl Future<Output = Result<Vec<Micros>>> + use<> {
-        let (machine, start) = (self.machine.clone(), now() + LINKING);
+        let (machine, start) = (self.machine.clone(), now() + delay.max(LINKING));
         machines.rotate_left(place);
         let timing = tokio::task::spawn_blocking(move || {
-            let followers = Link::dial_all(machines.iter().cycle().skip(1).take(2))?;
-            machine.followers.get_or_init(|| followers);
+            if machine.followers.get().is_none() {
+                let followers = Link::dial_all(machines.iter().cycle().skip(1).take(2))?;
+                machine.followers.get_or_init(|| followers);
+            }
             let hosts = Link::dial_all(machines.iter().take(NEIGHBOURS))?;
             Ok(time_commits(&hosts, start, seconds))
         });

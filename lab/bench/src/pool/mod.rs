@@ -41,6 +41,8 @@ pub struct Pool {
     pub began: Micros,
     local_pool: LocalPool,
     places: Places,
+    /// The machine of each endpoint in the configuration.
+    endpoint_places: Vec<usize>,
     records: mpsc::Receiver<Vec<Record>>,
     sender: mpsc::WeakSender<Vec<Record>>,
 }
@@ -85,7 +87,17 @@ impl Pool {
         let local_pool =
             LocalPool::start(common, &plan, &own, 0, testbed.layout.as_ref(), &sender).await?;
         let (configuration, sender) = (plan.configuration, sender.downgrade());
-        Ok(Self { configuration, bare_commits, began, local_pool, places, records, sender })
+        let endpoint_places = own.iter().map(|_| 0).chain(places.of_each_endpoint()).collect();
+        Ok(Self {
+            configuration,
+            bare_commits,
+            began,
+            local_pool,
+            places,
+            endpoint_places,
+            records,
+            sender,
+        })
     }
 
     /// Sends each host's workers to the node at its place in `seats`.
@@ -100,9 +112,13 @@ impl Pool {
     }
 
     pub fn place_of(&self, worker: u32) -> usize {
-        // Place 0's endpoints come first, and then each other's in turn.
-        let from_end = self.configuration.homes.len() - 1 - self.configuration.endpoint_of(worker);
-        self.places.of_each_endpoint().nth_back(from_end).unwrap_or(0)
+        self.endpoint_places.get(self.configuration.endpoint_of(worker)).copied().unwrap_or(0)
+    }
+
+    /// Has every machine make bare commits for `seconds` from `start` on. Returns how many will report.
+    pub async fn time_bare_commits(&self, start: Micros, seconds: u32) -> Result<usize> {
+        let sender = self.sender.upgrade().context("every worker has gone")?;
+        self.places.repeat_bare_commits(start - now(), seconds, &sender).await
     }
 
     /// The next batch of records. Cancel safe.

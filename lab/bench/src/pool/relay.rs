@@ -51,7 +51,7 @@ enum Up {
 #[derive(Serialize, Deserialize)]
 enum Down {
     Pong { sent: Micros, theirs: Micros },
-    TimeBareCommits { machines: Vec<SocketAddr>, seconds: u32 },
+    TimeBareCommits { machines: Vec<SocketAddr>, delay: Micros, seconds: u32 },
     Assign { plan: Plan, first_endpoint: usize },
     Order(Order),
 }
@@ -66,6 +66,8 @@ pub fn relay_period(machines: usize) -> Duration {
 pub struct Places {
     places: BTreeMap<usize, Place>,
     tasks: JoinSet<()>,
+    /// Place 0's probe and the addresses of all, once bare commits have been timed on the idle machines.
+    probes: Option<(Probe, Vec<SocketAddr>)>,
 }
 
 struct Place {
@@ -104,7 +106,7 @@ impl Places {
         self.places.values().flat_map(|place| &place.endpoints)
     }
 
-    pub fn of_each_endpoint(&self) -> impl DoubleEndedIterator<Item = usize> {
+    pub fn of_each_endpoint(&self) -> impl Iterator<Item = usize> {
         self.places.iter().flat_map(|(&number, place)| place.endpoints.iter().map(move |_| number))
     }
 
@@ -122,20 +124,38 @@ impl Places {
             machines
                 .push((&mut place.probe).await.with_context(|| format!("lost place {number}"))?);
         }
-        self.tell_all(&Down::TimeBareCommits { machines: machines.clone(), seconds }).await?;
-        let own = probe.time(machines, 0, seconds);
+        self.tell_all(&Down::TimeBareCommits { machines: machines.clone(), delay: 0, seconds })
+            .await?;
+        let own = probe.time(machines.clone(), 0, 0, seconds);
         let mut parts = Vec::new();
         while parts.len() < self.places.len() {
             for record in records.recv().await.context("every machine has gone")? {
                 match record {
-                    Record::BareCommits(part) => parts.push(part),
+                    Record::BareCommits(_, part) => parts.push(part),
                     Record::Failed(failure) => bail!(failure),
                     _ => {}
                 }
             }
         }
         parts.push(own.await.map_err(|error| format!("{error:#}")));
-        Ok(parts.into_iter().collect::<Result<Vec<_>, _>>().map(|parts| parts.concat()))
+        let times = parts.into_iter().collect::<Result<Vec<_>, _>>().map(|parts| parts.concat());
+        self.probes = times.is_ok().then_some((probe, machines));
+        Ok(times)
+    }
+
+    /// Has every machine make bare commits again, after `delay`. Returns how many machines will send
+    /// a record of theirs.
+    pub async fn repeat_bare_commits(
+        &self,
+        delay: Micros,
+        seconds: u32,
+        sender: &RecordSender,
+    ) -> Result<usize> {
+        let Some((probe, machines)) = &self.probes else { return Ok(0) };
+        self.tell_all(&Down::TimeBareCommits { machines: machines.clone(), delay, seconds })
+            .await?;
+        record_bare_commits(0, probe.time(machines.clone(), 0, delay, seconds), sender);
+        Ok(machines.len())
     }
 
     /// Has each place start its workers. Their endpoints' indexes in the configuration start at
@@ -161,6 +181,18 @@ impl Places {
     }
 }
 
+fn record_bare_commits(
+    place: usize,
+    timing: impl Future<Output = Result<Vec<Micros>>> + Send + 'static,
+    sender: &RecordSender,
+) {
+    let sender = sender.clone();
+    tokio::spawn(async move {
+        let times = timing.await.map_err(|error| format!("{error:#}"));
+        sender.send(vec![Record::BareCommits(place, times)]).await
+    });
+}
+
 async fn attend(
     mut from: OwnedReadHalf,
     link: &Mutex<OwnedWriteHalf>,
@@ -184,7 +216,6 @@ pub async fn relay(common: &Common) -> Result<()> {
     let (mut from, mut to) = stream.into_split();
     let probe = Probe::listen(to.local_addr()?.ip(), &common.parent_dir())?;
     send(&mut to, &probe.address()?).await?;
-    let mut probe = Some(probe);
 
     let offset = RefCell::new(Offset::default());
     let (sender, records) = mpsc::channel(WAITING_BATCHES);
@@ -193,17 +224,11 @@ pub async fn relay(common: &Common) -> Result<()> {
         while let Ok(down) = timeout(SILENCE, receive(&mut from)).await? {
             match down {
                 Down::Pong { sent, theirs } => offset.borrow_mut().add(sent, theirs, now()),
-                Down::TimeBareCommits { machines, seconds } => {
-                    let probe = probe.as_ref().context("the workers have started")?;
-                    let (timing, sender) =
-                        (probe.time(machines, common.place, seconds), sender.clone());
-                    tokio::spawn(async move {
-                        let times = timing.await.map_err(|error| format!("{error:#}"));
-                        sender.send(vec![Record::BareCommits(times)]).await
-                    });
+                Down::TimeBareCommits { machines, delay, seconds } => {
+                    let timing = probe.time(machines, common.place, delay, seconds);
+                    record_bare_commits(common.place, timing, &sender);
                 }
                 Down::Assign { plan, first_endpoint } => {
-                    probe = None;
                     local_pool =
                         LocalPool::start(common, &plan, &endpoints, first_endpoint, None, &sender)
                             .await?;

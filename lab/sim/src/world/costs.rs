@@ -3,6 +3,7 @@
 //! A node has one core, and does not run again until the cost of its last turn has elapsed. All
 //! nodes share one network, which carries one packet at a time from an unbounded queue. As over
 //! TCP, one turn's messages to one peer share a packet, so a busy node pays less per message.
+//! A **weak** node also has a slow link of its own, through which all its packets pass, both ways.
 
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub struct Costs {
 pub struct Occupancy {
     cores: FxHashMap<NodeId, Time>,
     network: Time,
+    /// How long a packet occupies each weak node's link, and until when that link is occupied.
+    pub weak_links: FxHashMap<NodeId, (Duration, Time)>,
     /// When each packet of the current turn leaves the network's queue, by receiver.
     packets: FxHashMap<NodeId, Time>,
 }
@@ -42,15 +45,22 @@ impl Occupancy {
     }
 
     /// Charges for a message of the current turn, and returns when it leaves the network's queue.
-    pub fn send(&mut self, from: NodeId, to: NodeId, costs: Costs) -> Time {
+    pub fn send(&mut self, from: NodeId, to: NodeId, costs: Costs, now: Time) -> Time {
         *self.packets.entry(to).or_insert_with(|| {
             let core = self.cores.get_mut(&from).expect("a node sends only during its turn");
             *core = *core + costs.send;
-            if costs.packet.is_zero() {
-                return *core;
+            let mut leaves = *core;
+            if !costs.packet.is_zero() {
+                self.network = self.network.max(leaves) + costs.packet;
+                leaves = self.network;
             }
-            self.network = self.network.max(*core) + costs.packet;
-            self.network
+            for node in [from, to] {
+                if let Some((cost, until)) = self.weak_links.get_mut(&node) {
+                    *until = now.max(*until) + *cost;
+                    leaves = leaves.max(*until);
+                }
+            }
+            leaves
         })
     }
 }

@@ -257,6 +257,11 @@ impl World {
         self.hardware.costs = costs;
     }
 
+    /// Limits how many packets `node` can send and receive in a second.
+    pub fn weaken(&mut self, node: NodeId, packets: u32) {
+        self.occupancy.weak_links.insert(node, (Duration::from_secs(1) / packets, self.now()));
+    }
+
     /// Returns the events since this was last called, a line each. None are kept until it first is.
     pub fn take_trace(&mut self) -> String {
         self.trace.lines.replace(String::new()).unwrap_or_default()

@@ -200,7 +200,8 @@ impl World {
             self.network.gaps.insert((from, to));
             return self.trace.note(self.now(), format_args!("lost {packet:?}"));
         }
-        let mut arrives = self.occupancy.send(from, to, self.hardware.costs) + self.latency();
+        let now = self.now();
+        let mut arrives = self.occupancy.send(from, to, self.hardware.costs, now) + self.latency();
         if self.dice.chance(lateness) {
             self.delay(&packet);
             arrives = arrives + self.dice.span(ms(1), delay);
