@@ -15,8 +15,10 @@
 //!   commit is set aside in the same way.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::task::Waker;
 
+use rustc_hash::FxBuildHasher;
 use tessel_base::Time;
 use tessel_wire::{RequestId, limits};
 
@@ -27,9 +29,10 @@ use crate::timing;
 pub struct Kind(pub u64);
 
 impl Kind {
-    /// The kind of every call whose body has the same type as `body`.
+    /// The kind of every call whose body has the same type as `body`. It is a hash of the type's name.
+    /// The name's address would order the kinds differently in each build, and no seed would replay.
     pub fn of<T>(body: &T) -> Self {
-        Self(std::any::type_name_of_val(body).as_ptr().addr() as u64)
+        Self(FxBuildHasher.hash_one(std::any::type_name_of_val(body)))
     }
 }
 
