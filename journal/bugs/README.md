@@ -495,6 +495,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Reclaiming
 
+- [Outcomes kept garbage: a lost release, and a dead worker's second record](outcomes-keep-garbage.md).
 - [A variable was deleted after a commit had read it and stored its handle](revived-garbage-was-deleted.md).
 - [A finished `tessel gone` ended a worker that started later](gone-condemned-a-later-worker.md).
 - [An armed timer keeps a queue that no one can reach](timer-keeps-unreachable-queue.md). **Open.**
@@ -520,6 +521,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Checks and suspicions
 
+- [A seed ran differently in another build](seeds-differ-between-builds.md).
 - [The simulator did not count a pop of a body's own item as a read](own-pop-was-no-read.md).
 - [The simulator excused a range's wakeup with no fault](range-wakeup-excused.md).
 - [The outside check had lost three scenarios, and excused too much](outside-check-excused-too-much.md).

@@ -1,11 +1,11 @@
 # Seeds that fail in 0.5
 
-**Found by** the test command's seeds, on the first build that had all of 0.5's fixes. Ten failed. Three are settled, and seven are expected failures in `lab/sim/tests/seeds.rs`,
-whose other seeds are still judged. A change to a protocol rerolls them, and the marks must then be dropped.
+**Found by** the test command's seeds, on the first build that had all of 0.5's fixes. Ten failed, and all are settled.
+Seed 747 failed [only in some builds](seeds-differ-between-builds.md).
 
 | seeds | how it shows | what is known |
 | --- | --- | --- |
 | 323, 417 and 747 of `--feed --reshape`; 214 of `--grow --deferred --kinds --snapshots` | A consumer is lost, a copy is dropped, or a backup has an override's record, though no override was given. | **Fixed.** Blank replicas [leapt terms with no override](leap-taken-for-an-override.md). |
-| 129 of `--deferred --kinds`; 288 and 783 with `--timers --feed` too | A variable that no one can reach is kept. | **Open, and untraced.** In seed 129, the variable's last use is a take whose outcome holds it, which is new. That record or the checker's model of it is the likely cause. |
+| 129 of `--deferred --kinds`; 288 and 783 with `--timers --feed` too | A variable that no one can reach is kept. | **Fixed.** [Outcomes outlasted their use](outcomes-keep-garbage.md), in two ways. |
 | 863 of `--deferred --kinds --timers --feed` | A submit has two timestamps. | **Fixed.** A job that was submitted and claimed in one transaction was taken to place nothing, so its votes were not logged. |
 | 648 and 657 of `--deferred --restore` | A backup has a cell that no transaction wrote. | **The checker was wrong.** An override now leaves its record in that cell, which the checker now skips. No one else has read that change. |

@@ -75,7 +75,6 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 
 ## Reclaiming
 
-- Garbage [can be kept](seeds-that-fail-in-0.5.md) where deferred takes are mixed with copied variables and counter fields.
 - An armed timer keeps its bag or queue, and all that is in it, until it is due, even if nothing else can reach them.
   Cancel the timer.
 - If a host changes its leader while a snapshot is open, garbage that was made before the old leader's last snapshot

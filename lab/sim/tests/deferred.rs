@@ -404,6 +404,33 @@ fn a_dead_workers_item_keeps_its_variable_as_long_as_its_outcome() -> Verdict {
     Ok(())
 }
 
+/// The worker's clock leaps, and host 1 answers it, while its node still has the release. Then that node dies.
+#[test]
+fn a_release_that_frees_a_variable_is_repeated_until_it_is_logged() {
+    for is_in_worker in [false, true] {
+        holds(|world| {
+            let [jobs] = queues(world, [1])?;
+            post_only_handle(world, jobs)?;
+            world.hold(|it| {
+                it.from == NodeId(2) && matches!(it.request(), Some(Request::Forget(_)))
+            });
+            let steps = is_in_worker.then_some(Len(jobs)).into_iter().chain([claim(&[jobs])]);
+            transact(world, 1, Vec::from_iter(steps))?;
+            transact(world, 1, [Discard(0), Read(A)])?;
+            world.inflict(Fault::SkewWorker(1, MINUTE));
+            transact(world, 1, [Set(A)])?;
+            world.inflict(Fault::Kill(NodeId(2)));
+            world.held().clear();
+            world.release();
+            world.settle()?;
+            world.run_for(15 * world.pace().0);
+            let var = world.history().handles[0].var;
+            assert_eq!(world.residence(var), reclaim::Residence::Gone);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn own_results_are_held() {
     needs(rules::OwnResultsAreHeld, &[Promise::Reclaimed], |world| {

@@ -136,8 +136,7 @@ fn so_does_the_feed_while_hosts_fail_join_and_move() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 2\nseed 288: Reclaimed: no one can reach")]
-fn known_issue_so_does_the_feed_of_every_kind_of_variable() {
+fn so_does_the_feed_of_every_kind_of_variable() {
     check_many_seeds(
         SEEDS / 5,
         Options { deferred: true, timers: true, kinds: true, feed: true, ..Options::default() },
@@ -254,8 +253,7 @@ fn seeds_with_deferred_operations_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "failures: 1\nseed 129: Reclaimed: no one can reach")]
-fn known_issue_so_do_those_with_copied_variables_and_counter_fields() {
+fn so_do_those_with_copied_variables_and_counter_fields() {
     check_many_seeds(SEEDS / 5, Options { deferred: true, kinds: true, ..Options::default() }, &[]);
 }
 

@@ -38,7 +38,7 @@ use super::Pace;
 use super::exchange::{Exchange, Response};
 use crate::rules;
 
-/// The most sessions that one host tracks. Any others wait until these are forgotten.
+/// The most sessions that one host asks about in a period. Any others wait until these are known to be gone.
 const MAX_SESSIONS: usize = 1 << 16;
 
 /// For how many periods the outcomes of a session that is gone can still be resolved.
@@ -59,6 +59,9 @@ pub struct Orphans {
     /// here.
     seen: FxHashSet<TxId>,
     sessions: BTreeMap<SessionId, Orphan>,
+    /// The records that no host needs, each with the time at which the last host said so. Each waits by
+    /// itself, so a session's older records do not hold up those that are noticed later.
+    unneeded: BTreeMap<TxId, Time>,
     /// The epoch of the map whose hosts are being asked.
     epoch: u64,
 }
@@ -67,8 +70,6 @@ struct Orphan {
     commits: Vec<TxId>,
     /// A host that needs the records, or did not answer.
     needed_by: Option<HostId>,
-    /// When every host had answered that it does not need the records.
-    gone_since: Option<Time>,
 }
 
 impl Orphans {
@@ -78,19 +79,17 @@ impl Orphans {
         let is_needed = |id: &TxId| is_enrolled(id.session, state);
         let ids: FxHashSet<_> = records.map(|(id, _)| id).filter(|id| !is_needed(id)).collect();
         let mut old = BTreeMap::<_, Vec<_>>::new();
-        ids.intersection(&self.seen).for_each(|id| old.entry(id.session).or_default().push(*id));
-        let mut known = std::mem::take(&mut self.sessions);
+        self.unneeded.retain(|id, _| ids.contains(id));
+        for id in ids.intersection(&self.seen).filter(|id| !self.unneeded.contains_key(id)) {
+            old.entry(id.session).or_default().push(*id);
+        }
+        let known = std::mem::take(&mut self.sessions);
         let mut questions = BTreeMap::<_, Vec<_>>::new();
         for (session, commits) in old.into_iter().take(MAX_SESSIONS) {
-            let orphan = match known.remove(&session) {
-                Some(gone @ Orphan { gone_since: Some(_), .. }) => gone,
-                known => {
-                    let host = known.and_then(|orphan| orphan.needed_by);
-                    host.inspect(|&host| questions.entry(host).or_default().push(session));
-                    Orphan { commits, needed_by: None, gone_since: None }
-                }
-            };
-            self.sessions.insert(session, orphan);
+            if let Some(host) = known.get(&session).and_then(|orphan| orphan.needed_by) {
+                questions.entry(host).or_default().push(session);
+            }
+            self.sessions.insert(session, Orphan { commits, needed_by: None });
         }
         self.seen = ids;
         for (host, sessions) in questions {
@@ -124,15 +123,15 @@ impl Orphans {
 
     /// To be called once every host has responded.
     pub fn settle(&mut self, now: Time) {
-        self.unsettled().for_each(|(_, orphan)| orphan.gone_since = Some(now));
+        let gone = self.sessions.extract_if(.., |_, orphan| orphan.needed_by.is_none());
+        self.unneeded.extend(gone.flat_map(|(_, orphan)| orphan.commits).map(|id| (id, now)));
     }
 
     /// Drops the records that have been kept for long enough, having first logged that they may be
     /// missing.
     pub fn forget(&mut self, keep: Retention, pace: Pace, now: Time, host: &mut SpeculativeState) {
         let is_due = |since: Time| now - since >= pace.0.saturating_mul(keep.0);
-        let due = self.sessions.extract_if(.., |_, orphan| orphan.gone_since.is_some_and(is_due));
-        for id in due.flat_map(|(_, orphan)| orphan.commits) {
+        for (id, _) in self.unneeded.extract_if(.., |_, since| is_due(*since)) {
             if host.state().outcome(id).and_then(Outcome::committed_at).is_some() {
                 host.mutation(Mutation::Forgotten(host.state().forgotten().max(id.born.next())));
                 host.mutation(Mutation::Outcome(id, None));
@@ -140,8 +139,8 @@ impl Orphans {
         }
     }
 
-    fn unsettled(&mut self) -> impl Iterator<Item = (&SessionId, &mut Orphan)> {
-        self.sessions.iter_mut().filter(|(_, it)| it.needed_by.is_none() && it.gone_since.is_none())
+    fn unsettled(&self) -> impl Iterator<Item = (&SessionId, &Orphan)> {
+        self.sessions.iter().filter(|(_, it)| it.needed_by.is_none())
     }
 }
 
@@ -160,4 +159,23 @@ pub fn needed(mut sessions: Vec<SessionId>, state: &State) -> Vec<SessionId> {
 
 fn is_enrolled(session: SessionId, state: &State) -> bool {
     state.holders().contains_key(&session) && rules::OnlyTheGoneAreForgotten.kept()
+}
+
+#[test]
+fn a_sessions_later_record_does_not_wait_for_its_earlier_one() {
+    let mut host = SpeculativeState::new(State::founding(HostId(1)));
+    let (mut orphans, pace) = (Orphans::default(), Pace(std::time::Duration::from_secs(20)));
+    let ids = [1, 2].map(|born| TxId::new(Timestamp(born), SessionId(1), [HostId(1)]));
+    let mut kept = Vec::new();
+    for period in 0..12 {
+        if let Some(&id) = ids.get(period as usize) {
+            host.mutation(Mutation::Outcome(id, Some(Outcome::Committed(id.born))));
+        }
+        let now = Time(0) + pace.0 * period;
+        orphans.review(host.state(), &mut Exchange::default());
+        orphans.settle(now);
+        orphans.forget(Retention::default(), pace, now, &mut host);
+        kept.push(host.state().outcomes().count());
+    }
+    assert_eq!(kept, [1, 2, 2, 2, 2, 2, 2, 2, 2, 1, 0, 0]);
 }

@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessel_base::Time;
+use tessel_wire::deferred::Returned;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
 use tessel_wire::{ClusterId, HostId, Priority, Refusal, RequestId, VarId, limits};
@@ -309,7 +310,7 @@ impl Session {
 
     /// Forgets a request that has ended, and returns its response.
     pub fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
-        let Some(Open { stage: Stage::Ended(result), left, wanted, withdrawal, .. }) =
+        let Some(Open { stage: Stage::Ended(result), left, has_holds, wanted, withdrawal, .. }) =
             self.open.remove(&id)
         else {
             unreachable!("only a request that has ended is retired");
@@ -322,6 +323,12 @@ impl Session {
             && let Some(timestamp) = response.committed_at()
         {
             self.releases.push(id, hosts, timestamp, now);
+            let has_handles = |it: &Returned| it.handles().next().is_some();
+            if has_holds
+                || matches!(response, Response::Returned(it) if it.results.iter().any(has_handles))
+            {
+                self.releases.note_holding();
+            }
             if let Response::Returned(returns) = response
                 && wanted
                 && returns.refs().next().is_some()

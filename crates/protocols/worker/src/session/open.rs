@@ -24,6 +24,8 @@ pub struct Open {
     pub need: Option<Need>,
     /// Set once a commit may have reached a node.
     pub left: Option<(TxId, Hosts)>,
+    /// Whether it is a commit that has its records hold variables.
+    pub has_holds: bool,
     /// Whether it was sent on an earlier connection.
     resolving: bool,
     /// Whether it is a claim that may be waiting for an item. Until it is in doubt it counts as a park.
@@ -68,6 +70,7 @@ impl Open {
             enrolled_at,
             stage: Stage::Unsent,
             left: None,
+            has_holds: false,
             resolving: false,
             wanted: true,
             waker: None,
@@ -136,6 +139,8 @@ impl Open {
             Request::Park(ref mut park) => park.repeated = true,
             Request::Commit { id, ref parts, .. } => {
                 self.left = Some((id, parts.iter().map(|&(host, _)| host).collect()));
+                let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
+                self.has_holds = writes.any(|it| matches!(it, tessel_wire::Write::Hold(..)));
                 if tessel_base::rules::PrepareOnce.kept() {
                     // Its hosts are filled in if it is ever sent.
                     self.request = Request::Resolve { id, hosts: Vec::new() };

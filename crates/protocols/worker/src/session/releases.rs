@@ -2,11 +2,15 @@
 //!
 //! A release needs no packet of its own if anything else is sent within a second. It is not
 //! acknowledged, so the recent ones are repeated on the next connection. A release counts as recent
-//! until each of its hosts has been seen to be up some time afterwards. A lost release only costs a
+//! until each of its hosts has been seen to be up some time afterwards. Most lost releases only cost a
 //! host a little memory.
 //!
-//! A commit's record keeps the variables that its results refer to. Its release is therefore sent only
-//! on a connection that has declared its holds, and that the decider has enrolled.
+//! A commit's record keeps the variables that its results refer to. Two rules follow:
+//!
+//! - Its release is sent only on a connection that has declared its holds, and that the decider has enrolled.
+//! - To lose that release would keep garbage for as long as the worker lives. So it stays recent until each of
+//!   its hosts has made [`BEATS`] of the session's commits durable since it was last sent, each well after the one
+//!   before. One pause or leap of a clock cannot pass for that, nor can a host that only answers reads.
 
 use std::collections::VecDeque;
 
@@ -23,6 +27,9 @@ use crate::{rules, timing};
 /// than a second's commits of a worker that floods.
 const MAX_KEPT: usize = 1 << 16;
 
+/// How many later commits show that a host has logged a release. They are `RELEASE_LINGER` apart.
+const BEATS: usize = 3;
+
 #[derive(Default)]
 pub struct Releases {
     /// The recent releases, in the order in which they are to be reviewed.
@@ -35,6 +42,8 @@ pub struct Releases {
     held_back: Vec<Release>,
     /// When each host last answered.
     heard: FxHashMap<HostId, Time>,
+    /// The times of each host's last such commits, oldest first. Only hosts whose records have held variables are here.
+    beats: FxHashMap<HostId, [Time; BEATS]>,
     /// Reused for the hosts of each release that is sent.
     buffer: Vec<HostId>,
 }
@@ -48,10 +57,21 @@ struct Release {
     hosts: Hosts,
     /// The decider, if the commit's results hold references.
     keeper: Option<HostId>,
+    /// Whether the commit's records hold variables.
+    is_holding: bool,
+    last_sent: Time,
 }
 
 impl Releases {
     pub fn push(&mut self, id: TxId, hosts: Hosts, timestamp: Timestamp, now: Time) {
+        for host in hosts.iter() {
+            if let Some(beats) = self.beats.get_mut(host)
+                && beats[BEATS - 1] + timing::RELEASE_LINGER <= now
+            {
+                beats.rotate_left(1);
+                beats[BEATS - 1] = now;
+            }
+        }
         let review_at = now + timing::RELEASE_KEPT;
         self.recent.push_back(Release {
             known: now,
@@ -60,7 +80,16 @@ impl Releases {
             timestamp,
             hosts,
             keeper: None,
+            is_holding: false,
+            last_sent: Time::NEVER,
         });
+    }
+
+    /// Notes that the records of the commit that was last pushed hold variables.
+    pub fn note_holding(&mut self) {
+        let release = self.recent.back_mut().expect("a release has just been pushed");
+        release.is_holding = true;
+        release.hosts.iter().for_each(|&host| _ = self.beats.entry(host).or_default());
     }
 
     /// Notes that the results of the commit that was last pushed hold references, from `keeper`.
@@ -93,8 +122,10 @@ impl Releases {
     }
 
     /// Emits the releases that this connection has not been sent.
-    pub fn tell(&mut self, secret: Secret, mut say: impl FnMut(&Request)) {
-        while let Some(&Release { id, timestamp, ref hosts, .. }) = self.recent.get(self.sent) {
+    pub fn tell(&mut self, secret: Secret, now: Time, mut say: impl FnMut(&Request)) {
+        while let Some(release) = self.recent.get_mut(self.sent) {
+            release.last_sent = now;
+            let Release { id, timestamp, ref hosts, .. } = *release;
             let mut listed = std::mem::take(&mut self.buffer);
             listed.clear();
             listed.extend(hosts.iter().copied());
@@ -121,7 +152,9 @@ impl Releases {
                 self.sent -= 1;
             } else if is_crowded {
                 self.sent -= 1;
-                if !self.were_up_after(&release, self.recent[MAX_KEPT / 2].known) {
+                if release.is_holding
+                    || !self.were_up_after(&release, self.recent[MAX_KEPT / 2].known)
+                {
                     self.stranded.push_back(release);
                 }
             } else {
@@ -137,7 +170,10 @@ impl Releases {
     }
 
     fn is_delivered(&self, release: &Release) -> bool {
-        self.were_up_after(release, release.known + timing::RELEASE_DELIVERED)
+        match release.is_holding {
+            true => release.hosts.iter().all(|host| self.beats[host][0] > release.last_sent),
+            false => self.were_up_after(release, release.known + timing::RELEASE_DELIVERED),
+        }
     }
 
     fn were_up_after(&self, release: &Release, time: Time) -> bool {
@@ -159,7 +195,7 @@ impl Releases {
 
     fn count_told(&mut self) -> usize {
         let mut count = 0;
-        self.tell(Secret(1), |_| count += 1);
+        self.tell(Secret(1), Time(0), |_| count += 1);
         count
     }
 }
@@ -211,4 +247,19 @@ fn a_release_for_an_absent_host_outlasts_a_flood_on_another() {
     releases.disconnected();
     assert!(releases.count_told() <= MAX_KEPT + 2);
     assert!(releases.recent.iter().any(|it| it.hosts[0] == away), "the release was dropped");
+}
+
+#[test]
+fn a_release_that_frees_variables_is_kept_until_three_later_commits() {
+    let at = |seconds| Time(0) + std::time::Duration::from_secs(seconds);
+    let (mut releases, hosts) = (Releases::default(), [HostId(1)]);
+    let ids = [0, 1].map(|born| TxId::new(Timestamp(born), Secret(1).session(), hosts));
+    releases.push(ids[0], hosts[..].into(), Timestamp(1), at(0));
+    releases.note_holding();
+    for (seconds, is_kept) in [(100, true), (100, true), (200, true), (300, false)] {
+        releases.count_told();
+        releases.push(ids[1], hosts[..].into(), Timestamp(2), at(seconds));
+        releases.hear(hosts[0], at(seconds + 50));
+        assert_eq!(releases.recent.iter().any(|it| it.id == ids[0]), is_kept, "after {seconds} s");
+    }
 }

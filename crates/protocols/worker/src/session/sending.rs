@@ -136,7 +136,7 @@ impl Session {
             self.health.asked(now);
         }
         self.releases.hold_back(|host| !self.holds.enrolments.has_accepted(host), now);
-        self.releases.tell(self.names.secret, |request| put(NO_ID, request, out));
+        self.releases.tell(self.names.secret, now, |request| put(NO_ID, request, out));
     }
 
     fn expecting(&self) -> Expecting {
