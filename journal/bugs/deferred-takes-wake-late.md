@@ -63,4 +63,21 @@ A release build of `ca2a2441` then ran each seed once, four at a time, on a mach
 | slowest wakeup in ms | 612 | 963 | 682 | 804 | 1,957, **failed** | 799 | 936 | 798 |
 
 In 73102, four deferred takes over several queues stayed parked for 1.5 to 2 s, all within the same few seconds, and the machine did not stall. That seed also failed P4 above,
-so load is not the cause. **It has not been traced.**
+so load is not the cause.
+
+## The trace of seed 73102
+
+A scratch build logged each request, wait and reply at every gateway and host. Five runs of the unchanged code, on a machine with a load average of 50 to 110, had slowest
+wakeups of 1,259, 2,242, 1,226, 1,202 and 853 ms. The last three were traced. Seven takes that went over 950 ms without a rerun were followed, all amid slow links or large commits.
+
+| cause | takes | fix |
+| --- | ---: | --- |
+| The take's patience ended, and its host said "retry". A host says that even after a change, if its log holds a large entry. The worker ran the take in place, found an item, and waited up to 790 ms in the queue's line with no body running. | 2 | Before a take runs in place, the attempt reads its sources' lengths. If one has an item, the body reruns. The read is a part of the attempt, so no item can come between it and the park. It replaces an advisory read that only some refusals made. |
+| A consumer that had read a copied variable lost its item. Its rerun asked for another before the body began, and waited 1.3 s for it. | 1 | A rerun that wants an item starts its body first. |
+| An attempt that was owed a rerun kept sending commits after its 250 ms, since the last refusal was "elsewhere", which is no loss. | 1 | The limit holds after any refusal. This has no story of its own. |
+| One of the commit's hosts changed its leader, which took 400 ms, and the commit was then refused. | 2 | None. A call cannot rerun while its outcome is unknown. |
+
+The seventh was not found in the trace. The wakeup of 2.2 s was in a run with no trace. Its journal fits the first cause, since it ended with no rerun.
+The wrong guess was that a large entry had stalled the log for that long. On slow links no small commit in the traces took over 460 ms.
+
+Two stories in `lab/sim/tests/stories/refused_takes.rs` fail without the rule `TakesQueueUpInReruns`.

@@ -384,6 +384,14 @@ impl Attempt {
         Ok(value)
     }
 
+    /// Whether a bag or queue has an item, apart from what this attempt has done to it.
+    pub fn is_stocked(&self, head: Key) -> Result<bool, Halt> {
+        match self.require(head, Bounds { min: 1, ..Bounds::ANY }, i64::MAX) {
+            Err(Halt::Stop(Stop::Retry)) => Ok(false),
+            required => required.map(|()| true),
+        }
+    }
+
     pub fn stored_items(&self, items: Items) -> &[(u64, Value)] {
         self.view.known(items.var().head()).map_or(&[], |known| &known.items)
     }

@@ -6,10 +6,10 @@
 use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Ask, Key, Want};
 
-use super::Kind;
 use super::locks::Locks;
 use super::small_map::SmallMap;
 use super::view::View;
+use super::{Kind, rules};
 
 /// How many sequences of takes a session remembers, and how long each may be.
 const MAX_SEQUENCES: usize = 64;
@@ -57,6 +57,11 @@ impl Prefetch {
     /// Reserves no item for the rerun.
     pub fn forget_takes(&mut self) {
         self.takes.clear();
+    }
+
+    /// Whether its asks may have to wait behind other consumers.
+    pub fn may_queue_up(&self) -> bool {
+        !self.takes.is_empty() && rules::TakesQueueUpInReruns.kept()
     }
 
     pub fn takes(&self) -> &[Key] {

@@ -123,7 +123,7 @@ tessel_base::rules! {
     /// A call whose deferred operations were refused is as good as parked. It asks again soon after an outage, and
     /// its body reruns before it waits for locks.
     RefusedStepsAreUrgent,
-    /// A take that no host will run, though it has an item, waits for that item only in a rerun of its body.
+    /// A take waits behind other consumers only while its body runs, and never after it or before a rerun.
     TakesQueueUpInReruns,
     /// A commit does not stand if it has an update, since its host would not watch that key.
     OnlyLoneTakesStand,

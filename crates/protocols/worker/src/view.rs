@@ -410,6 +410,12 @@ impl View {
         self.keys.entry(key).and_modify(|known| known.is_unwatched = true);
     }
 
+    /// Notes that the length at `head` was read only to find an item.
+    pub fn note_consumer(&mut self, head: Key) {
+        let is_empty = |known: &Known| known.exact == Some(Some(Content::Count(0)));
+        self.keys.entry(head).and_modify(|known| known.had_no_item = is_empty(known));
+    }
+
     pub fn show_expiry(&mut self, key: Key) {
         self.keys.entry(key).and_modify(|known| known.has_shown_expiry = true);
     }

@@ -8,7 +8,7 @@ use tessel_worker::Copied;
 use super::jobs::transact_as;
 use super::*;
 
-fn create(world: &mut World, hosts: &[u32]) -> Verdict<Key> {
+pub fn create(world: &mut World, hosts: &[u32]) -> Verdict<Key> {
     let hosts = hosts.iter().copied().map(HostId).collect();
     let steps = [Create(HostId(1), Shape::Bag), Kind(CreateCopied(HostId(1), hosts))];
     Ok(world.create(0, steps)?[1].head())

@@ -2,6 +2,7 @@
 
 use tessel_base::timing::MAX_WAKE_DELAY;
 use tessel_gateway::with_operations_refused;
+use tessel_sim::KindStep::ReadCopied;
 use tessel_sim::deferred::Deferred;
 use tessel_sim::rules;
 use tessel_worker::Store;
@@ -88,6 +89,52 @@ fn a_take_waits_behind_other_consumers_only_once_it_has_rerun() {
     };
     let story = || with_operations_refused(reruns_in_time);
     let results = [story(), rules::TakesQueueUpInReruns.broken_in(story)];
+    assert_eq!(results, [true, false]);
+}
+
+/// The take's patience ends, and the item comes while the host's answer is on its way.
+#[test]
+fn so_does_a_take_that_has_stood_in_vain() {
+    let reruns_in_time = || {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        let (jobs, take) = take_into(world, A);
+        let call = world.call(1, [take]);
+        world.run_for(ms(100));
+        world.hold(|it| it.to == NodeId(2) && matches!(it.reply(), Some(Reply::Vote(_))));
+        while world.held().is_empty() {
+            world.run_for(ms(1));
+        }
+        world.complete(0, vec![Put(jobs); 5]).unwrap();
+        (0..3).for_each(|_| _ = world.call(0, [Read(B), Pop(jobs), Sleep(ms(600))]));
+        world.run_for(ms(10));
+        world.release();
+        world.run_for(ms(400));
+        let has_rerun = the_call(world, call).attempts.len() > 1;
+        has_rerun && world.judge(Fences::MayStay).map(|()| true).unwrap()
+    };
+    let results = [reruns_in_time(), rules::TakesQueueUpInReruns.broken_in(reruns_in_time)];
+    assert_eq!(results, [true, false]);
+}
+
+/// Slow consumers, which are older, get in line and take the item while the body runs. A body that has read a
+/// copied variable is rerun without locks, and asks for an item along with its other keys.
+#[test]
+fn a_consumer_that_has_lost_reruns_before_it_gets_in_line_again() {
+    let reruns_in_time = || {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        let (jobs, _) = take_into(world, A);
+        world.complete(0, vec![Put(jobs); 5]).unwrap();
+        let setting = Kind(ReadCopied(super::copied::create(world, &[2, 3]).unwrap()));
+        world.complete(1, [setting.clone()]).unwrap();
+        let slow = [Read(B), Sleep(ms(30)), Pop(jobs), Sleep(ms(600))];
+        (0..3).for_each(|_| _ = world.call(0, slow.clone()));
+        world.run_for(ms(5));
+        let call = world.call(1, [setting, Pop(jobs), Read(C), Sleep(ms(150))]);
+        world.run_for(ms(400));
+        let has_rerun = the_call(world, call).attempts.len() > 1;
+        has_rerun && world.judge(Fences::MayStay).map(|()| true).unwrap()
+    };
+    let results = [reruns_in_time(), rules::TakesQueueUpInReruns.broken_in(reruns_in_time)];
     assert_eq!(results, [true, false]);
 }
 

@@ -6,7 +6,7 @@
 //!
 //! If one of those commits has lost to another, something that the attempt waits for has changed. The steps are
 //! then run in place by a rerun of the body, so that it neither parks nor waits for locks without having woken. So
-//! they are if a take has an item that no host will give it.
+//! they are if a take has an item. An attempt whose body has returned never gets in line for one.
 //!
 //! A take whose supplies are on two hosts is sent to one of them at a time. The first host's supplies are
 //! the guard of the second's.
@@ -17,16 +17,12 @@ use std::mem;
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
 use tessel_wire::worker::{Reason, Response};
-use tessel_wire::{
-    Answer, Ask, Bounds, Format, Found, Lock, Query, ReadCondition, Refusal, Timestamp, Value,
-    VarId, Want, Write,
-};
+use tessel_wire::{Bounds, Format, Query, ReadCondition, Refusal, Value, VarId, Write};
 
 use super::commit::{Parts, Sent};
 use super::{Call, Finish};
 use crate::attempt::Attempt;
 use crate::deferred::{Action, Step, Store, Supply};
-use crate::fetch::Asks;
 use crate::prefetch::Prefetch;
 use crate::tx::State;
 use crate::{Error, Later, Lease, Stop, Worker, rules, timing};
@@ -70,14 +66,14 @@ impl Call {
         state.locks = self.locks.take().expect("the call has not ended");
         let tx = self.tx.insert(tx.reopen(state)).clone();
         for Step { action, result, .. } in &steps {
-            match Box::pin(tx.run_in_place(action, result)).await {
-                Ok(()) => {}
+            match Box::pin(tx.run_unless_stocked(action, result)).await {
+                Ok(true) => {}
                 Err(Stop::Retry | Stop::Conflict) => break,
                 Err(Stop::Error(error @ (Error::Unreachable(_) | Error::Closed))) => {
                     return Err(error);
                 }
                 // The body may have a use for the error.
-                Err(Stop::Error(_)) => {
+                Ok(false) | Err(Stop::Error(_)) => {
                     self.locks = self.tx.take().map(|tx| tx.end().locks);
                     return Ok(Some(self.rerun_in_place()));
                 }
@@ -177,12 +173,7 @@ impl Call {
                     conflicts += 1;
                     if aim == Aim::Guard { aim } else { last }
                 }
-                Refusal::Unmet(Unmet::Retry) => break,
-                _ => {
-                    is_owed_rerun = is_owed_rerun
-                        || (rules::LosersRerun.kept() && self.has_item(attempt).await?);
-                    break;
-                }
+                _ => break,
             };
             let has_lost = match refusal {
                 Refusal::NotEnrolled | Refusal::Unmet(Unmet::Elsewhere) => false,
@@ -192,7 +183,7 @@ impl Call {
             is_owed_rerun |= has_lost && rules::LosersRerun.kept();
             // Each further commit takes several round trips, which the wakeup's second may not have room for.
             let is_late = self.worker.0.driver.now() - began > timing::LAST_RESEND;
-            if conflicts == MAX_CONFLICTS || (has_lost && is_owed_rerun && is_late) {
+            if conflicts == MAX_CONFLICTS || (is_owed_rerun && is_late) {
                 break;
             }
         }
@@ -225,31 +216,6 @@ impl Call {
             (Some(Step { action: Action::Take(_), .. }), None)
         ) && self.worker.0.driver.now() + timing::KEEPALIVE < until
             && self.worker.session().may_stand()
-    }
-
-    /// Whether a bag or queue that the attempt takes from has an item. To take that in place may mean a long wait behind
-    /// other consumers. The answer is only advice, and waits for none of them.
-    ///
-    /// It asks only what the take would, in the same order. The host of a later source may be down.
-    async fn has_item(&mut self, attempt: &Attempt) -> Result<bool, Error> {
-        let supplies = match &attempt.changes.deferred.steps[0].action {
-            Action::Take(supplies) if rules::TakesQueueUpInReruns.kept() => &supplies[..],
-            _ => &[],
-        };
-        let (priority, attempt) = (self.locks().priority, self.locks().attempt);
-        for supply in supplies.iter().take_while(|it| matches!(it, Supply::Items(_))) {
-            let want = Want::Within(Bounds { min: 1, ..Bounds::ANY });
-            let ask = Ask { key: supply.var().head(), want, lock: Lock::None };
-            let queries = Asks::new(vec![ask]).queries(Timestamp::NEVER);
-            let answers =
-                Box::pin(self.worker.query(priority, attempt, queries, Vec::new())).await?;
-            if let [Answer::Read { seen, .. }] = &answers[..]
-                && seen.iter().any(|it| it.found == Found::Within)
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// The answer is only advice, so it need not wait for any host's log as a confirmation would.

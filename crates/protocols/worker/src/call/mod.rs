@@ -263,8 +263,8 @@ impl Call {
             // them itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
                 (Some((asks, answers)), _) => tx.hand_over(asks, answers),
-                // A body that retried must be rerun in time, however long its locks take.
-                (None, prefetch) if self.retried || was_urgent => {
+                // A body that retried or wants an item must be rerun in time, however long its locks take.
+                (None, prefetch) if self.retried || was_urgent || prefetch.may_queue_up() => {
                     tx.prefetch_at_first_read(prefetch)
                 }
                 (None, prefetch) => Box::pin(tx.prefetch(prefetch)).await,

@@ -1,11 +1,12 @@
 //! Running a deferred step in the worker, by ordinary reads and writes. This defines what it means.
 
-use tessel_wire::Value;
 use tessel_wire::deferred::{Returned, Unapplied, Update};
+use tessel_wire::{Key, Value};
 
 use super::{Action, Later, Store, Supply};
-use crate::attempt::Halt;
-use crate::{Error, Items, Stop, Tx};
+use crate::attempt::{Halt, each};
+use crate::tx::State;
+use crate::{Error, Items, Stop, Tx, rules};
 
 impl Tx {
     pub(crate) async fn run_in_place(&self, action: &Action, result: &Later) -> Result<(), Stop> {
@@ -17,6 +18,44 @@ impl Tx {
         self.with(|state| {
             state.attempt.changes.provide(result, returned);
             Ok(())
+        })
+    }
+
+    /// Runs a step whose body has returned, unless it is a take that has an item. Returns whether it did.
+    ///
+    /// To take that item may mean a long wait behind other consumers, during which nothing would wake the call.
+    pub(crate) async fn run_unless_stocked(
+        &self,
+        action: &Action,
+        result: &Later,
+    ) -> Result<bool, Stop> {
+        if let Action::Take(supplies) = action
+            && rules::TakesQueueUpInReruns.kept()
+            && rules::LosersRerun.kept()
+        {
+            let plain = supplies.iter().take_while(|it| matches!(it, Supply::Items(_)));
+            let heads = Vec::from_iter(plain.map(|it| it.var().head()));
+            // The host of a later source may be down.
+            for of_host in heads.chunk_by(|a, b| a.host() == b.host()) {
+                if self.is_any_stocked(of_host).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        self.run_in_place(action, result).await.map(|()| true)
+    }
+
+    /// Reads whether any of these bags and queues has an item. It reserves none, and waits for no consumer.
+    async fn is_any_stocked(&self, heads: &[Key]) -> Result<bool, Stop> {
+        let is_new = |state: &State, head: &Key| state.attempt.view.known(*head).is_none();
+        let new = self.inspect(|it| Vec::from_iter(heads.iter().filter(|head| is_new(it, head))));
+        let stocked = self.run(|attempt| each(heads, |head| attempt.is_stocked(head))).await?;
+        self.with(|state| {
+            for &head in new {
+                state.asked.asks.remove(&head);
+                state.attempt.view.note_consumer(head);
+            }
+            Ok(stocked.contains(&true))
         })
     }
 
