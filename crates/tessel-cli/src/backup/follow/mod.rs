@@ -279,6 +279,7 @@ impl<'a> Follower<'a> {
             let required = self.tessel.map().await?.formats.required.min(Format::NEWEST);
             if required > self.format {
                 self.format = required;
+                run.note_end()?;
                 run.writer.flush()?;
                 (run.writer, run.file_bytes) =
                     (self.begin_file(Start { after: run.end.position, base: None })?, 0);

@@ -39,6 +39,28 @@ async fn a_follower_that_is_stopped_just_after_a_poll_catches_up() -> Result<()>
     Ok(())
 }
 
+#[tokio::test]
+async fn the_file_for_a_new_format_follows_on_though_the_last_polls_were_empty() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (tessel, client, folder) = start(dir.path()).await?;
+    let mut follower = Follower::new(&tessel, &client, LIMITS, folder.clone())?;
+    let mut run = follower.open().await?;
+    follower.finish_base().await?;
+    let mut written = run.end.position;
+    while run.end.position == written {
+        let is_due = run.checkpoints_due > 0;
+        if follower.read(&mut run).await? > 0 || is_due {
+            written = run.end.position;
+        }
+    }
+
+    follower.format = Format::OLDEST;
+    let last = tessel.var(7).await?;
+    follower.catch_up(&mut run).await?;
+    assert!(restores(&folder, last.id().variable())?);
+    Ok(())
+}
+
 /// A file of format 0.3 is given a variable that the cluster lacks, as it could be from a lost history.
 #[tokio::test]
 async fn a_folder_that_has_followed_format_0_3_gets_one_new_base() -> Result<()> {
