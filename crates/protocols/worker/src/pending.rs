@@ -9,7 +9,7 @@ use tessel_base::Time;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Priority, Query, RequestId};
 
-use super::session::{Kind, Need, Place};
+use super::session::{Kind, Need, Owner, Place};
 use super::{Error, InDoubt, Worker};
 
 /// A request, and the future of its response.
@@ -40,8 +40,8 @@ impl Worker {
         Ok(Pending { worker: self.clone(), id: Some(id) })
     }
 
-    /// Waits until a new call of this kind may start.
-    pub(super) async fn await_credit(&self, kind: Kind) {
+    /// Waits until a new call of this kind may start. If it has waited, the result has its credit reserved.
+    pub(super) async fn await_credit(&self, kind: Kind) -> Option<Owner> {
         struct Waiting<'a>(&'a Worker, Option<Place>);
         impl Drop for Waiting<'_> {
             fn drop(&mut self) {
@@ -52,7 +52,9 @@ impl Worker {
         }
         let mut waiting = Waiting(self, None);
         poll_fn(|cx| {
+            let owner = waiting.1.map(Owner::Started);
             self.update(|session, now| session.poll_credit(kind, &mut waiting.1, cx.waker(), now))
+                .map(|()| owner)
         })
         .await
     }

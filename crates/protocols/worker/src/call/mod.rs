@@ -38,6 +38,7 @@ use super::layouts::LayoutUse;
 use super::locks::Locks;
 use super::pending::Pending;
 use super::prefetch::Prefetch;
+use super::session::Owner;
 use super::snapshot::Source;
 use super::tx::State;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
@@ -81,6 +82,8 @@ pub struct Call {
     reason: Reason,
     /// Whether it has waited for its credit, which it does only once.
     has_credit: bool,
+    /// The name under which it may have a credit reserved.
+    owner: Option<Owner>,
     attempts: u32,
     /// How many of its commits were refused for their registrations.
     revocations: u32,
@@ -143,18 +146,21 @@ impl Worker {
         let mut cancel = pin!(cancel);
         // A backlog of millions may wait here, so the state of a running call is allocated only
         // later. Touching that much new memory would take the CPU that the running calls need.
-        if let Err(error) = until(cancel.as_mut(), pin!(self.await_credit(kind))).await {
-            return Outcome {
-                result: Err(error.into()),
-                attempts: 0,
-                timestamp: None,
-                was_standing: false,
-                own_results: Vec::new(),
-            };
-        }
+        let owner = match until(cancel.as_mut(), pin!(self.await_credit(kind))).await {
+            Ok(owner) => owner,
+            Err(error) => {
+                return Outcome {
+                    result: Err(error.into()),
+                    attempts: 0,
+                    timestamp: None,
+                    was_standing: false,
+                    own_results: Vec::new(),
+                };
+            }
+        };
         boxed(|| async {
             let mut call = self.call(kind);
-            call.has_credit = true;
+            (call.has_credit, call.owner) = (true, owner);
             let result = call.run(body, cancel).await;
             let (attempts, timestamp, was_standing) =
                 (call.attempts, call.timestamp, call.is_standing());
@@ -177,6 +183,7 @@ impl Worker {
             kind,
             reason: Reason::First,
             has_credit: false,
+            owner: None,
             attempts: 0,
             revocations: 0,
             timestamp: None,
@@ -224,7 +231,7 @@ impl Call {
         }
         let home = self.worker.ready().await?.home;
         if !self.has_credit {
-            self.worker.await_credit(self.kind).await;
+            self.owner = self.worker.await_credit(self.kind).await;
             self.has_credit = true;
         }
         let reader = match &self.cuts {
@@ -232,7 +239,11 @@ impl Call {
             _ => None,
         };
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
-        let mut expected = self.worker.session().patterns.of(self.kind);
+        let owner = Owner::Running(locks.priority);
+        let mut expected = self.worker.update(|session, now| {
+            self.owner.replace(owner).inspect(|&old| session.credits.pass_on(old, owner, now));
+            session.patterns.of(self.kind)
+        });
         expected.is_read_only &= self.attempts == 0;
         expected.reads_afresh |= self.attempts > 0;
         let may_assume = !mem::take(&mut self.assumes_nothing);
@@ -457,6 +468,10 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         self.commit = None;
+        // The answer to a commit that has succeeded reserves nothing.
+        if let Some(owner) = self.owner.filter(|_| self.timestamp.is_none()) {
+            self.worker.update(|session, _| session.credits.end_reservation(owner));
+        }
         self.end_urgency();
         self.forget_unchecked();
         if self.tx.is_none() && self.locks.is_none() && self.next.is_none() {

@@ -10,18 +10,23 @@
 //! - Calls are grouped by the code of their body (their [`Kind`]). The kinds are served
 //!   round-robin, and the calls of each kind oldest first. A backlog of one kind therefore does not
 //!   hold up the others.
+//! - A call that is about to make a request has a credit **reserved**, or a backlog would start new
+//!   calls in every gap between two requests. A call has at most one reservation. It loses that with its
+//!   next request, when it ends, or after a short time.
 //! - A query that the gateway has handed back as stuck is **set aside**, and uses no credit. After a
 //!   pause it takes turns with the new calls. Its call holds no locks meanwhile. A request to resolve a
 //!   commit is set aside in the same way.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::task::Waker;
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tessel_base::Time;
-use tessel_wire::{RequestId, limits};
+use tessel_wire::{Priority, RequestId, limits};
 
+use crate::aside::rarely;
 use crate::timing;
 
 /// Distinguishes the calls that run different code.
@@ -39,6 +44,14 @@ impl Kind {
 /// A waiting call's kind, and its number in the order of arrival.
 pub type Place = (Kind, u64);
 
+/// The call that a credit is reserved for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Owner {
+    /// It has waited at this place, and has no priority yet.
+    Started(Place),
+    Running(Priority),
+}
+
 /// What a credit has been given to.
 pub enum Start {
     Call(Waker),
@@ -52,9 +65,10 @@ pub struct Credits {
     arrivals: u64,
     /// The kind of the call that was started last.
     served: Kind,
-    /// When each reservation ends, soonest first. A reservation keeps a credit for a call that has
-    /// been woken, and has yet to run and make its next request.
-    reservations: VecDeque<Time>,
+    /// When each reservation ends.
+    reservations: FxHashMap<Owner, Time>,
+    /// The same, soonest first. Any but the first may have ended already.
+    ends: VecDeque<(Time, Owner)>,
     /// The queries that are set aside, each with the end of its pause, soonest first.
     set_aside: VecDeque<(Time, RequestId)>,
     /// Whether the last credit went to one of those.
@@ -63,9 +77,9 @@ pub struct Credits {
 
 impl Credits {
     pub fn new() -> Self {
-        let (waiting, arrivals, served, reservations) = Default::default();
+        let (waiting, arrivals, served, reservations, ends) = Default::default();
         let (granted, set_aside, was_query_last) = (limits::MIN_CREDITS, VecDeque::new(), false);
-        Self { granted, waiting, arrivals, served, reservations, set_aside, was_query_last }
+        Self { granted, waiting, arrivals, served, reservations, ends, set_aside, was_query_last }
     }
 
     pub fn grant(&mut self, credits: usize) {
@@ -94,19 +108,39 @@ impl Credits {
     #[cold]
     pub fn leave(&mut self, place: Place) {
         if self.waiting.remove(&place).is_none() {
-            self.end_reservation();
+            self.end_reservation(Owner::Started(place));
         }
     }
 
     /// Withholds a credit from the waiting calls, for a call that is about to make a request.
-    pub fn reserve(&mut self, now: Time) {
+    pub fn reserve(&mut self, owner: Owner, now: Time) {
         if !self.waiting.is_empty() {
-            self.reservations.push_back(now + timing::KEEPALIVE);
+            rarely(|| self.reserve_until(owner, now + timing::KEEPALIVE));
         }
     }
 
-    pub fn end_reservation(&mut self) {
-        self.reservations.pop_back();
+    fn reserve_until(&mut self, owner: Owner, end: Time) {
+        if let Entry::Vacant(vacant) = self.reservations.entry(owner) {
+            self.ends.push_back((*vacant.insert(end), owner));
+        }
+    }
+
+    /// Returns whether `owner` had a reservation.
+    pub fn end_reservation(&mut self, owner: Owner) -> bool {
+        !self.reservations.is_empty()
+            && rarely(|| {
+                let had_one = self.reservations.remove(&owner).is_some();
+                let has_ended = |(end, owner): &mut _| self.reservations.get(owner) != Some(end);
+                while self.ends.pop_front_if(has_ended).is_some() {}
+                had_one
+            })
+    }
+
+    /// A call has taken another name, and its reservation goes with it.
+    pub fn pass_on(&mut self, old: Owner, new: Owner, now: Time) {
+        if old != new && self.end_reservation(old) {
+            self.reserve(new, now);
+        }
     }
 
     #[cold]
@@ -131,7 +165,9 @@ impl Credits {
 
     /// Lets one more call or query start, if there is a credit for it.
     pub fn start_next(&mut self, outstanding: usize, now: Time) -> Option<Start> {
-        while self.reservations.pop_front_if(|end| *end <= now).is_some() {}
+        while let Some(&(_, owner)) = self.ends.front().filter(|(end, _)| *end <= now) {
+            self.end_reservation(owner);
+        }
         if !self.can_start(outstanding, now) {
             return None;
         }
@@ -142,7 +178,7 @@ impl Credits {
         }
         let mut places = self.waiting.range((self.served, u64::MAX)..).chain(&self.waiting);
         let (&place, _) = places.next()?;
-        self.reserve(now);
+        self.reserve(Owner::Started(place), now);
         self.served = place.0;
         self.waiting.remove(&place).map(Start::Call)
     }
@@ -154,9 +190,9 @@ impl Credits {
 
     pub fn next_timer(&self, now: Time) -> Time {
         let is_due = self.query_due() <= now;
-        let first = self.reservations.front().filter(|_| is_due || !self.waiting.is_empty());
+        let first = self.ends.front().filter(|_| is_due || !self.waiting.is_empty());
         let pause_ends = if is_due { Time::NEVER } else { self.query_due() };
-        first.map_or(pause_ends, |&first| first.min(pause_ends))
+        first.map_or(pause_ends, |&(first, _)| first.min(pause_ends))
     }
 
     fn query_due(&self) -> Time {

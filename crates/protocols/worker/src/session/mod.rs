@@ -34,7 +34,7 @@ use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
 use tessel_wire::{ClusterId, HostId, Priority, Refusal, RequestId, VarId, limits};
 
 use self::credits::Credits;
-pub use self::credits::{Kind, Place};
+pub use self::credits::{Kind, Owner, Place};
 use self::deferred::DeferredReads;
 pub use self::enrolments::Use;
 use self::health::Health;
@@ -43,7 +43,7 @@ pub use self::holds::{Anchor, Forking, Hold};
 use self::keeper::Keeper;
 use self::names::Names;
 pub use self::names::scramble;
-use self::open::{Open, Stage};
+use self::open::{Open, Stage, call_of};
 use self::releases::Releases;
 pub use self::room::Need;
 use self::room::Room;
@@ -97,7 +97,7 @@ pub struct Session {
     pub connections_lost: u64,
     health: Health,
 
-    credits: Credits,
+    pub credits: Credits,
     open: SmallMap<RequestId, Open>,
     last_id: RequestId,
     unsent: VecDeque<RequestId>,
@@ -199,7 +199,9 @@ impl Session {
         if self.refuses_calls {
             return Err(Error::Closed);
         }
-        self.credits.end_reservation();
+        if let Some(call) = call_of(&request) {
+            self.credits.end_reservation(Owner::Running(call));
+        }
         self.last_id.0 += 1;
         self.open.insert(self.last_id, Open::new(request, enrolled_at, need, &self.urgent));
         self.unsent.push_back(self.last_id);
@@ -451,8 +453,8 @@ impl Session {
         if !open.suits(&response) {
             return Err(Error::Invalid(format!("the node's response does not fit: {response:?}")));
         }
-        if open.leads_to_another(&response) {
-            self.credits.reserve(now);
+        if let Some(call) = open.call.filter(|_| open.leads_to_another(&response)) {
+            self.credits.reserve(Owner::Running(call), now);
         }
         open.need.inspect(|&need| self.room.give_back(need));
         let (park, is_commit) = (open.is_park(), open.was_sent_as_commit());

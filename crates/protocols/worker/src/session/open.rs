@@ -17,6 +17,8 @@ use crate::{rules, timing};
 pub struct Open {
     /// What to send, or to send again.
     pub request: Request,
+    /// The call that has made it, if any has.
+    pub call: Option<Priority>,
     /// The hosts at which it gets or stores references, and where its connection must be enrolled.
     enrolled_at: Vec<HostId>,
     pub stage: Stage,
@@ -45,6 +47,15 @@ pub enum Stage {
     Ended(Result<Response, Error>),
 }
 
+/// The priority by which a request names its call.
+pub fn call_of(request: &Request) -> Option<Priority> {
+    match request {
+        Request::Query { priority, .. } | Request::Commit { priority, .. } => Some(*priority),
+        Request::Park(park) => Some(park.priority),
+        _ => None,
+    }
+}
+
 impl Open {
     pub fn new(
         request: Request,
@@ -63,6 +74,7 @@ impl Open {
         };
         Self {
             need,
+            call: call_of(&request),
             stands: request.may_stand(),
             withdrawal: None,
             delays_wakeup,
@@ -95,9 +107,9 @@ impl Open {
     pub fn leads_to_another(&self, response: &Response) -> bool {
         match (&self.request, response) {
             (Request::Query { queries, .. }, Response::Answers(_)) => {
-                !matches!(queries[0].1, Query::Confirm { .. } | Query::ConfirmedRead(_))
+                matches!(queries[0].1, Query::Read { .. } | Query::Extend { .. })
             }
-            (_, response) => matches!(response, Response::Refused(_)),
+            (_, response) => self.wanted && matches!(response, Response::Refused(_)),
         }
     }
 

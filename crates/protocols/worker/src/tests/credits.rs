@@ -135,3 +135,52 @@ fn a_call_that_parks_passes_its_credit_on_at_once() {
     assert!(matches!(calls.script.request(), Request::Park(_)));
     assert_eq!(calls.commit_next(), Y);
 }
+
+/// No time passes in these stories, so a reservation that is left behind would never end.
+#[test]
+fn a_call_whose_joined_reads_are_answered_apart_leaves_no_reservation_behind() {
+    let mut calls = Calls::new();
+    let worker = calls.script.worker.clone();
+    let go = Arc::new(Flag::default());
+    let may_go = go.clone();
+    let body = async move |tx: &Tx| {
+        // The second read starts only once the first has left, so they cannot share a request.
+        let is_told = |_: &mut Context| match may_go.0.load(Relaxed) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        };
+        let later = async {
+            poll_fn(is_told).await;
+            tx.read(Y).await
+        };
+        futures_util::future::try_join(tx.read(X), later).await?;
+        tx.write(X, value("new"))
+    };
+    calls.start(async move { worker.atomically(body, pending()).await });
+    go.wake_by_ref();
+    calls.tasks[0].as_ref().unwrap().woken.wake_by_ref();
+    calls.set::<0>(Z);
+    for _ in [X, Y] {
+        assert_eq!(calls.script.asks().len(), 1);
+        calls.script.answer([text("old", 5, 9)]);
+    }
+    calls.settle();
+    assert_eq!([(); 2].map(|()| calls.commit_next()), [X, Z]);
+}
+
+#[test]
+fn a_call_that_ends_without_another_request_gives_its_credit_to_the_next() {
+    let mut calls = Calls::new();
+    let worker = calls.script.worker.clone();
+    let body = async move |tx: &Tx| tx.read(X).await.map(drop);
+    calls.start(async move { worker.atomically(body, pending()).await });
+    let worker = calls.script.worker.clone();
+    calls.start(async move { worker.atomically(async |_: &Tx| Ok(()), pending()).await });
+    calls.set::<0>(Y);
+    calls.script.request();
+    calls.script.answer([text("old", 5, 9)]);
+    // The first is dropped once it has its answer, and the second has no request to make.
+    calls.tasks[0] = None;
+    calls.settle();
+    assert_eq!(calls.commit_next(), Y);
+}
