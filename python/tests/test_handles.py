@@ -1,6 +1,6 @@
 """A handle keeps its variable until it is dropped, whatever its connection does.
 
-Each program runs in a process of its own, because any connection in a process holds its handles.
+Each program runs in a process of its own, because any connection in a process may hold its handles.
 """
 
 import os
@@ -255,3 +255,27 @@ check(kept[0])
         assert program.stdout.readline()
         lone.outlast_garbage()
         assert finds_its_variable(program)
+
+
+@pytest.mark.parametrize("handles", ["made", "pickle.loads(pickle.dumps(made))"])
+def test_idle_connections_spend_no_memory_on_handles_that_they_have_not_used(lone, handles):
+    script = f"""
+import tessel
+
+def resident_mib():
+    with open("/proc/self/statm") as sizes:
+        return int(sizes.read().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+
+def make_handles():
+    made = t.atomically(lambda tx: [tx.var(0) for _ in range(1000)])
+    return {handles}
+
+t = tessel.connect(address)
+idle = [tessel.connect(address) for _ in range(25)]
+before = resident_mib()
+kept = [make_handles() for _ in range(20)]
+idle += [tessel.connect(address) for _ in range(25)]
+print(resident_mib() - before, flush=True)
+"""
+    with running(script, lone.address) as program:
+        assert int(program.stdout.readline()) < 80
