@@ -13,10 +13,10 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 #[derive(clap::Args)]
 pub struct Certs {
-    /// Where to make the folders `authority`, `node`, `operator` and `worker`
+    /// Where to make the folders `authority`, `node`, `operator`, `worker` and `reader`
     #[arg(value_parser = crate::typed::path_parser())]
     dir: PathBuf,
-    /// Add one folder to those in DIR, for a node, an operator or a worker
+    /// Add one folder to those in DIR, for a node, an operator, a worker or a reader
     #[arg(long, value_name = "ROLE", value_parser = role, requires = "name")]
     add: Option<Role>,
     /// What to call the added folder
@@ -48,5 +48,5 @@ impl Certs {
 
 fn role(text: &str) -> Result<Role, &'static str> {
     let found = Role::ALL.into_iter().find(|role| role.to_string() == text);
-    found.ok_or("expected node, operator or worker")
+    found.ok_or("expected node, operator, worker or reader")
 }

@@ -19,6 +19,8 @@ use socket2::Socket;
 use tessel_tls::{Identity, TlsError};
 use tessel_wire::Role;
 use tessel_wire::handshake::{Greeting, Hello, Rejection};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
 use crate::connection::{Broken, Connection};
 use crate::listener::Entrance;
@@ -53,6 +55,23 @@ pub struct Caller {
     pub connection: Connection,
     pub entrance: Entrance,
     pub role: Role,
+}
+
+impl Caller {
+    /// Who this is, for the log: the role and subject of its certificate, and its address or process.
+    pub fn describe(&self) -> String {
+        let socket = self.connection.socket();
+        let place = match socket.peer_addr().ok().and_then(|it| it.as_socket()) {
+            Some(address) => address.to_string(),
+            None => socket_peercred(socket).map_or("an unknown address".into(), |it| {
+                format!("process {} on this machine", it.pid.as_raw_nonzero())
+            }),
+        };
+        let Some(certificate) = self.connection.certificate() else { return place };
+        let subject = Certificate::from_der(certificate)
+            .map_or("with an unreadable name".into(), |it| it.tbs_certificate().subject().to_string());
+        format!("{} {subject} at {place}", self.role)
+    }
 }
 
 struct Stranger {
@@ -145,7 +164,7 @@ impl Acceptor {
 
     fn vet(&mut self, hello: Hello, caller: Caller) -> Option<(Hello, Caller)> {
         let Some(role) = caller.connection.role().filter(|&role| role >= hello.needs()) else {
-            let rejection = Rejection::NeedsRole(hello.needs());
+            let rejection = Rejection::NeedsRole(hello.needs().max(Role::Worker));
             self.warn(&caller, &rejection);
             self.refuse(caller, rejection);
             return None;

@@ -157,6 +157,11 @@ impl Connection {
         self.session.as_deref().map_or(Some(Role::Node), Session::role)
     }
 
+    /// The other side's certificate, if it has shown one.
+    pub fn certificate(&self) -> Option<&[u8]> {
+        Some(self.session.as_deref()?.certificate()?)
+    }
+
     pub fn socket(&self) -> &Socket {
         &self.socket
     }

@@ -93,6 +93,7 @@ impl<'a> UnjoinedNode<'a> {
         if self.is_spoken_for() {
             return self.acceptor.refuse(caller, Rejection::OtherFounder);
         }
+        tracing::info!(target: "audit", by = ?caller.describe(), "asked to found a cluster");
         let founder = &mut caller.connection;
         founder.queue_opening(&Greeting::Candidate(self.candidate.clone()));
         let watched = founder.keep_alive().and_then(|()| founder.hand_to(Owner::Founder));

@@ -124,6 +124,11 @@ impl Identity {
         &self.chain
     }
 
+    /// The role that its certificate states.
+    pub fn role(&self) -> Option<Role> {
+        role_of(self.chain.first()?)
+    }
+
     /// The authorities that it trusts.
     pub fn authorities(&self) -> &[CertificateDer<'static>] {
         &self.authorities

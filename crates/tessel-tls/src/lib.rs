@@ -29,6 +29,7 @@ const KEY_FILE: &str = "key.pem";
 /// The subject alternative name by which a certificate states its role.
 fn name_of(role: Role) -> &'static str {
     match role {
+        Role::Reader => "reader.tessel.internal",
         Role::Worker => "worker.tessel.internal",
         Role::Operator => "operator.tessel.internal",
         Role::Node => "node.tessel.internal",

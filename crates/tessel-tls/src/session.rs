@@ -6,6 +6,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Write};
 
+use rustls::pki_types::CertificateDer;
 use rustls::{AlertDescription, CertificateError, Connection};
 use tessel_wire::{Role, frame};
 
@@ -42,8 +43,12 @@ impl Session {
 
     /// What the other side's certificate says that it is, once it has proved to hold it.
     pub fn role(&self) -> Option<Role> {
-        let chain = self.connection.peer_certificates()?;
-        role_of(chain.first()?).filter(|_| !self.connection.is_handshaking())
+        role_of(self.certificate()?)
+    }
+
+    /// The other side's certificate, once it has proved to hold it.
+    pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
+        self.connection.peer_certificates()?.first().filter(|_| !self.connection.is_handshaking())
     }
 
     /// Takes bytes from the socket, and appends what they say to `plain`. Afterwards, and even after

@@ -57,7 +57,8 @@ pub(crate) fn enter(rest: &mut &[u8], name: &[u8]) -> Option<()> {
     None
 }
 
-fn take_text<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+/// Takes the text that `rest` begins with, if it begins with one.
+pub fn take_text<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
     let mut after = *rest;
     let len = rmp::decode::read_str_len(&mut after).ok()?;
     let text = after.split_off(..len as usize)?;

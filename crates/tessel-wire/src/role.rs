@@ -1,15 +1,16 @@
 //! The roles of callers, which requests each may make, and for which session.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::handshake::Hello;
 use crate::worker::{Park, Request};
-use crate::{HostId, Priority, Query, SessionId};
+use crate::{Ask, HostId, Priority, Query, SessionId, Want, feed, jobs};
 
-/// The role that a caller has proved that it has. Each may do everything that the one before may.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The role that a caller has proved that it has. Each in [`Role::ALL`] may do everything that the one before may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// Runs transactions, and reads the map and the status.
     #[default]
@@ -18,15 +19,31 @@ pub enum Role {
     Operator,
     /// Also links to other nodes, and sends them peer messages.
     Node,
+    /// Only reads: variables, snapshots, the map and the status. No message names this role.
+    Reader,
 }
 
 impl Role {
-    pub const ALL: [Self; 3] = [Self::Worker, Self::Operator, Self::Node];
+    pub const ALL: [Self; 4] = [Self::Reader, Self::Worker, Self::Operator, Self::Node];
+}
+
+impl Ord for Role {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let rank = |role: &Self| Self::ALL.iter().position(|it| it == role);
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Role {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
+            Self::Reader => "reader",
             Self::Worker => "worker",
             Self::Operator => "operator",
             Self::Node => "node",
@@ -38,7 +55,7 @@ impl Hello {
     /// The lowest role that may send this.
     pub fn needs(&self) -> Role {
         match self {
-            Self::Worker | Self::LocalWorker | Self::Map => Role::Worker,
+            Self::Worker | Self::LocalWorker | Self::Map => Role::Reader,
             Self::Founder => Role::Operator,
             Self::Peer { .. } => Role::Node,
         }
@@ -62,22 +79,20 @@ impl Request {
             {
                 Role::Operator
             }
-            // A read can take a lock, and so keep the map from changing.
-            Self::Query { queries, .. } | Self::Park(Park { prefetch: queries, .. })
-                if queries.iter().any(|(host, query)| {
-                    *host == HostId::DIRECTORY && !query.asks().is_empty()
-                }) =>
-            {
-                Role::Operator
+            // An item that a host offers to a parked call is kept from other consumers meanwhile.
+            Self::Park(Park { reads, prefetch, .. }) if reads.iter().any(|it| it.wants_item) => {
+                needed_for(prefetch).max(Role::Worker)
             }
-            Self::Query { .. }
-            | Self::Commit { .. }
-            | Self::Resolve { .. }
-            | Self::Park { .. }
-            | Self::Cancel
+            Self::Query { queries, .. } | Self::Park(Park { prefetch: queries, .. }) => {
+                needed_for(queries)
+            }
+            Self::Commit { .. } | Self::Resolve { .. } | Self::Release(_) | Self::NewHost(_) => {
+                Role::Worker
+            }
+            // A node records none of a reader's holds. See `tessel_node::read_only`.
+            Self::Cancel
             | Self::Leave(_)
             | Self::Return(..)
-            | Self::Release(_)
             | Self::Holds { .. }
             | Self::Attach(_)
             | Self::Enrol(..)
@@ -95,8 +110,7 @@ impl Request {
             | Self::Awaited
             | Self::Load
             | Self::Packets
-            | Self::NewHost(_)
-            | Self::Status => Role::Worker,
+            | Self::Status => Role::Reader,
         }
     }
 
@@ -159,6 +173,44 @@ impl Request {
             | Self::Condemn(_)
             | Self::CondemnSessions(_)
             | Self::Backup(..) => true,
+        }
+    }
+}
+
+/// The lowest role that may ask all these. No match has a wildcard, so each new question must be given a role.
+fn needed_for(queries: &[(HostId, Query)]) -> Role {
+    let needs = |(host, query): &(HostId, Query)| match query {
+        // A read can take a lock, and so keep the map from changing.
+        _ if *host == HostId::DIRECTORY && !query.asks().is_empty() => Role::Operator,
+        Query::Read { asks, .. } | Query::ConfirmedRead(asks) if asks.iter().all(only_looks) => {
+            Role::Reader
+        }
+        Query::Feed(request) if matches!(request.want, feed::Want::Status(_)) => Role::Reader,
+        Query::Read { .. }
+        | Query::ConfirmedRead(_)
+        | Query::Feed(_)
+        | Query::Export(..)
+        | Query::DropCopy(_) => Role::Worker,
+        Query::Extend { .. }
+        | Query::Confirm { .. }
+        | Query::Enrol(_)
+        | Query::Import(_)
+        | Query::Recollect(_) => Role::Reader,
+    };
+    queries.iter().map(needs).max().unwrap_or(Role::Reader)
+}
+
+/// Whether an ask, once it has no [`Ask::lock`], takes nothing that another call could have to wait for.
+fn only_looks(ask: &Ask) -> bool {
+    use jobs::About;
+    match &ask.want {
+        Want::Exact | Want::Within(_) | Want::Listing(_) | Want::Inspect(_) => true,
+        Want::Jobs(question) => match question.about {
+            About::Item(_) | About::Counts | About::Page(..) | About::Glance => true,
+            About::Next(_) | About::First(_) => false,
+        },
+        Want::Item { .. } | Want::SpeculativeTake | Want::Lock(_) | Want::IfFree | Want::Front(_) => {
+            false
         }
     }
 }

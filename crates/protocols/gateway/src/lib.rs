@@ -126,6 +126,11 @@ impl Gateway {
         self.sessions.role(conn)
     }
 
+    /// The session that the worker on a connection has proved to be its own.
+    pub fn session(&self, conn: ConnId) -> Option<SessionId> {
+        self.sessions.session(conn)
+    }
+
     /// Drops a worker's requests, locks and parks. Its commits run to their end.
     pub fn handle_left(&mut self, conn: ConnId, now: Time) {
         for (caller, open) in self.sessions.requests(conn).collect::<Vec<_>>() {

@@ -252,6 +252,10 @@ impl Gateway {
     }
 
     pub(crate) fn wake(&mut self, Rerun { caller, priority, prefetch, reason }: Rerun, now: Time) {
+        // A reader leaves its wave at once, so no other call's wakeup waits for its body.
+        if self.role(caller.conn) == tessel_wire::Role::Reader {
+            self.end_rerun(priority, Ending::Left, now);
+        }
         if prefetch.is_empty() {
             return self.answer(caller, Response::Rerun(reason, Vec::new()), now);
         }

@@ -16,8 +16,8 @@ use crate::disk::{DiskEvent, DiskJob};
 /// Something that happened to a node.
 #[derive(Debug)]
 pub enum Input {
-    /// A worker connected. It will be sent a welcome.
-    WorkerJoined(ConnId, Role),
+    /// A worker connected. It will be sent a welcome. The text says who it is, for the log.
+    WorkerJoined(ConnId, Role, String),
     /// A worker's message.
     Worker(ConnId, FromWorker),
     /// A worker's connection ended, for whatever reason.

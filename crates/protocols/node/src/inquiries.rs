@@ -85,7 +85,7 @@ fn a_flood_of_inquiries_gets_one_answer_a_turn_and_others_get_theirs_in_between(
         Node::start(me, map.into(), stored, Fence::new(me, runs, began, 0), machine, 0, now);
     let why = Request::Why(VarId::root(HostId(1)));
     for (conn, request, count) in [(flood, why, 100), (light, Request::Status, 1)] {
-        node.handle(Input::WorkerJoined(conn, Role::Worker), now);
+        node.handle(Input::WorkerJoined(conn, Role::Worker, String::new()), now);
         let message = FromWorker { id: RequestId(1), request };
         (0..count).for_each(|_| node.handle(Input::Worker(conn, message.clone()), now));
     }

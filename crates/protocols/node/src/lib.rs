@@ -5,6 +5,7 @@
 //! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
 //! together thus shares one log entry, one flush and one packet.
 
+mod audit;
 mod balancer;
 mod controller;
 mod delays;
@@ -22,6 +23,7 @@ mod outbox;
 mod override_news;
 mod overrides;
 mod packets;
+mod read_only;
 mod repeats;
 mod reports;
 mod retirement;
@@ -103,6 +105,7 @@ pub struct Node {
     reclaimer: Reclaimer,
     override_news: OverrideNews,
     inquiries: Inquiries,
+    audit: audit::Audit,
     shortages: Shortages,
     snapshots: Snapshots,
     /// Replicas whose files are being deleted. None starts again until that is done.
@@ -177,6 +180,7 @@ impl Node {
             reclaimer,
             override_news: OverrideNews::default(),
             inquiries: Inquiries::default(),
+            audit: audit::Audit::default(),
             shortages: Shortages::default(),
             snapshots: Snapshots::new(seed),
             discarding: BTreeSet::new(),
@@ -229,11 +233,15 @@ impl Node {
         self.load_meter.inputs += 1;
         match input {
             _ if self.outdated.is_some() => {}
-            Input::WorkerJoined(conn, role) => self.gateway.handle_joined(conn, role, now),
+            Input::WorkerJoined(conn, role, who) => {
+                self.audit.join(conn, who);
+                self.gateway.handle_joined(conn, role, now);
+            }
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => {
                 self.gateway.handle_left(conn, now);
                 self.inquiries.drop_those_of(conn);
+                self.audit.leave(conn);
                 self.snapshots.handle_left(conn);
                 self.replicas.values_mut().for_each(|it| it.abandon_cut(Owner::Backup(conn), now));
             }
@@ -339,9 +347,10 @@ impl Node {
         self.pass_on_overrides(effects, first);
         self.note_taking_part();
         effects.extend(self.gateway.take_expected().map(Effect::Expect));
-        effects.extend(
-            self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
-        );
+        effects.extend(self.gateway.take_responses().map(|(conn, message)| {
+            self.audit.note_response(conn, &message);
+            Effect::Worker(conn, message)
+        }));
     }
 
     /// When to poll again, if no input comes first.

@@ -14,12 +14,21 @@ use crate::Node;
 use crate::inquiries::Inquiry;
 
 impl Node {
-    pub(super) fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
-        let needed = message.request.needs();
-        if needed > Role::Worker && self.gateway.role(conn) < needed {
-            let complaint = Response::Invalid(Rejection::NeedsRole(needed).to_string());
-            return self.gateway.respond(conn, message.id, complaint, now);
+    pub(super) fn handle_worker(&mut self, conn: ConnId, mut message: FromWorker, now: Time) {
+        let role = self.gateway.role(conn);
+        if role == Role::Reader && self.answer_reader(conn, &mut message, now) {
+            return;
         }
+        let needed = message.request.needs();
+        if role < needed {
+            self.audit.note_refusal(conn, needed);
+            let mut why = Rejection::NeedsRole(needed).to_string();
+            if needed == Role::Worker {
+                why.insert_str(0, "a reader may only read; ");
+            }
+            return self.gateway.respond(conn, message.id, Response::Invalid(why), now);
+        }
+        self.audit.note_request(conn, &message, self.gateway.map());
         let response = match message.request {
             Request::Status => return self.inquire(conn, message.id, Inquiry::Status, now),
             // The driver fills this in.

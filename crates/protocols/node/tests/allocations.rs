@@ -40,7 +40,7 @@ impl Cluster {
         let nodes = map.members.keys().map(start).collect();
         let (now, effects, responses, bytes, clock, allocations) = Default::default();
         let mut cluster = Self { nodes, now, effects, responses, bytes, clock, allocations };
-        cluster.nodes[0].handle(Input::WorkerJoined(CONN, Role::Worker), now);
+        cluster.nodes[0].handle(Input::WorkerJoined(CONN, Role::Worker, String::new()), now);
         cluster.send(RequestId(0), Request::Identify(SECRET));
         (0..4000).for_each(|_| cluster.turn());
         cluster.responses.clear();

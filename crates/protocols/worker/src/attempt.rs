@@ -348,7 +348,11 @@ impl Attempt {
         Ok(stored + self.changes.traffic(items).growth() + self.growth_by_jobs(items)?)
     }
 
-    pub fn peek(&mut self, items: Items) -> Result<Value, Halt> {
+    /// Unless it `may_reserve` the item, it reads a listing, which conflicts with every push too.
+    pub fn peek(&mut self, items: Items, may_reserve: bool) -> Result<Value, Halt> {
+        if !may_reserve && self.changes.is_empty() {
+            return self.stored_listing(items.var(), 0)?.items.into_iter().next().ok_or(RETRY);
+        }
         Ok(self.front(items)?.1)
     }
 

@@ -192,6 +192,11 @@ impl Worker {
         self.submit(request, Vec::new())?.await
     }
 
+    /// Notes that nodes take this worker for a reader, so that its calls need other ways to make progress than locks.
+    pub fn set_read_only(&self) {
+        self.session().is_read_only = true;
+    }
+
     /// Ends the session. Calls fail from now on, and one more poll yields the last messages.
     pub fn close(&self) {
         self.update(|session, _| session.close());

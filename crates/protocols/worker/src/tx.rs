@@ -287,7 +287,8 @@ impl Tx {
 
     /// The item that [`Self::pop`] would take. Retries while there is none.
     pub async fn peek(&self, items: Items) -> Result<Value, Stop> {
-        self.run_as_consumer(items, |attempt| attempt.peek(items)).await
+        let may_reserve = !self.worker().session().is_read_only;
+        self.run_as_consumer(items, |attempt| attempt.peek(items, may_reserve)).await
     }
 
     /// The exact number of items.

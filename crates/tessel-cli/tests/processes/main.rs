@@ -29,6 +29,7 @@ mod overridden_copies;
 mod parking;
 mod paths;
 mod raw;
+mod readers;
 mod reclaiming;
 mod recovery;
 mod releases;

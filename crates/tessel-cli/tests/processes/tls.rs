@@ -17,20 +17,20 @@ use crate::raw::Raw;
 use crate::rig::{Process, Rig, Up, UpNode, command, eventually, signal, tessel, text};
 
 /// What `tessel certs` made.
-struct Certs(TempDir);
+pub struct Certs(TempDir);
 
 impl Certs {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         tessel(&["certs", text(dir.path())]).ok();
         Self(dir)
     }
 
-    fn folder(&self, name: &str) -> PathBuf {
+    pub fn folder(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
-    fn identity(&self, name: &str) -> Identity {
+    pub fn identity(&self, name: &str) -> Identity {
         Identity::read(&self.folder(name)).unwrap()
     }
 
@@ -41,20 +41,20 @@ impl Certs {
     }
 
     /// Runs a command that stays on TCP, as it would on another machine.
-    fn run(&self, name: &str, args: &[&str]) -> Process {
+    pub fn run(&self, name: &str, args: &[&str]) -> Process {
         Process::start(command(args).env("TESSEL_TLS", self.folder(name)).env("TESSEL_TCP", "1"))
     }
 }
 
 /// Three nodes that use TLS.
-struct Guarded {
+pub struct Guarded {
     _up: Process,
-    nodes: Vec<UpNode>,
-    certs: Certs,
+    pub nodes: Vec<UpNode>,
+    pub certs: Certs,
 }
 
 impl Guarded {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let certs = Certs::new();
         let (data, node) = (certs.folder("data"), certs.folder("node"));
         let mut up = tessel(&["up", "--json", "--dir", text(&data), "--tls", text(&node)]);
@@ -62,15 +62,15 @@ impl Guarded {
         Self { _up: up, nodes: serde_json::from_value(ready["nodes"].take()).unwrap(), certs }
     }
 
-    fn address(&self) -> &str {
+    pub fn address(&self) -> &str {
         &self.nodes[0].address
     }
 
-    fn run(&self, name: &str, args: &[&str]) -> Process {
+    pub fn run(&self, name: &str, args: &[&str]) -> Process {
         self.certs.run(name, &[args, &["--address", self.address()]].concat())
     }
 
-    fn is_unharmed(&self) {
+    pub fn is_unharmed(&self) {
         self.run("worker", &["set", "proof", "1"]).ok();
         eventually("all is well", || {
             self.run("operator", &["status", "--json"]).json()["healthy"].as_bool()?.then_some(())

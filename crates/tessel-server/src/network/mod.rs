@@ -131,7 +131,9 @@ impl Network {
             return self.acceptor.refuse(caller, Rejection::Full);
         }
         let wants_shm = hello == Hello::LocalWorker && !caller.entrance.is_tcp() && used < room / 2;
-        self.workers.admit(caller, wants_shm, self.acceptor.unix_name(), &mut self.inputs);
+        // A reader that moved to the Unix socket would have every right there.
+        let socket = self.acceptor.unix_name().filter(|_| caller.role != tessel_wire::Role::Reader);
+        self.workers.admit(caller, wants_shm, socket, &mut self.inputs);
     }
 
     /// Passes `handle` each input that has arrived, with the time. Returns an error if the node

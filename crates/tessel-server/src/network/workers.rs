@@ -151,6 +151,7 @@ impl Workers {
         socket: Option<String>,
         inputs: &mut Vec<Input>,
     ) {
+        let who = caller.describe();
         let Caller { mut connection, entrance, role } = caller;
         self.joined += 1;
         let id = ConnId(self.joined);
@@ -174,7 +175,7 @@ impl Workers {
         };
         self.round_robin.enter(id, &mut worker);
         self.workers.insert(id, worker);
-        inputs.push(Input::WorkerJoined(id, role));
+        inputs.push(Input::WorkerJoined(id, role, who));
     }
 
     pub fn note(&mut self, id: ConnId, event: &Event) {

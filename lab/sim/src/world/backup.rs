@@ -202,7 +202,7 @@ impl World {
         let leaders: Vec<_> = leaders.collect::<Result<_, _>>()?;
         let open = |(host, node)| {
             let conn = ConnId(FIRST_CONNECTION + self.operator.next_number());
-            self.feed(node, Input::WorkerJoined(conn, Role::Operator));
+            self.feed(node, Input::WorkerJoined(conn, Role::Operator, String::new()));
             (host, Line { node, life: self.machine(node).life, conn })
         };
         let lines: BTreeMap<_, _> = leaders.into_iter().map(open).collect();

@@ -59,7 +59,7 @@ impl World {
             down,
         };
         self.connections.push(connection);
-        self.post_up(conn, Input::WorkerJoined(conn, tessel_wire::Role::Operator));
+        self.post_up(conn, Input::WorkerJoined(conn, tessel_wire::Role::Operator, String::new()));
         Some(conn)
     }
 

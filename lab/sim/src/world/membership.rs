@@ -269,7 +269,7 @@ impl World {
     pub fn tell_node(&mut self, node: NodeId, request: &Request) {
         self.has_overridden |= matches!(request, Request::Override { .. });
         let message = FromWorker { id: RequestId::default(), request: request.clone() };
-        self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator));
+        self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator, String::new()));
         self.feed(node, Input::Worker(OPERATOR, message));
         self.feed(node, Input::WorkerLeft(OPERATOR));
     }

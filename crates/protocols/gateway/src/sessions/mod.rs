@@ -141,6 +141,10 @@ impl Sessions {
         self.conns.entry(conn).and_modify(|state| state.session = Some(session));
     }
 
+    pub fn session(&self, conn: ConnId) -> Option<SessionId> {
+        self.conns.get(&conn)?.session
+    }
+
     pub fn role(&self, conn: ConnId) -> Role {
         self.conns.get(&conn).map_or(Role::Worker, |conn| conn.role)
     }

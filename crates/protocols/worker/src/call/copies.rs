@@ -20,6 +20,7 @@ impl Tx {
         // A call that is about to park must not wait for anything else, or its wakeup could be late.
         if self.stopped().is_none()
             && let Some((var, host)) = self.missing_copy()
+            && !self.worker().session().is_read_only
         {
             self.worker().0.driver.detach(self.worker().clone().add_copy(var, host)).await;
         }

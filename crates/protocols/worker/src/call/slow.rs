@@ -4,6 +4,7 @@
 //!   without writing or retrying needs no confirmation.
 //! - A call has at most two attempts on cuts before it parks or ends. Then it goes back to locks with
 //!   its first priority, so its attempts are still bounded.
+//! - A read-only session gets no locks, so any of its calls that loses twice is rerun on a cut.
 //! - The call returns only once its reader [keeps](Reader::keep) each reference that the body has read.
 
 use std::collections::BTreeSet;
@@ -78,7 +79,7 @@ impl Call {
         let asked = &self.prefetch.asks;
         if attempt.changes.mutations() > 0 {
             self.cuts = Cuts::RuledOut;
-        } else if was_slow_reader {
+        } else if was_slow_reader || (self.attempts > 1 && self.worker.session().is_read_only) {
             let hosts = asked.keys().map(|key| key.host()).chain(attempt.view.hosts());
             let needed = BTreeSet::from_iter(hosts).into_iter().take(limits::HOSTS).collect();
             self.cuts = Cuts::Planned(Scope { needed, is_wide: false }.into());

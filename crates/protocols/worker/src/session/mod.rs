@@ -80,6 +80,8 @@ pub struct Session {
     pub urgent: BTreeSet<Priority>,
     /// A format that the cluster is known to have reached.
     pub format: Option<tessel_wire::Format>,
+    /// Whether its certificate is a reader's, so that nodes give it no locks and take no commits.
+    pub is_read_only: bool,
     closed: bool,
     /// Whether calls fail. They do once the session is closed, and may while it goes on holding.
     refuses_calls: bool,
@@ -141,6 +143,7 @@ impl Session {
             stocked_guard: None,
             urgent: BTreeSet::new(),
             format: None,
+            is_read_only: false,
             closed: false,
             refuses_calls: false,
             link: Link::Down,

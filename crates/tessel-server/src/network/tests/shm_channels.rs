@@ -27,7 +27,7 @@ impl Local {
         });
         let greeting = handshake::take(&mut &bytes[..], bytes.len()).unwrap();
         let Some(Greeting::SharedMemory { seat }) = greeting else { panic!("{greeting:?}") };
-        let Some(Input::WorkerJoined(id, _)) = rig.inputs.pop() else { panic!("no one joined") };
+        let Some(Input::WorkerJoined(id, ..)) = rig.inputs.pop() else { panic!("no one joined") };
         Self { id, shm: WorkerEnd::join(descriptors, seat).unwrap(), _socket: remote.socket }
     }
 

@@ -26,7 +26,7 @@ impl Rig {
     fn worker(&mut self) -> (Remote, ConnId) {
         let (remote, greeting) = self.greet(Hello::Worker);
         assert!(matches!(greeting, Greeting::Worker { .. }));
-        let Some(Input::WorkerJoined(id, _)) = self.inputs.pop() else { panic!("no one joined") };
+        let Some(Input::WorkerJoined(id, ..)) = self.inputs.pop() else { panic!("no one joined") };
         (remote, id)
     }
 
@@ -139,7 +139,7 @@ fn a_local_workers_last_words_are_heard() {
         let mut remote = Remote::new(socket);
         remote.open(&Hello::Worker);
         remote.opening::<Greeting>(&mut rig);
-        let Some(Input::WorkerJoined(id, _)) = rig.inputs.pop() else { panic!("no one joined") };
+        let Some(Input::WorkerJoined(id, ..)) = rig.inputs.pop() else { panic!("no one joined") };
         remote.send(&ping(1));
         drop(remote);
         if is_owed_a_response {
