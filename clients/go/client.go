@@ -41,7 +41,7 @@ func UseIdentity(folder string) error {
 	return askProcess(nil, "use_identity", folder)
 }
 
-// Connect connects to the first of the addresses that answers, or with none to $TESSEL_ADDRESS.
+// Connect connects to one of the addresses that answers, or with none to $TESSEL_ADDRESS.
 // The context limits only the connecting. The caller must close the client.
 func Connect(ctx context.Context, addresses ...string) (*Client, error) {
 	if err := load(); err != nil {

@@ -57,7 +57,7 @@ def use_identity(folder: Folder) -> None:
 
 
 def connect(address: Addresses | None = None) -> Tessel:
-    """Connects as a worker, to one address or the first of several that answers.
+    """Connects as a worker, to one address or to any of several, preferring this machine's.
 
     With none it uses $TESSEL_ADDRESS. A node on this machine is reached through its Unix socket.
     """

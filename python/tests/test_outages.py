@@ -36,7 +36,7 @@ def test_a_node_restarts_just_after_another_was_stopped(tmp_path, do_stops_overl
 def test_a_whole_cluster_comes_back_from_planned_stops_and_reboots(tmp_path, has_firmware_id):
     with machines(3, tmp_path) as cluster:
         for stock, (gap, first) in enumerate([(0, 0), (0.3, 1), (2, 2)]):
-            cluster.ask("set", "stock", str(stock))
+            cluster.ask("set", "--create", "stock", str(stock))
             nodes = cluster.nodes[first:] + cluster.nodes[:first]
             for node in nodes:
                 node.process.send_signal(signal.SIGTERM)

@@ -41,7 +41,7 @@ export class Tessel {
 
   private constructor() {}
 
-  /** Connects to the first of `addresses` that answers, or with none to `$TESSEL_ADDRESS`. */
+  /** Connects to one of `addresses` that answers, or with none to `$TESSEL_ADDRESS`. */
   static async connect(addresses: string | string[] = [], options?: Options): Promise<Tessel> {
     const tessel = new Tessel();
     try {

@@ -36,8 +36,7 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
         return Ok(None);
     }
     let silent = || format!("host {} did not say what {var} is; see `tessel status`", var.host);
-    let open = || Inspector::of(&survey, client.timeout).with_context(silent);
-    let mut inspector = open()?;
+    let mut inspector = Inspector::of(&survey, client.timeout).with_context(silent)?;
     let Some(outline) = inspector.outline_waking(var) else {
         ensure!(inspector.is_missing(var), silent());
         if let Found::Value(fill) = inspector.read(var.at(FORWARD)).with_context(silent)?
@@ -60,14 +59,7 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
         let first_part = first_part.map(|&it| inspector.outline_waking(it).with_context(silent));
         id = id_of_root(var, root, first_part.transpose()?).unwrap_or(id);
     }
-    let mut found = None;
-    open()?.search(survey.map.name_hosts.iter().copied(), |reached| {
-        if reached.id.variable() != var {
-            return ControlFlow::Continue(());
-        }
-        found = Some(reached.clone());
-        ControlFlow::Break(())
-    });
+    let found = find_by_name(var, client)?;
     let id = found.as_ref().map_or(id, |it| it.id);
     Ok(Some(Identity {
         id,
@@ -77,7 +69,7 @@ pub fn identify(var: VarId, client: &Client) -> Result<Option<Identity>> {
 }
 
 /// The copied variable that has `var` as the stamp or the value of a copy, whether or not a name leads to it.
-/// It fails if the hosts' search gives up.
+/// It fails if the hosts' search gives up. An id does not tell, since the copy beside the root has an ordinary one.
 pub fn root_of_copy(var: VarId, client: &Client) -> Result<Option<Id>> {
     let survey = client.survey()?;
     let silent = || format!("a host did not say what refers to {var}; see `tessel status`");
@@ -107,6 +99,22 @@ pub fn root_of_copy(var: VarId, client: &Client) -> Result<Option<Id>> {
         );
     }
     Ok(None)
+}
+
+/// The path by which a name leads to `var`, or to the larger variable that it is a part of.
+pub fn find_by_name(var: VarId, client: &Client) -> Result<Option<Reached>> {
+    let survey = client.survey()?;
+    let silent = "no host said which names there are; see `tessel status`";
+    let mut found = None;
+    let mut inspector = Inspector::of(&survey, client.timeout).context(silent)?;
+    inspector.search(survey.map.name_hosts.iter().copied(), |reached| {
+        if reached.id.variable() != var {
+            return ControlFlow::Continue(());
+        }
+        found = Some(reached.clone());
+        ControlFlow::Break(())
+    });
+    Ok(found)
 }
 
 /// The id that a [forward](tessel_wire::forward) had as a part of the array `whole`, which holds `root`.

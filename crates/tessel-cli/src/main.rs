@@ -7,6 +7,7 @@ mod backup;
 mod certs;
 mod client;
 mod console;
+mod edit;
 mod feed;
 mod gone;
 mod handover;
@@ -79,8 +80,10 @@ enum Command {
     Health(health::Health),
     /// Print a variable's value
     Get(variables::Get),
-    /// Change a variable's value, creating it if the name is new
-    Set(variables::Set),
+    /// Change a variable, a count, a map's entry or a record's field
+    Set(edit::Set),
+    /// Remove a name, a map's entry or a record's field
+    Unset(edit::Unset),
     /// Print a variable's value each time it changes
     Watch(watch::Watch),
     /// Print each committed transaction as a line of JSON, or manage the consumers of that feed
@@ -163,6 +166,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Status(status) => status.run(),
         Command::Get(get) => get.run(),
         Command::Set(set) => set.run(),
+        Command::Unset(unset) => unset.run(),
         Command::Watch(watch) => watch.run(),
         Command::Feed(feed) => feed.run(),
         Command::Names(names) => names.run(),

@@ -5,9 +5,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, JobCursor, JobState, Kind, Lease, Range,
-    TArray, TBag, TBoundedBag, TCounter, TMap, TOrderedMap, TQueue, TRecordMap, TSem, TSpreadArray,
-    TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
+    Abort, AnyHandle, Attempt, Cursor, Dynamic, Error, Id, JobCursor, JobState, Kind, Lease, Range,
+    TArray, TBag, TBoundedBag, TCounter, TOrderedMap, TQueue, TSem, TSpreadArray, TTimer, TVar,
+    TWorkQueue, Tessel, Tx, binding,
 };
 use tessel_wire::jobs::PAGE_JOBS;
 use tessel_wire::{ClusterMap, Shape, frame};
@@ -20,11 +20,25 @@ use crate::path::{DEAD_LETTERS, Step};
 const SHOWN_ELEMENTS: usize = 10;
 /// How many of a map's entries, or of a bag's or queue's items, are shown.
 const SHOWN_ITEMS: usize = 100;
+/// The field that says why an ordered map's entries, or an index's keys, are not shown in order.
+pub const UNORDERED: &str = "unordered";
 
-type AnyMap = TMap<Dynamic, Dynamic>;
-type AnyOrderedMap = TOrderedMap<Dynamic, Dynamic>;
-type AnyRecordMap = TRecordMap<Dynamic, Dynamic>;
-type AnySpreadMap = TSpreadMap<Dynamic, Dynamic>;
+/// Evaluates `$work` with `$map` as a handle of its own kind of map. Every kind has the same methods.
+macro_rules! on_map {
+    ($handle:expr, |$map:ident| $work:expr) => {
+        match $handle.kind() {
+            Kind::RecordMap => on_map!(TRecordMap, $handle, $map, $work),
+            Kind::OrderedMap => on_map!(TOrderedMap, $handle, $map, $work),
+            Kind::SpreadMap => on_map!(TSpreadMap, $handle, $map, $work),
+            _ => on_map!(TMap, $handle, $map, $work),
+        }
+    };
+    ($kind:ident, $handle:expr, $map:ident, $work:expr) => {{
+        let $map = $handle.cast::<tessel::$kind<Dynamic, Dynamic>>()?;
+        $work
+    }};
+}
+pub(crate) use on_map;
 
 /// Where a path has led.
 pub enum Place {
@@ -57,20 +71,11 @@ impl Place {
                         parts_of_work_queue(id).1,
                     ))));
                 }
-                (Kind::Map, Step::Key(key)) => {
-                    handle.cast::<AnyMap>()?.get(tx, from_json(tessel, key)?).await?
-                }
-                (Kind::RecordMap, Step::Key(key)) => {
-                    handle.cast::<AnyRecordMap>()?.get(tx, from_json(tessel, key)?).await?
-                }
-                (Kind::OrderedMap, Step::Key(key)) => {
-                    handle.cast::<AnyOrderedMap>()?.get(tx, from_json(tessel, key)?).await?
-                }
-                (Kind::SpreadMap, Step::Key(key)) => {
-                    handle.cast::<AnySpreadMap>()?.get(tx, from_json(tessel, key)?).await?
+                (kind, Step::Key(key)) if is_map(kind) => {
+                    on_map!(handle, |map| map.get(tx, from_json(tessel, key)?).await?)
                 }
                 (Kind::Map | Kind::SpreadMap, &Step::Hash(hash @ Shape::TABLE_COUNTERS..)) => {
-                    Some(entry_at(tx, id, hash).await?)
+                    Some(entry_at(tx, id, hash).await?.map_or(Dynamic::Nil, |(_, value)| value))
                 }
                 (Kind::Var | Kind::MVar | Kind::Copied, Step::Follow) => {
                     stored(tx, id).await?.filter(|value| binding::unheld(value).is_some())
@@ -99,7 +104,7 @@ impl Place {
             return work_queue(tx, handle, most).await;
         }
         if handle.kind() == Kind::OrderedMap {
-            return ordered_map(tx, handle.cast()?, most).await;
+            return ordered_map(tx, handle, most).await;
         }
         let Some(length) = length(tx, handle).await? else { return single(tx, handle).await };
         let first = match handle.kind() {
@@ -128,6 +133,10 @@ pub fn shown_members(kind: Kind, limit: Option<usize>) -> usize {
     limit.unwrap_or(if is_array(kind) { SHOWN_ELEMENTS } else { SHOWN_ITEMS })
 }
 
+pub fn is_map(kind: Kind) -> bool {
+    matches!(kind, Kind::Map | Kind::SpreadMap | Kind::RecordMap | Kind::OrderedMap)
+}
+
 pub fn is_array(kind: Kind) -> bool {
     matches!(
         kind,
@@ -145,9 +154,7 @@ async fn length(tx: &Tx, handle: &AnyHandle) -> Attempt<Option<u64>> {
         Kind::Bag => handle.cast::<TBag<Dynamic>>()?.len(tx).await?,
         Kind::BoundedBag => handle.cast::<TBoundedBag<Dynamic>>()?.len(tx).await?,
         Kind::Queue => handle.cast::<TQueue<Dynamic>>()?.len(tx).await?,
-        Kind::Map => handle.cast::<AnyMap>()?.len(tx).await?,
-        Kind::RecordMap => handle.cast::<AnyRecordMap>()?.len(tx).await?,
-        Kind::SpreadMap => handle.cast::<AnySpreadMap>()?.len(tx).await?,
+        kind if is_map(kind) => on_map!(handle, |map| map.len(tx).await?),
         _ => return Ok(None),
     }))
 }
@@ -168,15 +175,36 @@ async fn work_queue(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value>
 }
 
 /// A map's first entries in the order of its keys, and the keys that come first in each index.
-async fn ordered_map(tx: &Tx, map: AnyOrderedMap, limit: usize) -> Attempt<Value> {
-    let first = map.range(tx, Range::all().limit(limit)).await?;
-    let first = Value::from_iter(first.iter().map(|(key, it)| json!([to_json(key), to_json(it)])));
-    let mut shown = json!({ "length": map.len(tx).await?, "first": first });
+///
+/// A map of release 0.3 may refuse an order. The reason is then shown in its place, and the entries come from a scan.
+async fn ordered_map(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
+    let map = handle.cast::<TOrderedMap<Dynamic, Dynamic>>()?;
+    let first_of = async |range: Range| match tx
+        .catch(async |tx| map.range(tx, range.limit(limit)).await)
+        .await?
+    {
+        Err(Error::Invalid(why)) => Attempt::Ok(Err(why)),
+        first => Ok(Ok(first?)),
+    };
+    let mut shown = json!({ "length": map.len(tx).await? });
+    match first_of(Range::all()).await? {
+        Ok(first) => {
+            shown["first"] =
+                first.iter().map(|(key, it)| json!([to_json(key), to_json(it)])).collect();
+        }
+        Err(why) => {
+            (shown["first"], shown[UNORDERED]) = (entries(tx, handle, limit).await?, why.into())
+        }
+    }
     let layout = binding::OrderedLayout::stored_in(&binding::read(tx, map.id().key()).await?);
     for index in layout.iter().flat_map(|it| &it.orders[1..]) {
-        let first = map.range(tx, Range::by(&index.name).limit(limit)).await?;
-        let keys = Value::from_iter(first.iter().map(|(key, _)| to_json(key)));
-        shown["indexes"][&index.name] = json!({ "fields": index.fields, "first_keys": keys });
+        shown["indexes"][&index.name] = match first_of(Range::by(&index.name)).await? {
+            Ok(first) => {
+                let keys = Value::from_iter(first.iter().map(|(key, _)| to_json(key)));
+                json!({ "fields": index.fields, "first_keys": keys })
+            }
+            Err(why) => json!({ "fields": index.fields, UNORDERED: why }),
+        };
     }
     Ok(shown)
 }
@@ -240,19 +268,15 @@ async fn entries(tx: &Tx, map: &AnyHandle, limit: usize) -> Attempt<Value> {
     let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
     while let Some(cursor) = next.filter(|_| entries.len() < limit) {
         let page;
-        (page, next) = match map.kind() {
-            Kind::Map => map.cast::<AnyMap>()?.page(tx, cursor).await?,
-            Kind::RecordMap => map.cast::<AnyRecordMap>()?.page(tx, cursor).await?,
-            _ => map.cast::<AnySpreadMap>()?.page(tx, cursor).await?,
-        };
+        (page, next) = on_map!(map, |map| map.page(tx, cursor).await?);
         entries.extend(page.iter().map(|(key, value)| json!([to_json(key), to_json(value)])));
     }
     entries.truncate(limit);
     Ok(entries.into())
 }
 
-/// The value of the entry that is stored at `hash`, or nil.
-async fn entry_at(tx: &Tx, map: Id, hash: u64) -> Attempt<Dynamic> {
+/// The key and the value of the entry that is stored at `hash`.
+pub async fn entry_at(tx: &Tx, map: Id, hash: u64) -> Attempt<Option<(Dynamic, Dynamic)>> {
     let table = match map.kind() {
         Kind::SpreadMap => {
             let parts = parts_in(&binding::read(tx, map.variable().head()).await?);
@@ -263,7 +287,7 @@ async fn entry_at(tx: &Tx, map: Id, hash: u64) -> Attempt<Dynamic> {
         _ => map,
     };
     let cell = binding::read(tx, table.variable().at(hash)).await?;
-    Ok(entries_in(&cell).pop().map_or(Dynamic::Nil, |(_, value)| value))
+    Ok(entries_in(&cell).pop())
 }
 
 async fn element(tx: &Tx, array: &AnyHandle, index: u64) -> Attempt<AnyHandle> {
@@ -277,13 +301,24 @@ async fn element(tx: &Tx, array: &AnyHandle, index: u64) -> Attempt<AnyHandle> {
     })
 }
 
-pub fn part(value: Dynamic, step: &Step) -> Option<Dynamic> {
+pub fn part(mut value: Dynamic, step: &Step) -> Option<Dynamic> {
+    part_mut(&mut value, step).map(|it| std::mem::replace(it, Dynamic::Nil))
+}
+
+pub fn part_mut<'a>(value: &'a mut Dynamic, step: &Step) -> Option<&'a mut Dynamic> {
+    match (position(value, step)?, value) {
+        (at, Dynamic::Array(items)) => items.get_mut(at),
+        (at, Dynamic::Map(fields)) => Some(&mut fields[at].1),
+        _ => None,
+    }
+}
+
+/// Which of a list's items, or of a record's fields, a step leads to.
+pub fn position(value: &Dynamic, step: &Step) -> Option<usize> {
     let Step::Key(key) = step else { return None };
     match value {
-        Dynamic::Array(items) => items.into_iter().nth(key.as_u64()?.try_into().ok()?),
-        Dynamic::Map(fields) => {
-            fields.into_iter().find(|(name, _)| to_json(name) == *key).map(|(_, value)| value)
-        }
+        Dynamic::Array(items) => key.as_u64()?.try_into().ok().filter(|&at| at < items.len()),
+        Dynamic::Map(fields) => fields.iter().position(|(name, _)| to_json(name) == *key),
         _ => None,
     }
 }

@@ -69,7 +69,9 @@ impl Caller {
         };
         let Some(certificate) = self.connection.certificate() else { return place };
         let subject = Certificate::from_der(certificate)
-            .map_or("with an unreadable name".into(), |it| it.tbs_certificate().subject().to_string());
+            .map_or("with an unreadable name".into(), |it| {
+                it.tbs_certificate().subject().to_string()
+            });
         format!("{} {subject} at {place}", self.role)
     }
 }

@@ -209,8 +209,10 @@ fn only_looks(ask: &Ask) -> bool {
             About::Item(_) | About::Counts | About::Page(..) | About::Glance => true,
             About::Next(_) | About::First(_) => false,
         },
-        Want::Item { .. } | Want::SpeculativeTake | Want::Lock(_) | Want::IfFree | Want::Front(_) => {
-            false
-        }
+        Want::Item { .. }
+        | Want::SpeculativeTake
+        | Want::Lock(_)
+        | Want::IfFree
+        | Want::Front(_) => false,
     }
 }

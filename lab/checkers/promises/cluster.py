@@ -159,7 +159,7 @@ class Cluster:
 
         (founder,) = self.nodes
         # A process that exits does this, since a killed node could lose a session's close.
-        self.must("set", self.FIRST_VARIABLE, "null")
+        self.must("set", "--create", self.FIRST_VARIABLE, "null")
         founder.process.kill()
         founder.process.wait()
         self.lone_copy = shutil.copytree(founder.folder, self.scratch / "alone")

@@ -37,6 +37,12 @@ def contents(folder):
     return {path: path.read_bytes() for path in files}
 
 
+def creating(build: str) -> list[str]:
+    """The words by which a build's command sets a name that may be new."""
+    has_flag = "--create" in subprocess.check_output([build, "set", "--help"], text=True)
+    return ["set", "--create"] if has_flag else ["set"]
+
+
 class Cluster:
     """Node processes on a loopback address of their own."""
 
@@ -165,7 +171,7 @@ class Upgrade:
             cluster.start(index, old)
         cluster.ask(new, "init", *cluster.addresses)
         cluster.ask(old, "upgrade", "wait")
-        cluster.ask(old, "set", "motto", '"keep going"')
+        cluster.ask(old, *creating(old), "motto", '"keep going"')
         before = self.expect_stage("current")
 
         print("Upgrading.")
@@ -223,7 +229,8 @@ class Upgrade:
                 pass
             # Large values cross the links in pieces, and fill the logs.
             for name in self.nodes:
-                self.cluster.ask(build, "set", f"bulk-{name}", json.dumps(os.urandom(40_000).hex()))
+                value = json.dumps(os.urandom(40_000).hex())
+                self.cluster.ask(build, *creating(build), f"bulk-{name}", value)
             time.sleep(self.options.pause)
 
     def expect_stage(self, stage):

@@ -79,14 +79,17 @@ impl Audit {
                 self.log(conn, format_args!("take {} workers for gone", all.len()));
             }
             Request::Found(host) => self.log(conn, format_args!("found host {host}")),
-            other if other.needs() >= Role::Operator => self.log(conn, format_args!("obey {:.200}", format!("{other:?}"))),
+            other if other.needs() >= Role::Operator => {
+                self.log(conn, format_args!("obey {:.200}", format!("{other:?}")))
+            }
             _ => {}
         }
     }
 
     pub fn note_response(&mut self, conn: ConnId, message: &ToWorker) {
         let Some(reads) = self.reads.remove(&(conn, message.id)) else { return };
-        let (Response::Answers(answers), Some(caller)) = (&message.response, self.callers.get_mut(&conn))
+        let (Response::Answers(answers), Some(caller)) =
+            (&message.response, self.callers.get_mut(&conn))
         else {
             return;
         };
@@ -144,7 +147,9 @@ impl Audit {
         match write.value() {
             // A program may make any number of names, and that harms no other.
             _ if is_new => tracing::debug!(target: "audit", "asked to make the name {name}"),
-            Some(value) if value.bytes().is_empty() => self.log(conn, format_args!("remove the name {name}")),
+            Some(value) if value.bytes().is_empty() => {
+                self.log(conn, format_args!("remove the name {name}"))
+            }
             _ => self.log(conn, format_args!("change the name {name}")),
         }
     }
@@ -177,12 +182,17 @@ fn changes(old: &ClusterMap, new: &ClusterMap) -> Vec<String> {
         let show = |value: Option<&V>| value.map_or("none".into(), |it| format!("{it:?}"));
         changed.map(|key| format!("{what} {key}: {}", show(new.get(key)))).collect()
     }
-    let addresses = |map: &ClusterMap| map.members.iter().map(|(&id, it)| (id, it.address.clone())).collect();
+    let addresses =
+        |map: &ClusterMap| map.members.iter().map(|(&id, it)| (id, it.address.clone())).collect();
     let pins = |map: &ClusterMap| map.hosting.pinned.iter().map(|&host| (host, true)).collect();
     let moves = |map: &ClusterMap| {
-        map.moves.iter().map(|(&host, it)| (host, Vec::from_iter(it.to.iter().map(|node| node.0)))).collect()
+        map.moves
+            .iter()
+            .map(|(&host, it)| (host, Vec::from_iter(it.to.iter().map(|node| node.0))))
+            .collect()
     };
-    let homes = |map: &ClusterMap| map.hosting.heirs.iter().map(|(&host, node)| (host, node.0)).collect();
+    let homes =
+        |map: &ClusterMap| map.hosting.heirs.iter().map(|(&host, node)| (host, node.0)).collect();
     let mut all = [
         of("the address of node", &addresses(old), &addresses(new)),
         of("the standing of node", &old.standings, &new.standings),

@@ -15,7 +15,12 @@ use crate::Node;
 
 impl Node {
     /// Takes the locks and holds out of a reader's request. Returns whether that has dealt with all of it.
-    pub(super) fn answer_reader(&mut self, conn: ConnId, message: &mut FromWorker, now: Time) -> bool {
+    pub(super) fn answer_reader(
+        &mut self,
+        conn: ConnId,
+        message: &mut FromWorker,
+        now: Time,
+    ) -> bool {
         match &mut message.request {
             Request::Query { queries, .. } => queries.iter_mut().for_each(|it| disarm(&mut it.1)),
             Request::Park(park) => park.prefetch.clear(),

@@ -9,7 +9,7 @@ use tessel::feed::{Change, Op};
 use tessel::{AnyHandle, Attempt, Dynamic, Kind, Tessel, Tx};
 
 use crate::json::{from_json, to_json};
-use crate::place::{self, Place};
+use crate::place::{self, Place, UNORDERED, is_map};
 
 /// The most members that are copied.
 const COPIED: usize = 100_000;
@@ -32,7 +32,8 @@ enum Content {
 
 /// A map's entries, by the identities of their keys.
 struct Table {
-    layout: Option<OrderedLayout>,
+    /// How each of `orders` sorts. The keys go by their hashes unless the map gives them an order.
+    sortings: Vec<Option<binding::Order>>,
     entries: HashMap<Vec<u8>, Entry>,
     /// The identities by their ranks, in the order of the keys and then in that of each index.
     orders: Vec<BTreeMap<Vec<u8>, Vec<u8>>>,
@@ -56,10 +57,6 @@ pub fn is_collection(kind: Kind) -> bool {
     is_map(kind)
         || place::is_array(kind)
         || matches!(kind, Kind::Bag | Kind::BoundedBag | Kind::Queue)
-}
-
-fn is_map(kind: Kind) -> bool {
-    matches!(kind, Kind::Map | Kind::SpreadMap | Kind::RecordMap | Kind::OrderedMap)
 }
 
 impl Listing {
@@ -92,8 +89,14 @@ impl Members {
             let items = all.into_iter().map(|item| (None, item)).collect();
             return Ok(Self { summary, shown, content: Content::Items(items) });
         }
-        let orders = vec![BTreeMap::new(); layout.as_ref().map_or(1, |it| it.orders.len())];
-        let mut table = Table { layout, entries: HashMap::new(), orders };
+        let mut sortings =
+            layout.map_or(vec![None], |it| it.orders.into_iter().map(Some).collect());
+        sortings[0].take_if(|_| summary.get(UNORDERED).is_some());
+        sortings.retain(|it| {
+            it.as_ref().is_none_or(|it| summary["indexes"][&it.name].get(UNORDERED).is_none())
+        });
+        let orders = vec![BTreeMap::new(); sortings.len()];
+        let mut table = Table { sortings, entries: HashMap::new(), orders };
         let parse = |json: &Value| from_json(tessel, json).map_err(|why| anyhow!("{why}"));
         for entry in all {
             let key = Placing::of(tessel.cluster(), &parse(&entry[0])?)?;
@@ -137,9 +140,8 @@ impl Members {
             }
             Content::Map(table) => {
                 summary["length"] = table.entries.len().into();
-                for (nth, index) in
-                    table.layout.iter().flat_map(|it| &it.orders).enumerate().skip(1)
-                {
+                for (nth, index) in table.sortings.iter().enumerate().skip(1) {
+                    let Some(index) = index else { continue };
                     let keys = table.in_order(nth).take(shown).map(|it| it.key.clone());
                     summary["indexes"][&index.name]["first_keys"] = keys.collect();
                 }
@@ -166,12 +168,11 @@ impl Table {
 
     fn insert(&mut self, key: &Placing, value: &Dynamic) -> tessel::Result<()> {
         let identity = key.identity.bytes().to_vec();
-        let rank =
-            |order: &binding::Order| Ok(order.entry_for(&key.key, key.index, value)?.1.to_vec());
-        let ranks = match &self.layout {
-            Some(layout) => layout.orders.iter().map(rank).collect::<tessel::Result<_>>()?,
-            None => vec![[&key.index.to_be_bytes(), &identity[..]].concat()],
+        let rank = |sorting: &Option<binding::Order>| match sorting {
+            Some(order) => Ok(order.entry_for(&key.key, key.index, value)?.1.to_vec()),
+            None => Ok([&key.index.to_be_bytes(), &identity[..]].concat()),
         };
+        let ranks: Vec<_> = self.sortings.iter().map(rank).collect::<tessel::Result<_>>()?;
         for (order, rank) in self.orders.iter_mut().zip(&ranks) {
             order.insert(rank.clone(), identity.clone());
         }

@@ -97,7 +97,7 @@ async fn a_node_moves_while_another_is_dead_which_then_finds_it() {
 #[test]
 fn a_lone_node_moves() {
     let mut rig = Rig::new(1);
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     let port = Claim::any(1).unwrap().remove(0);
     rig.node_mut(0).stop();
     let elsewhere = ["node", "--dir", text(rig.node(0).dir()), "--listen", &port.address()];

@@ -177,7 +177,7 @@ async fn every_kind_and_every_reference_comes_back_in_a_smaller_cluster_of_its_o
 #[test]
 fn a_damaged_backup_restores_nothing_and_a_whole_one_replaces_nothing() {
     let mut rig = Rig::new(3);
-    rig.tessel(&["set", "dock", "7"]).ok();
+    rig.tessel(&["set", "--create", "dock", "7"]).ok();
     let (file, bad) = (rig.dir.path().join("backup"), rig.dir.path().join("bad"));
     back_up(&rig, &file);
     tessel(&["restore", text(&file), "--check"]).ok();

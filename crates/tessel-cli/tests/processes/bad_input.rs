@@ -42,7 +42,7 @@ fn an_address_with_no_node_is_named() {
 #[test]
 fn a_folder_that_is_in_use_or_from_another_cluster_is_refused() {
     let (mut ours, mut theirs) = (Rig::new(3), Rig::new(1));
-    ours.tessel(&["set", "stock", "7"]).ok();
+    ours.tessel(&["set", "--create", "stock", "7"]).ok();
     let spare = Claim::any(1).unwrap().remove(0);
     tessel(&["node", "--dir", text(ours.node(0).dir()), "--listen", &spare.address()])
         .fails_with("is in use");
@@ -61,7 +61,7 @@ fn a_folder_that_is_in_use_or_from_another_cluster_is_refused() {
 #[test]
 fn garbage_ends_its_connection_and_leaves_the_node_up() {
     let mut rig = Rig::new(1);
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     let mut hello = Vec::new();
     handshake::put(&Hello::Worker, &mut hello);
     let (oversized, garbled) = (&[0xff; 4][..], &[3, 0, 0, 0, 0xff, 0xff, 0xff][..]);

@@ -95,7 +95,7 @@ async fn a_clock_that_is_wrong_while_the_follower_is_away_spoils_no_moment() {
     stop(follower);
 
     shim.set_wall_clock(pid, ERROR_S as i64).unwrap();
-    run(&["set", "sold", "1"]).ok();
+    run(&["set", "--create", "sold", "1"]).ok();
     let moment = now();
     shim.set_wall_clock(pid, 0).unwrap();
     tokio::time::sleep(Duration::from_secs(ERROR_S + 1)).await;

@@ -10,7 +10,7 @@ fn what_is_set_can_be_got_by_name_or_id_at_any_node() {
     let rig = Rig::new(3);
     let value =
         json!({ "a": [1, -2, 0.5, u64::MAX, null], "b": "text", "c": { "$bytes": "00ff" } });
-    let set = rig.tessel(&["set", "dock/7", &value.to_string(), "--json"]).json();
+    let set = rig.tessel(&["set", "--create", "dock/7", &value.to_string(), "--json"]).json();
     let id = set["id"].as_str().unwrap();
     assert_eq!(tessel(&["get", "dock/7", "--address", rig.node(2).address()]).json(), value);
 
@@ -18,7 +18,7 @@ fn what_is_set_can_be_got_by_name_or_id_at_any_node() {
     let expected = json!({ "name": "dock/7", "id": id, "kind": "var", "value": -3 });
     assert_eq!(rig.tessel(&["get", "dock/7", "--json"]).json(), expected);
 
-    rig.tessel(&["set", "other", "0"]).ok();
+    rig.tessel(&["set", "--create", "other", "0"]).ok();
     let names = json!({ "names": [{ "name": "dock/7", "id": id, "kind": "var" }] });
     assert_eq!(rig.tessel(&["names", "dock", "--json"]).json(), names);
     assert_eq!(rig.tessel(&["names"]).ok().lines().count(), 2);
@@ -49,11 +49,11 @@ async fn setting_what_get_printed_changes_nothing() {
 fn an_integer_that_is_too_wide_is_not_set_as_a_float() {
     let rig = Rig::new(1);
     for wide in ["18446744073709551616", "-9223372036854775809", r#"["\\",18446744073709551616]"#] {
-        rig.tessel(&["set", "wide", wide]).fails_with("does not fit in 64 bits");
+        rig.tessel(&["set", "--create", "wide", wide]).fails_with("does not fit in 64 bits");
     }
     let fits = r#"[18446744073709551615, -9223372036854775808, "\"18446744073709551616",
         18446744073709551616.0, 0.18446744073709551616, 18446744073709551616e-1]"#;
-    rig.tessel(&["set", "wide", fits]).ok();
+    rig.tessel(&["set", "--create", "wide", fits]).ok();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -103,7 +103,7 @@ async fn every_kind_of_variable_is_shown() {
     assert_eq!(get("flags"), json!({ "length": 1_000_000, "first": ([false; 10]) }));
 
     let reference = json!({ "$ref": count.id().to_string() });
-    rig.tessel(&["set", "pointer", &reference.to_string()]).ok();
+    rig.tessel(&["set", "--create", "pointer", &reference.to_string()]).ok();
     assert_eq!(get("pointer"), reference);
     let pointer: TVar<TCounter> = worker.lookup("pointer").await.unwrap();
     assert_eq!(worker.atomically(async |tx| pointer.read(tx).await).await.unwrap(), count);
@@ -112,7 +112,7 @@ async fn every_kind_of_variable_is_shown() {
 #[test]
 fn watch_parks_between_changes_and_outlives_the_node_that_has_the_variable() {
     let mut rig = Rig::new(3);
-    tessel(&["set", "door", "0", "--address", rig.node(0).address()]).ok();
+    tessel(&["set", "--create", "door", "0", "--address", rig.node(0).address()]).ok();
     let mut watch = tessel(&["watch", "door", "--count", "3", "--address", rig.node(0).address()]);
     assert_eq!(watch.line(), "0");
     eventually("it parks", || {

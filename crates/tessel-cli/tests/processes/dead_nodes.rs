@@ -71,7 +71,7 @@ fn pair() -> Rig {
     rig.node_mut(1).stop();
     rig.node_mut(1).restart().unwrap();
     rig.settle();
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     rig
 }
 
@@ -123,7 +123,7 @@ fn a_retired_folder_does_not_rebuild_its_partner_in_a_pair() {
     fs::rename(rig.node(0).dir(), &retired).unwrap();
     rig.node_mut(0).restart().unwrap();
     vouch_until_served(&rig);
-    rig.tessel(&["set", "stock", "8"]).ok();
+    rig.tessel(&["set", "--create", "stock", "8"]).ok();
 
     rig.kill_all();
     fs::remove_dir_all(rig.node(1).dir()).unwrap();
@@ -172,7 +172,7 @@ fn a_node_that_was_declared_gone_is_logged_out_at_once() {
         let survey = rig.survey().ok()?;
         survey.map.hosts.keys().all(|&host| survey.pair(host).is_some()).then_some(())
     });
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     rig.node_mut(1).restart().unwrap();
     rig.wait_until_served(PATIENCE).unwrap();
     assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");

@@ -59,10 +59,10 @@ fn the_command_prints_each_transaction_once_and_metrics_show_the_lag() {
         tessel(&[args, &["--timeout", "50", "-a", cluster.node(0).address()]].concat())
     };
     let read = || lines(run(&["feed", "dock", "--consumer", "report", "--once"]).ok());
-    run(&["set", "dock", "1"]).ok();
+    run(&["set", "--create", "dock", "1"]).ok();
     assert_eq!(read(), [(); 0].map(|()| Value::Null));
     run(&["set", "dock", r#"{"open": "\u001b"}"#]).ok();
-    run(&["set", "other", "3"]).ok();
+    run(&["set", "--create", "other", "3"]).ok();
 
     let lag = || {
         metric(
@@ -170,7 +170,7 @@ fn a_damaged_or_missing_file_is_refused_with_the_last_moment_that_can_be_restore
     stop(follow(&rig, &folder, &[]));
     let mut ends = vec![reach(&folder)];
     for value in ["2", "3"] {
-        rig.tessel(&["set", "price", value, "--timeout", "50"]).ok();
+        rig.tessel(&["set", "--create", "price", value, "--timeout", "50"]).ok();
         let follower = rig.tessel(&["backup", "--follow", text(&folder), "--timeout", "50"]);
         await_progress(&folder);
         rig.tessel(&["backup", "--follow", text(&folder)]).fails_with("another `tessel backup`");
@@ -230,7 +230,15 @@ fn a_follower_that_has_fallen_behind_takes_a_new_base_and_the_gap_is_refused() {
     let folder = rig.dir.path().join("folder");
     stop(follow(&rig, &folder, &["--keep", "64KiB"]));
     let end = reach(&folder);
-    rig.tessel(&["set", "large", &format!("{:?}", "x".repeat(100_000)), "--timeout", "50"]).ok();
+    rig.tessel(&[
+        "set",
+        "--create",
+        "large",
+        &format!("{:?}", "x".repeat(100_000)),
+        "--timeout",
+        "50",
+    ])
+    .ok();
     let in_gap = now();
     stop(follow(&rig, &folder, &[]));
     tessel(&["restore", text(&folder), "--check", "--at", &in_gap])

@@ -142,7 +142,7 @@ fn health_readiness_metrics_and_logs_follow_a_node() {
     // HTTP clients that never finish their requests block neither the node nor other clients.
     let _idlers = [(); 20].map(|()| TcpStream::connect(http_address(cluster.node(0))).unwrap());
     for value in ["1", "2", "3"] {
-        tessel(&["set", "dock", value, "--address", cluster.node(0).address()]).ok();
+        tessel(&["set", "--create", "dock", value, "--address", cluster.node(0).address()]).ok();
     }
     let (_, metrics) = get(cluster.node(0), "/metrics");
     for line in [

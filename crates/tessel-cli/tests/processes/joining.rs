@@ -115,7 +115,7 @@ async fn a_host_that_never_had_data_is_refounded_with_three_replicas_or_with_one
 #[test]
 fn a_node_that_runs_with_join_comes_back_empty_while_the_directory_waits_for_it() {
     let mut rig = Rig::new(3);
-    rig.tessel(&["set", "stock", "7", "--timeout", "50"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7", "--timeout", "50"]).ok();
     rig.kill_all();
     fs::remove_dir_all(rig.node(2).dir()).unwrap();
     (0..2).for_each(|index| rig.node_mut(index).restart().unwrap());

@@ -36,7 +36,7 @@ fn keep_copies(rig: &mut Rig, count: usize) {
 /// Only nodes 1 and 2 have the last write when `spoil` is done to their folders.
 fn two_folders_need_an_operator(spoil: impl Fn(&Path)) {
     let mut rig = Rig::on_machines(&["a", "b", "c"]);
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     keep_copies(&mut rig, 2);
     rig.settle();
     rig.node_mut(2).stop();

@@ -47,7 +47,7 @@ pub fn expect_refusal(rig: &Rig) {
 /// node 3 has neither the write nor the map. Then nodes 1 and 2 lose their disks, and the heir is the last
 /// to start again.
 async fn lose_two_after_a_repair(mut rig: Rig, heir: impl FnOnce(&mut Rig) -> usize) {
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     rig.node_mut(2).kill();
     let heir = heir(&mut rig);
     succeed(&rig, &["drain", "3"]);
@@ -96,7 +96,7 @@ async fn a_recovery_waits_for_a_node_that_joined_during_the_outage() {
 #[test]
 fn a_recovery_does_not_begin_from_a_retired_folder() {
     let mut rig = three_machines();
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     let retired = replace(&mut rig, 2);
     succeed(&rig, &["set", "stock", "8"]);
     rig.kill_all();
@@ -154,7 +154,7 @@ fn a_node_that_moves_beside_another_takes_no_part_until_it_moves_away() {
     rig.node_mut(1).restart().unwrap();
     let words = "Nodes 1 and 2 are now on one machine";
     status_once(&rig, "they are named", |now| now["problems"].to_string().contains(words));
-    succeed(&rig, &["set", "stock", "7"]);
+    succeed(&rig, &["set", "--create", "stock", "7"]);
     rig.node_mut(2).kill();
     let set = rig.tessel(&["set", "stock", "8", "--timeout", "2"]).output();
     assert!(!set.status.success(), "one machine acknowledged a commit");
@@ -238,7 +238,7 @@ async fn a_backup_moves_a_cluster_to_three_machines_with_all_its_hosts() {
 #[test]
 fn the_last_of_three_machines_goes_on_as_a_cluster_of_one() {
     let mut rig = three_machines();
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     eventually("node 1 has it", || {
         let survey = rig.survey().ok()?;
         let end = |host, node| Some(survey.replica(host, node)?.replica.last_index);

@@ -11,6 +11,7 @@ mod commands;
 mod dead_nodes;
 mod divergence;
 mod edited;
+mod editing;
 mod feed;
 mod hostile;
 mod inside;

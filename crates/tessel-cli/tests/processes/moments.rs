@@ -74,7 +74,7 @@ async fn no_consumer_goes_on_from_a_history_that_was_lost() {
     let (mut rig, dir) = (Rig::new(1), tempfile::tempdir().unwrap());
     let (folder, copy, data) =
         (dir.path().join("folder"), dir.path().join("copy"), rig.node(0).dir().to_owned());
-    let set = |rig: &Rig, name| rig.tessel(&["set", name, "1", "--timeout", "50"]).ok();
+    let set = |rig: &Rig, name| rig.tessel(&["set", "--create", name, "1", "--timeout", "50"]).ok();
     set(&rig, "before");
     stop(follow(&rig, &folder, &[]));
     rig.worker(0).await.feed("mirror", []).await.unwrap();
@@ -219,7 +219,7 @@ fn a_follower_mends_a_broken_folder_though_its_first_node_and_its_reader_have_go
     rig.wait_until_served(PATIENCE).unwrap();
     let large = format!("{:?}", "x".repeat(100_000));
     eventually("a change commits", || {
-        rig.tessel(&["set", "large", &large]).output().status.success().then_some(())
+        rig.tessel(&["set", "--create", "large", &large]).output().status.success().then_some(())
     });
     eventually("it takes another", || (bases() > 2).then_some(()));
     assert!(!litter.exists());
@@ -261,7 +261,7 @@ fn a_base_that_no_checkpoint_follows_is_not_restored_as_a_moment() {
     let rig = Rig::new(1);
     let path = rig.dir.path().join("folder");
     let follower = follow(&rig, &path, &[]);
-    rig.tessel(&["set", "later", "1", "--timeout", "50"]).ok();
+    rig.tessel(&["set", "--create", "later", "1", "--timeout", "50"]).ok();
     stop(follower);
     let folder = ChangeFolder(path.clone());
     let ChangeReader { cluster, start, .. } = folder.open(1).unwrap();

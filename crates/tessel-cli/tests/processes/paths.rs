@@ -189,7 +189,6 @@ async fn maps_and_queues_are_listed_even_while_a_taker_holds_the_front() {
     assert_eq!(BTreeMap::from_iter(listed("9999")), (0..1500).map(|it| (it, it * it)).collect());
     assert_eq!(rig.tessel(&["get", "squares[12]"]).json(), 144);
     rig.tessel(&["get", "squares[1500]"]).fails_with("nothing at [1500]");
-    rig.tessel(&["set", "squares[12]", "0"]).fails_with("only a variable");
     rig.tessel(&["set", "cubes[12]", "0"]).fails_with("nothing is registered");
 }
 

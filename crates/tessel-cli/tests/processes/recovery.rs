@@ -133,7 +133,7 @@ async fn an_old_disk_cannot_outvote_the_only_other_replica_of_a_commit() {
 #[test]
 fn status_says_who_is_waited_for_and_only_an_explicit_override_ends_the_wait() {
     let mut rig = Rig::new(3);
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     rig.tessel(&["override", "--gone", "3", "--accept-data-loss"]).fails_with("is running");
     rig.node_mut(2).kill();
     rig.node_mut(1).restart().unwrap();

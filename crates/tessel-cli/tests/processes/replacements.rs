@@ -59,7 +59,7 @@ pub fn start_on(folder: &Path, address: &str, peers: &[String]) -> Process {
 fn an_override_waits_for_the_word_that_the_frozen_original_has_stopped() {
     for is_copy_of_stopped_node in [false, true] {
         let mut rig = Rig::new(3);
-        rig.tessel(&["set", "stock", "7"]).ok();
+        rig.tessel(&["set", "--create", "stock", "7"]).ok();
         let (folder, port) = (rig.dir.path().join("copy"), Claim::any(1).unwrap().remove(0));
         let (old, new, cluster) = (rig.addresses(), port.address(), rig.settle().map.cluster);
         if is_copy_of_stopped_node {
@@ -131,7 +131,7 @@ fn a_replacement_that_has_joined_restarts_in_place_with_a_plain_override() {
 fn old_machines_that_boot_are_refused_at_any_address_while_their_replacements_are_down() {
     for has_new_addresses in [false, true] {
         let mut rig = Rig::new(3);
-        rig.tessel(&["set", "stock", "7"]).ok();
+        rig.tessel(&["set", "--create", "stock", "7"]).ok();
         let folders = [0, 1].map(|index| replace(&mut rig, index));
         rig.node_mut(2).kill();
         rig.settle();

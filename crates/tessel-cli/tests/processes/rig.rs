@@ -186,6 +186,7 @@ pub struct UpNode {
     pub address: String,
     pub pid: u32,
     pub dir: String,
+    pub log: String,
     pub command: Vec<String>,
 }
 

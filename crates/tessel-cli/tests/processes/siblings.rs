@@ -127,7 +127,7 @@ async fn a_node_that_dies_is_started_again_and_a_signal_stops_them_all() {
     let address = machine.address();
     tessel(&["init", "--timeout", "60", &address]).ok();
     machine.settle(NODES);
-    tessel(&["set", "stock", "7", "--address", &address]).ok();
+    tessel(&["set", "--create", "stock", "7", "--address", &address]).ok();
 
     let victim = machine.nodes()[0];
     signal(victim, Signal::KILL);
@@ -193,7 +193,7 @@ fn auto_starts_a_last_node_whose_folder_is_lost() {
 fn a_copy_of_a_whole_machine_starts_only_once_the_original_is_dead() {
     let dir = tempfile::tempdir().unwrap();
     let original = Machine::found(NODES, dir.path());
-    tessel(&["set", "stock", "7", "--address", &original.address()]).ok();
+    tessel(&["set", "--create", "stock", "7", "--address", &original.address()]).ok();
     let nodes = original.nodes();
     for &node in &nodes {
         signal(node, Signal::STOP);

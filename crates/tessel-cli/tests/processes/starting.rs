@@ -23,7 +23,7 @@ fn up_stops_its_nodes_on_a_signal_and_finds_its_data_again() {
         let addresses = addresses.get_or_insert(up.addresses());
         assert_eq!(*addresses, up.addresses());
         if round == 0 {
-            tessel(&["set", "stock", "7", "--address", &addresses[0]]).ok();
+            tessel(&["set", "--create", "stock", "7", "--address", &addresses[0]]).ok();
         }
         assert_eq!(tessel(&["get", "stock", "--address", &addresses[1]]).ok(), "7");
         signal(up.process.pid(), stop);
@@ -47,7 +47,7 @@ fn a_folder_that_up_has_stopped_starts_on_another_machine() {
             up.ok();
             answer
         };
-        run(&original, "old", &["set", "stock", "7"]);
+        run(&original, "old", &["set", "--create", "stock", "7"]);
         let copied = std::process::Command::new("cp").arg("-a").args([&original, &copy]).status();
         assert!(copied.unwrap().success());
         assert_eq!(run(&copy, "new", &["get", "stock"]), "7");
@@ -64,7 +64,7 @@ fn remove_the_last_and_start_again(nodes: usize) {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path(), nodes);
     let (kept, removed) = (&up.nodes[0].address, &up.nodes[nodes - 1].address);
-    tessel(&["set", "stock", "7", "--address", removed]).ok();
+    tessel(&["set", "--create", "stock", "7", "--address", removed]).ok();
     tessel(&["remove", &nodes.to_string(), "--address", kept]).ok();
     eventually("the node exits", || (!is_listening(removed)).then_some(()));
     signal(up.process.pid(), Signal::TERM);
@@ -202,7 +202,7 @@ fn a_node_whose_log_no_one_reads_serves_and_stops() {
     let mut node = scopeguard::guard(node, |mut node| _ = node.kill().and_then(|()| node.wait()));
 
     tessel(&["init", &address]).ok();
-    tessel(&["set", "stock", "7", "--address", &address]).ok();
+    tessel(&["set", "--create", "stock", "7", "--address", &address]).ok();
     signal(node.id(), Signal::TERM);
     assert!(eventually("it stops", || node.try_wait().unwrap()).success());
 }

@@ -71,7 +71,7 @@ impl Guarded {
     }
 
     pub fn is_unharmed(&self) {
-        self.run("worker", &["set", "proof", "1"]).ok();
+        self.run("worker", &["set", "--create", "proof", "1"]).ok();
         eventually("all is well", || {
             self.run("operator", &["status", "--json"]).json()["healthy"].as_bool()?.then_some(())
         });
@@ -84,10 +84,10 @@ fn workers_and_nodes_speak_tls_through_a_failover() {
     let certs = text(cluster.certs.0.path());
     tessel(&["certs", certs, "--add", "worker", "--name", "picker"]).ok();
     let large = format!("\"{}\"", "0123456789".repeat(10_000));
-    cluster.run("picker", &["set", "manifest", &large]).ok();
+    cluster.run("picker", &["set", "--create", "manifest", &large]).ok();
     assert!(cluster.run("worker", &["get", "manifest"]).ok() == large);
 
-    cluster.run("picker", &["set", "stock", "7"]).ok();
+    cluster.run("picker", &["set", "--create", "stock", "7"]).ok();
     let mut watch = cluster.run("worker", &["watch", "stock"]);
     assert_eq!(watch.line(), "7");
     signal(cluster.nodes[0].pid, Signal::KILL);
@@ -99,7 +99,7 @@ fn workers_and_nodes_speak_tls_through_a_failover() {
 fn plaintext_a_stranger_and_an_expired_certificate_are_refused() {
     let (cluster, stranger) = (Guarded::new(), Certs::new());
     cluster.certs.add_expired(Role::Worker);
-    for ask in [&["status"][..], &["set", "stock", "7"]] {
+    for ask in [&["status"][..], &["set", "--create", "stock", "7"]] {
         let args = [ask, &["--address", cluster.address()]].concat();
         tessel(&args).fails_with("requires TLS");
         cluster.certs.run("expired", &args).fails_with("our certificate has expired");
@@ -146,7 +146,7 @@ fn a_certificate_can_do_no_more_than_its_role() {
 #[test]
 fn a_client_with_certificates_never_falls_back_to_plaintext() {
     let (rig, certs) = (Rig::new(1), Certs::new());
-    let args = ["set", "stock", "7", "--address", rig.node(0).address()];
+    let args = ["set", "--create", "stock", "7", "--address", rig.node(0).address()];
     certs.run("worker", &args).fails_with("does not use TLS");
 }
 
@@ -180,7 +180,7 @@ fn a_node_starts_only_with_a_sound_certificate_or_on_loopback_or_when_told_to() 
 fn an_operator_can_back_up_and_restore_and_a_worker_cannot() {
     let (cluster, dir) = (Guarded::new(), tempfile::tempdir().unwrap());
     let (file, new) = (dir.path().join("backup"), dir.path().join("new"));
-    cluster.run("worker", &["set", "dock", "7"]).ok();
+    cluster.run("worker", &["set", "--create", "dock", "7"]).ok();
     let backup = |timeout| ["backup", text(&file), "--timeout", timeout];
     cluster.run("worker", &backup("3600")).fails_with("the role of operator");
     cluster.run("operator", &backup("50")).ok();
@@ -197,7 +197,7 @@ fn a_node_changes_its_address_with_the_certificate_that_it_has() {
     let cluster = Guarded::new();
     let (node, port) = (&cluster.nodes[2], Claim::any(1).unwrap().remove(0));
     let (address, folder) = (port.address(), cluster.certs.folder("copy"));
-    cluster.run("worker", &["set", "stock", "7"]).ok();
+    cluster.run("worker", &["set", "--create", "stock", "7"]).ok();
 
     signal(node.pid, Signal::TERM);
     eventually("it exits", || (!fs::exists(format!("/proc/{}", node.pid)).unwrap()).then_some(()));

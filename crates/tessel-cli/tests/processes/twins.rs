@@ -67,7 +67,7 @@ async fn a_node_replaced_under_its_own_address_stops_when_it_wakes_and_stays_sto
 #[test]
 fn a_copy_of_a_hosts_only_replica_starts_only_once_the_original_is_dead() {
     let mut rig = Rig::new(1);
-    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.tessel(&["set", "--create", "stock", "7"]).ok();
     let (folder, port) = (rig.dir.path().join("copy"), Claim::any(1).unwrap().remove(0));
     let (old, new) = (rig.node(0).address().to_owned(), port.address());
     freeze(rig.node(0).pid().unwrap());

@@ -34,8 +34,9 @@ async fn set_never_takes_another_kind_for_a_variable_or_an_id_for_a_new_name() {
     for _ in 0..8 {
         prices.push(worker.atomically(async |tx| tx.on(HostId(2)).var(5)).await.unwrap());
     }
-    set(&rig, "1.9f3a61c09f3a61c0.1").fails_with("there is no variable");
-    set(&rig, "1.2.3").ok();
+    let create = |name| rig.tessel(&["set", "--create", name, "7", "--timeout", "50"]);
+    create("1.9f3a61c09f3a61c0.1").fails_with("there is no variable");
+    create("1.2.3").ok();
     rig.node_mut(1).kill();
     let tries = prices
         .iter()

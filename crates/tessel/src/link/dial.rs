@@ -20,6 +20,7 @@ use super::detour::dial_reaching;
 use super::random;
 use super::resolver::Resolver;
 use super::socket::Connection;
+use super::spread::{is_of_this_machine, spread};
 use crate::own_node::Node;
 use crate::{Error, Result};
 
@@ -37,7 +38,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One `host:port` or several: a string, with commas between them, or a list of strings.
 pub trait Addresses {
-    /// Each address, in order of preference.
+    /// Each address. Those of the program's own machine are tried first, in this order, and then the others at random.
     fn to_list(&self) -> Vec<String>;
 }
 
@@ -97,8 +98,24 @@ pub(crate) struct Routes {
 pub(super) type Dialled = (Connection, Option<String>);
 
 impl Routes {
-    pub(crate) fn through(given: Vec<String>) -> Self {
-        Self { given, ..Self::default() }
+    /// The `given` addresses, [spread](super::spread). A name that is slow to look up counts as another machine's.
+    pub(crate) async fn through(given: Vec<String>) -> Self {
+        let (resolver, mut ranked) = (Resolver::default(), Vec::new());
+        if given.len() < 2 {
+            return Self { given, ..Self::default() };
+        }
+        resolver.prepare(&given);
+        let deadline = Instant::now() + FIRST_HEAD_START;
+        for address in given {
+            // Once there is an address to try first, no lookup is worth waiting for.
+            let has_first = ranked.iter().any(|&(_, is_here)| is_here);
+            let deadline = if has_first { Instant::now() } else { deadline };
+            let found = resolver.found_by(&address, deadline).await;
+            ranked.push((address, found.into_iter().any(is_of_this_machine)));
+        }
+        spread(&mut ranked, |&(_, is_here)| is_here);
+        let given = ranked.into_iter().map(|(address, _)| address).collect();
+        Self { given, resolver, ..Self::default() }
     }
 
     #[cfg(feature = "open")]

@@ -19,6 +19,7 @@ mod makers;
 mod resolver;
 mod shm;
 mod socket;
+mod spread;
 pub(crate) mod task;
 
 use std::cell::Cell;

@@ -14,10 +14,11 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout_at};
 
 use super::dial::HEAD_START;
 use super::socket::Connection;
+use super::spread::{is_of_this_machine, spread};
 
 /// How soon after one lookup a name that is being dialled is looked up again.
 const REFRESH: Duration = Duration::from_millis(200);
@@ -45,7 +46,11 @@ struct Name {
 
 impl Default for Resolver {
     fn default() -> Self {
-        let look_up = Arc::new(|name: &str| Ok(name.to_socket_addrs()?.collect()));
+        let look_up = Arc::new(|name: &str| {
+            let mut found = Vec::from_iter(name.to_socket_addrs()?);
+            spread(&mut found, |&address| is_of_this_machine(address));
+            Ok(found)
+        });
         Self { names: Arc::default(), look_up }
     }
 }
@@ -66,6 +71,20 @@ impl Resolver {
                 self.refresh(name, &known);
             }
         }
+    }
+
+    /// What `address` stands for. It waits until the `deadline` for a lookup that has [begun](Self::prepare).
+    pub(super) async fn found_by(
+        &self,
+        address: &str,
+        deadline: tokio::time::Instant,
+    ) -> Vec<SocketAddr> {
+        if let Ok(literal) = address.parse() {
+            return vec![literal];
+        }
+        let mut known = self.entry(address).subscribe();
+        _ = timeout_at(deadline, known.wait_for(|name| !name.is_being_looked_up)).await;
+        known.borrow().found.clone()
     }
 
     /// Has the address of the latest connection to `name` tried last from now on.

@@ -231,7 +231,7 @@ fn the_last_release_can_read_only_what_a_continuous_backup_got_before_finalising
     let mut follower = operate(&["backup", "--follow", text(&folder.0)]);
     follower.line();
     operate(&["upgrade", "finalise"]).ok();
-    operate(&["set", "after-finalising", "1"]).ok();
+    operate(&["set", "--create", "after-finalising", "1"]).ok();
     crate::feed::stop(follower);
     let files = Vec::from_iter(folder.numbers().unwrap().into_iter().map(|number| {
         let has_change = String::from_utf8_lossy(&fs::read(folder.changes(number)).unwrap())

@@ -66,8 +66,13 @@ impl RecordLayout {
             let invalid = |why| Error::Invalid(format!("the counter field `{name}` {why}"));
             let field = field_of(record, name)
                 .ok_or_else(|| invalid("is missing from the record".to_owned()))?;
-            let count = (field.as_i64())
-                .ok_or_else(|| invalid(format!("must be a whole number, and {field} is not")))?;
+            let count =
+                field.as_i64().ok_or_else(|| match field.as_f64().filter(|_| !field.is_u64()) {
+                    Some(float) => {
+                        invalid(format!("must be an integer, and the float {float:?} is not"))
+                    }
+                    None => invalid(format!("must be a signed 64-bit integer, and {field} is not")),
+                })?;
             let index = Self::count_index(key, name);
             *field = Dynamic::Ext(POINTER, index.to_be_bytes().into());
             Ok((index, count))

@@ -37,7 +37,7 @@ public final class Tessel implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  /** Connects to the first of the addresses that answers, or with none to $TESSEL_ADDRESS. */
+  /** Connects to one of the addresses that answers, or with none to $TESSEL_ADDRESS. */
   public static Tessel connect(String... addresses) {
     Connection connection = new Connection();
     try {
