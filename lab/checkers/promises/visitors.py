@@ -74,8 +74,7 @@ def another_cluster_at_the_address(f: Trouble) -> None:
 
 
 def failover_under_gevent(f: Trouble) -> None:
-    addresses = [node.address for node in f.nodes]
-    with visiting(f, "O37", "green", *addresses) as visitor, f.killed(f.nodes[:1]):
+    with visiting(f, "O37", "green", f.nodes[0].address) as visitor, f.killed(f.nodes[:1]):
         visitor.expect_step("O37")
 
 
@@ -106,10 +105,11 @@ def wide_transactions(f: Trouble) -> None:
 
 def backlog_after_an_outage(f: Trouble) -> None:
     f.severe = True
-    with ExitStack() as stack, tessel.connect(f.cluster.addresses()) as light:
+    shared = f.nodes[0].address
+    with ExitStack() as stack, tessel.connect(shared) as light:
         count = light.counter()
         for _ in range(FLOODS):
-            stack.enter_context(visiting(f, "O39", "flood", *f.cluster.addresses()))
+            stack.enter_context(visiting(f, "O39", "flood", shared))
         with f.killed(f.nodes):
             f.wait(3, 5)
         f.await_health()

@@ -19,9 +19,12 @@ const REMEMBERED: usize = 1024;
 #[derive(Default)]
 pub struct Audit {
     callers: BTreeMap<ConnId, Caller>,
-    /// The unanswered reads of names, each with the places of its host and its ask in the request.
-    reads: BTreeMap<(ConnId, RequestId), Vec<(usize, usize, Key)>>,
+    /// The unanswered reads of names.
+    reads: BTreeMap<(ConnId, RequestId), Vec<Read>>,
 }
+
+/// The places of a query in its request and of an ask in that query, and the ask's key.
+type Read = (usize, usize, Key);
 
 #[derive(Default)]
 struct Caller {

@@ -103,13 +103,13 @@ fn the_documented_steps_undo_a_bad_deploy() {
         let step = places.fold(step, |step, (name, address)| step.replace(name, &address));
         rig.tessel(&Vec::from_iter(step.split_whitespace().chain(["--timeout", "50"])))
     };
-    run("set price 10", "").ok();
+    run("set --create price 10", "").ok();
     let mut follower = run(keep, "");
     follower.line();
     run("set price 12", "").ok();
     let deployed = now();
     run("set price 0", "").ok();
-    run("set litter 1", "").ok();
+    run("set --create litter 1", "").ok();
     stop(follower);
 
     run(check, &deployed).ok();

@@ -125,6 +125,7 @@ fn a_reader_is_refused_every_request_that_does_more_than_read() {
         Request::Headroom,
         Request::Load,
         Request::Awaited,
+        Request::Packets,
         Request::Unheard(SessionId(0)),
         Request::Why(key.var),
         Request::Residences(vec![key.var]),
