@@ -10,7 +10,6 @@ have a file of their own could do such harm too, though few of them are marked.
 ## One file for each bug
 
 [The smaller open bugs](smaller-open-bugs.md) are listed together. So are [the seeds that fail in 0.5](seeds-that-fail-in-0.5.md).
-- [A new host followed an override that no one gave](leap-taken-for-an-override.md).
 
 Each file says how its bug showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
 
@@ -537,6 +536,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [An original with a slow clock outbid its replacement](original-outbids-its-replacement.md).
 - [Four failures of seeded runs, after covers, put-backs and rivals' ages](four-seeded-failures.md).
 - [What fresh seeds found: an enrolment that was set aside too long, and false alarms](fresh-seeds.md).
+- [A new host followed an override that no one gave](leap-taken-for-an-override.md).
+- [A pair took back a member whose disk was full](full-disk-taken-back.md), and then waited for it.
 - [A leap of the cluster's time kept fences for a minute](fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](releases-lost-in-a-flood.md), which failed a test now and then.
 - [A test of oversize entries could forge a second entry at one index](test-forged-an-entry.md).

@@ -306,7 +306,8 @@ def lose_most_disks(trial):
     """The replicas are level first, so that the override loses nothing."""
 
     def is_level(host):
-        return len({it["applied_index"] for it in trial.working_copies(host)}) == 1
+        indexes = {it["applied_index"] for it in trial.working_copies(host)}
+        return len(indexes) == 1 and None not in indexes
 
     trial.until_each_host("level", is_level)
     lost = trial.working[-(trial.replicas // 2 + 1) :]

@@ -344,6 +344,7 @@ impl Node {
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
         self.attach_runs(&mut effects[first..]);
+        self.warn_of_stuck_disk(effects, first);
         self.pass_on_overrides(effects, first);
         self.note_taking_part();
         effects.extend(self.gateway.take_expected().map(Effect::Expect));

@@ -153,6 +153,7 @@ impl Node {
         match message {
             placement::Message::Suspects(suspects) => {
                 self.reports.note(suspects, now);
+                self.note_stuck_disks();
                 self.controller.iter_mut().for_each(|controller| controller.notify(now));
             }
             placement::Message::Stopping => {

@@ -4,13 +4,18 @@
 //! replica that restarts, since it must first save that replica's run (`fencing.rs`). So it reports itself
 //! (`suspects.rs`), and its neighbours then treat it as they do a silent node.
 //!
+//! It may still answer some questions, if they carry no new run or a few bytes are left. A leader takes a member back on its
+//! answer, and may have missed the reports. So **a report goes ahead of each answer**.
+//!
 //! Only a write shows that a disk hangs. So an idle node logs a few bytes every [`timing::DISK_PROBE_INTERVAL`].
 
 use tessel_base::Time;
 use tessel_io::Fullness;
 use tessel_io::disk::DiskEvent;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::Message;
 
-use super::Node;
+use super::{Effect, Node};
 use crate::timing;
 
 /// A disk is stuck once it has had work, and has finished none, at this many looks in a row. That takes
@@ -49,6 +54,17 @@ impl DiskWatch {
 }
 
 impl Node {
+    /// If the disk is stuck, puts a report ahead of each answer among the effects from index `first` on.
+    pub(super) fn warn_of_stuck_disk(&self, effects: &mut Vec<Effect>, first: usize) {
+        let Some(report) = self.own_stuck_disk() else { return };
+        for effect in effects.split_off(first) {
+            if let Effect::Peer(to, PeerMessage::Replica(_, Message::Answer { .. })) = effect {
+                effects.push(Effect::Peer(to, PeerMessage::Placement(report.clone())));
+            }
+            effects.push(effect);
+        }
+    }
+
     /// Call this once in each [`timing::REPORT_INTERVAL`].
     pub(super) fn look_at_disk(&mut self, now: Time) {
         let watch = &mut self.disk_watch;

@@ -203,6 +203,11 @@ impl Node {
             let hosts = Vec::from_iter(self.replicas.keys().copied().chain([HostId::DIRECTORY]));
             self.tell_holders(&hosts, &report, now);
         }
+        self.note_stuck_disks();
+    }
+
+    /// Tells the replicas here whose disks are stuck.
+    pub(super) fn note_stuck_disks(&mut self) {
         let stuck = BTreeSet::from_iter(self.reports.of(Suspicion::Stuck));
         if !(stuck.is_empty() && self.suspects.stuck_disks.is_empty()) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_stuck_disks(&stuck));

@@ -92,6 +92,10 @@ impl Follower {
 impl Replica {
     /// Notes which nodes' disks are stuck now. This replica's own may be among them.
     pub fn set_stuck_disks(&mut self, nodes: &BTreeSet<NodeId>) {
+        // A report may only be late. So a member stays out until it answers again, with no report ahead of its answer.
+        if !self.stuck_disks.is_subset(nodes) {
+            self.unlink_logged_out();
+        }
         self.stuck_disks.clone_from(nodes);
     }
 

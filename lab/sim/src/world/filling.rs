@@ -28,6 +28,12 @@ impl World {
         }
     }
 
+    /// Tells a node that its disk is exhausted, though the little that is left still takes small files.
+    pub fn all_but_fill(&mut self, node: NodeId) {
+        self.history.borrow_mut().filled.insert(node);
+        self.feed(node, Input::Fullness(Fullness::Exhausted));
+    }
+
     /// Tells a node how much room it has, if it is up.
     pub fn measure(&mut self, node: NodeId, headroom: Headroom) {
         if let Some(process) = &mut self.machine(node).process {

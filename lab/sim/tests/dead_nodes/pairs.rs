@@ -1,5 +1,6 @@
 //! Three nodes, of which C is logged out.
 
+use tessel_io::Fullness;
 use tessel_sim::{Order, rules};
 use tessel_wire::Standing;
 use tessel_wire::replica::Body;
@@ -300,5 +301,35 @@ fn a_survivor_that_was_catching_up_says_that_it_needs_an_operator() {
         happen(world, [Fault::Restart(A, Comeback::Empty)], 2000);
         assert_eq!(replica(world, B).role, Role::Waiting(vec![Role::OPERATOR]));
         Ok(())
+    });
+}
+
+/// C's disk has too little room for C to serve, and enough to answer. It is logged out, and stays out through `event`.
+/// Its disk then fills entirely, and the pair loses power.
+fn stays_out_with_a_full_disk(event: impl Fn(&mut World)) {
+    holds(&three(), |world| {
+        world.all_but_fill(C);
+        world.run_for(ms(45_000));
+        assert_eq!(replica(world, A).voters, [A, B]);
+        event(world);
+        world.inflict(Fault::Fill(C, Fullness::Exhausted));
+        happen(world, [A, B].into_iter().flat_map(|node| restart(node, Comeback::Intact)), 2000);
+        let is_led = |host: &HostId| world.leader(*host).is_some();
+        assert!(world.map().hosts.keys().all(is_led), "the pair waits for the full disk");
+        world.inflict(Fault::Fill(C, Fullness::Roomy));
+        world.run_until("C to be taken back", |world| replica(world, A).voters.contains(&C))
+    });
+}
+
+#[test]
+fn a_leader_that_has_just_restarted_does_not_take_back_a_member_whose_disk_is_full() {
+    stays_out_with_a_full_disk(|world| happen(world, restart(A, Comeback::Intact), 2000));
+}
+
+#[test]
+fn nor_does_one_that_has_had_no_word_of_that_disk_for_a_while() {
+    stays_out_with_a_full_disk(|world| {
+        happen(world, [Fault::Pause(C)], 3000);
+        happen(world, [Fault::Resume(C)], 1000);
     });
 }
