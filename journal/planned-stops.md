@@ -38,10 +38,26 @@ Let A and B be a pair, and C be logged out.
 - Two nodes that are told to stop at the same moment both left at once, so neither could come back alone. Now the second waits until the first is logged out, and the higher number wins a tie.
   Only one of the two can be the pair's member.
 
+## Three that are left of five
+
+Only one other disk need have seen the election that ended a mark. If that disk goes back just as a clone starts from the marked image, the clone joins beside a live original.
+If both other disks later go back together, they serve with the original, and a write is lost. A story showed just that.
+
+**It cannot happen within P1,** which lets one replica of a host at a time have an old disk. Once the original has gone on, the clone's image is that one disk. So the partner that voted still has its
+later term, the clone waits for its answer, and finds the mark passed. The story needs two old disks at once, and needs that twice.
+
+**Nor are the marks to blame for the last step.** A story with no clone and no stop lost a write in the same way. A is cut off, B and C take D and E back, and commit. B and C then go back together, and A returns.
+Those three disks are byte for byte a restart beside two dead nodes, which must mend itself.
+
+Two fixes were built before that was clear, and both were dropped:
+
+| fix | what happened |
+| --- | --- |
+| A marked replica's vote counts only if all three vote. | A planned stop of five needed an operator in its first seed. Two can pass the third's mark, and it then gets back in only because they elect a leader and take a fourth member back. |
+| A replica shows its mark until all three have a configuration of a later term. | It saved the host of the story. The cluster's other hosts, whose marks had rightly ended, forked all the same. That led to the story with no clone. |
+
 ## What is left
 
-- Among three that are left of five, only one other disk need have seen the election that ended a mark. If that disk goes back just as a clone starts from the marked image, the clone joins
-  beside a live original. A loss then needs both other disks to go back later as well. The search does not model this.
 - Marks are made only in format 0.5, since release 0.4 would ignore the original's.
 
 ## Evidence

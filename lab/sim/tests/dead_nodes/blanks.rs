@@ -1,10 +1,10 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::Standing;
 use tessel_wire::placement::Wish;
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::worker::Request;
-use tessel_wire::{Replication, Standing};
 
 use super::*;
 
@@ -67,8 +67,7 @@ fn a_new_host_does_not_take_its_blank_followers_for_an_override() {
 
 #[test]
 fn nor_does_a_host_of_five_that_has_lost_two_disks() {
-    let five = Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) };
-    follows_no_override(&five, HOST, |world| {
+    follows_no_override(&five::five(), HOST, |world| {
         world.empty_together(&[B, C]);
         happen(world, [B, C].map(|node| Fault::Restart(node, Comeback::Intact)), 1000);
         Ok(())

@@ -7,12 +7,12 @@ use tessel_wire::{Format, Replication};
 
 use super::*;
 
-const D: NodeId = NodeId(4);
-const E: NodeId = NodeId(5);
+pub const D: NodeId = NodeId(4);
+pub const E: NodeId = NodeId(5);
 /// Long enough for a restarted replica to skip a node, and for an election.
 const SKIP_MS: u64 = 6500;
 
-fn five() -> Hardware {
+pub fn five() -> Hardware {
     Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) }
 }
 

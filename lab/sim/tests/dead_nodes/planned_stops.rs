@@ -1,10 +1,10 @@
 //! A whole cluster is stopped cleanly, and comes back on machines that have rebooted, or on clones of them.
 
 use tessel_sim::rules;
-use tessel_wire::Replication;
 use tessel_wire::replica::Body;
 use tessel_wire::worker::Request;
 
+use super::five::{D, E, five};
 use super::pairs::{pair_up, three, wake_the_original};
 use super::*;
 
@@ -77,10 +77,27 @@ fn so_does_it_if_that_member_reboots_too() {
 
 #[test]
 fn so_do_five_replicas() {
-    comes_back_unaided(
-        &Hardware { replication: Replication::Five, ..Hardware::plain(5, 1) },
-        0..20,
-    );
+    comes_back_unaided(&five(), 0..20);
+}
+
+/// Kills D and E, and has them logged out by a clean restart of C.
+fn leave_three_of_five(world: &mut World) {
+    happen(world, [Fault::Kill(D), Fault::Kill(E), Fault::Retire(C)], 4000);
+    assert_eq!(replica(world, A).voters, [A, B, C]);
+}
+
+#[test]
+fn so_do_three_of_five_though_one_is_late_to_hear_from_the_rest() {
+    holds(&five(), |world| {
+        leave_three_of_five(world);
+        shut_down(world, &[A, B, C], 0)?;
+        world.hold(|packet| (packet.from, packet.to) == (E, C));
+        happen(world, [A, B, C, D, E].map(|node| Fault::Restart(node, Comeback::Rebooted)), 3000);
+        world.release();
+        world.run_for(ms(1000));
+        assert!(!world.needs_word(C), "the others have passed its mark");
+        write(world, A)
+    });
 }
 
 #[test]
@@ -185,4 +202,26 @@ fn nor_does_it_join_once_the_original_has_gone_on() {
 #[test]
 fn nor_if_the_original_went_on_from_before_its_mark() {
     needs(rules::PairsSkipATerm, &three(), |it| clone_an_earlier_stop(it, Comeback::Old));
+}
+
+/// C hears nothing of the election that ends the original's mark, so only B can tell the clone of it.
+#[test]
+fn among_three_of_five_one_partner_shows_that_a_mark_has_been_passed() {
+    let story = |world: &mut World| {
+        leave_three_of_five(world);
+        shut_down(world, &[A], 0)?;
+        let image = world.image_of(A);
+        world.hold(|packet| is_for(packet, C));
+        happen(world, [Fault::Restart(A, Comeback::Intact)], 2000);
+        assert!(replica(world, C).term < replica(world, B).term);
+        world.clone_from_image(A, image);
+        happen(world, [D, E].map(|node| Fault::Restart(node, Comeback::Intact)), 3000);
+        assert_eq!(replica(world, A).role, Role::Waiting(vec![A]), "the clone has joined");
+        world.held().clear();
+        world.release();
+        Ok(())
+    };
+    holds(&five(), story);
+    let verdict = rules::PassedMarksProveNothing.broken_in(|| tell(&five(), 0, story));
+    assert!(verdict.is_err_and(|it| it.evidence.contains("the clone has joined")));
 }

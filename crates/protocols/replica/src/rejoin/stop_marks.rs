@@ -19,6 +19,9 @@
 //! A1 until C has answered, and C has saved A2. That leaves an A1 whose disk went back to before the mark. So rule 3 has
 //! every replica that rejoins a pair skip a term, and B has passed the mark by the time that A1 has caught up.
 //!
+//! Among three that are left of five, only one partner need have voted. But if A1 has gone on, then A2's disk is the one that
+//! may be old. So both partners' disks are sound, and A2 waits for both.
+//!
 //! The cost is that two of a pair that have both stopped cleanly need the third member, or an override. They cannot tell
 //! whether clones have gone on without them. A crash leaves no mark, so a pair needs no third member after that.
 
