@@ -126,6 +126,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     plan.has_feed = options.feed;
     plan.has_spreads = options.spreads || options.feed && dice.chance(0.3);
     plan.hardware.guesses_recklessly = options.guesses;
+    plan.hardware.as_if_among = [0, 0, 0, 20, 1000][(seed % 5) as usize];
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];

@@ -56,6 +56,7 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let hardware = Hardware {
             nodes: dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 6]),
+            as_if_among: 0,
             spare_hosts: 0,
             format: Format::NEWEST,
             replication: Replication::Three,

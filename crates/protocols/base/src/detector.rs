@@ -12,29 +12,29 @@
 //! one that leaves the ping unanswered for another is suspected. A peer has one ping outstanding,
 //! however many requests wait for it.
 //!
-//! Among many peers, a suspicion costs messages to further peers, so false ones can feed on each other. A
-//! node with many peers therefore rations its repeated pings. Most of its links are seldom used, so it also
-//! judges those by the round trips of the others.
+//! A suspicion costs messages to further peers, so false ones can feed on each other. The detector therefore
+//! keeps the node's [retry budget](crate::budget), on which its pings draw too. Among many peers most links are
+//! seldom used, so it judges those by the round trips of the others.
 //!
 //! No safety rule rests on a suspicion.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::NodeId;
 use tessel_wire::peer::{Echo, Timing};
 
-use crate::timing::{self, TokenBucket};
-use crate::{FEW_MEMBERS, Time};
+use crate::budget::RetryBudget;
+use crate::{FEW_MEMBERS, Haste, Time, timing};
 
 /// A link with fewer samples than this may never have been measured without a queue. Its shortest
 /// round trip is then assumed to include the typical delay of the time, and its samples do not
 /// count towards the typical delay.
 const SAMPLES_TO_KNOW_DISTANCE: u32 = 16;
 
-/// How many pings may be repeated at once before they are rationed.
-const PING_BURST: u32 = 64;
+/// The packets that a ping, or a reminder, and its answer take.
+const EXCHANGE: u32 = 2;
 
 /// See the [module](self).
 #[derive(Clone, Debug)]
@@ -47,11 +47,12 @@ pub struct Detector {
     typical: Decaying,
     /// The whole round trip that two in three exceed, over all links, however new.
     typical_round_trip: Decaying,
-    repeated_pings: TokenBucket,
+    /// What every check on a late or silent node draws on.
+    pub budget: RetryBudget,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
     /// The peers that some part of the node has found to be suspect since it was last asked.
-    suspected: BTreeSet<NodeId>,
+    suspected: BTreeMap<NodeId, Haste>,
     /// Until this time, the node tells its peers that calls wait long for its locks.
     contended_until: Time,
 }
@@ -99,14 +100,13 @@ impl Detector {
     pub fn new(me: NodeId) -> Self {
         let (peers, peak, typical, typical_round_trip, due, suspected, contended_until) =
             Default::default();
-        let repeated_pings = TokenBucket::new(timing::PING_REPEAT_INTERVAL, PING_BURST);
         Self {
             me,
             peers,
             peak,
             typical,
             typical_round_trip,
-            repeated_pings,
+            budget: RetryBudget::default(),
             due,
             suspected,
             contended_until,
@@ -123,12 +123,12 @@ impl Detector {
     }
 
     /// Whether `node` seems to be down or cut off. The caller has been waiting for its answer from
-    /// `since` on. Pings the node if a ping is due.
-    pub fn suspects(&mut self, node: NodeId, since: Time, now: Time) -> bool {
+    /// `since` on. Pings the node if a ping is due and the budget allows. An urgent wait always gets its first.
+    pub fn suspects(&mut self, node: NodeId, since: Time, haste: Haste, now: Time) -> bool {
         if node == self.me {
             return false;
         }
-        let (timeout, is_rationed) = (self.timeout_for(node, now), self.has_many_peers());
+        let timeout = self.timeout_for(node, now);
         let peer = self.peers.entry(node).or_default();
         let ping_at = match (peer.ping, peer.unconfirmed_since) {
             (Some(ping), _) => ping.repeat_at,
@@ -136,26 +136,30 @@ impl Detector {
             // The peer has all that was sent to it, and is taking its time over the answer.
             (None, None) => (since + timeout).max(peer.heard + timeout.max(timing::MAX_TIMEOUT)),
         };
-        if ping_at <= now {
+        let is_assured = haste == Haste::Urgent && peer.ping.is_none();
+        if ping_at <= now && (self.budget.take(EXCHANGE, haste, ping_at, now) || is_assured) {
             let first_sent = peer.ping.map_or(now, |ping| ping.first_sent);
             let pause = (now - first_sent).clamp(timeout, timeout.max(timing::MAX_TIMEOUT));
-            let is_first = peer.ping.replace(Ping { first_sent, repeat_at: now + pause }).is_none();
-            self.repeated_pings
-                .set_interval(timing::stretch(timing::PING_REPEAT_INTERVAL, timeout));
-            if is_first || !is_rationed || self.repeated_pings.take(now) {
-                peer.owes_ping = true;
-                self.due.push(node);
-            }
+            (peer.ping, peer.owes_ping) = (Some(Ping { first_sent, repeat_at: now + pause }), true);
+            self.due.push(node);
         }
         let is_suspect = peer.ping.is_some_and(|ping| now - ping.first_sent >= timeout);
-        self.suspected.extend(is_suspect.then_some(node));
+        if is_suspect {
+            self.suspected.entry(node).and_modify(|it| *it = haste.min(*it)).or_insert(haste);
+        }
         is_suspect
     }
 
-    /// The peers that have been suspected since the last call, and are still silent.
-    pub fn take_suspects(&mut self) -> BTreeSet<NodeId> {
+    /// Whether the budget allows a reminder to `node` that fell `due` then.
+    pub fn may_remind(&mut self, node: NodeId, haste: Haste, due: Time, now: Time) -> bool {
+        node == self.me || self.budget.take(EXCHANGE, haste, due, now)
+    }
+
+    /// The peers that have been suspected since the last call and are still silent, each with the haste
+    /// of the most urgent wait for it.
+    pub fn take_suspects(&mut self) -> BTreeMap<NodeId, Haste> {
         let mut suspected = std::mem::take(&mut self.suspected);
-        suspected.retain(|node| self.peers[node].ping.is_some());
+        suspected.retain(|node, _| self.peers[node].ping.is_some());
         suspected
     }
 
@@ -219,7 +223,7 @@ impl Detector {
         peer.unconfirmed_since = peer.stamped.filter(|&stamped| stamped > peer.echoed);
         peer.recent = [round_trip, peer.recent[0]];
         self.typical_round_trip.follow(round_trip, now);
-        if round_trip > timeout {
+        if round_trip > timeout && self.budget.take(EXCHANGE, Haste::Ordinary, now, now) {
             // A second sample tells a slow link from a peer that was paused.
             peer.owes_ping = true;
             self.due.push(from);
@@ -341,17 +345,22 @@ mod tests {
     /// How long `peer` may leave a packet unanswered before it is suspected.
     fn patience(detector: &mut Detector, peer: NodeId, since: Time) -> Duration {
         detector.stamp(peer, since);
-        (0..).map(|ms| MS * ms).find(|&it| detector.suspects(peer, since, since + it)).unwrap()
+        (0..)
+            .map(|ms| MS * ms)
+            .find(|&it| detector.suspects(peer, since, Haste::Urgent, since + it))
+            .unwrap()
     }
 
     #[test]
     fn a_silent_peer_is_suspected_and_seldom_pinged_until_it_answers() {
         let mut detector = Detector::default();
         assert_eq!(patience(&mut detector, PEER, Time(0)), 2 * MIN_TIMEOUT);
-        (101..1000).for_each(|ms| assert!(detector.suspects(PEER, Time(0), Time(0) + MS * ms)));
+        (101..1000).for_each(|ms| {
+            assert!(detector.suspects(PEER, Time(0), Haste::Urgent, Time(0) + MS * ms))
+        });
         assert_eq!(detector.take_due().len(), 7);
         let now = exchange(&mut detector, PEER, MS, Time(1_000_000));
-        assert!(!detector.suspects(PEER, Time(0), now));
+        assert!(!detector.suspects(PEER, Time(0), Haste::Urgent, now));
     }
 
     #[test]
@@ -409,8 +418,10 @@ mod tests {
     #[test]
     fn hundreds_of_silent_peers_are_pinged_little_more_than_once_each() {
         let mut detector = Detector::default();
+        detector.budget.set_pace(300, MIN_TIMEOUT);
         for now in (0..500).map(|step| Time(0) + 10 * MS * step) {
-            (1..=300).for_each(|peer| _ = detector.suspects(NodeId(peer), Time(0), now));
+            (1..=300)
+                .for_each(|peer| _ = detector.suspects(NodeId(peer), Time(0), Haste::Urgent, now));
         }
         assert!((300..700).contains(&detector.take_due().len()));
     }
@@ -425,7 +436,7 @@ mod tests {
                 Timing { sent_us: Some(now.0), echo: None, is_ping: false, is_contended: false },
                 now,
             );
-            detector.suspects(PEER, Time(0), now)
+            detector.suspects(PEER, Time(0), Haste::Urgent, now)
         });
         assert!(suspected);
     }

@@ -4,6 +4,7 @@
 //! unseeded randomness inside. A server drives them with real I/O, and the simulator with seeded
 //! faults. `docs/architecture.md` follows a transaction through them.
 
+pub mod budget;
 pub mod detector;
 mod pace;
 pub mod pieces;
@@ -11,6 +12,7 @@ pub mod rules;
 mod time;
 pub mod timing;
 
+pub use self::budget::Haste;
 pub use self::pace::Pace;
 pub use self::rules::Rule;
 pub use self::time::{Clock, MachineTime, Time, WallClock};

@@ -25,6 +25,8 @@ rules! {
     PrepareOnce,
     /// While most round trips are long, even on new links, timeouts and the pauses between repeats are longer.
     RepeatsFollowRoundTrips,
+    /// Pings, probes, reminders and searches for a relay draw on one retry budget.
+    SuspicionIsBudgeted,
     /// An armed timer is a root, since it will fire even if nothing refers to it.
     ArmedTimersAreRoots,
     /// Each connection is enrolled in a host's log before it gets or stores a reference there.

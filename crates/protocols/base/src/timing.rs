@@ -31,8 +31,10 @@ pub const MIN_TIMEOUT: Duration = HEARTBEAT;
 pub const MAX_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 5);
 /// How often a link that is in use has its round trip measured.
 pub const SAMPLE_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
-/// However many peers are silent, a node repeats only one ping in this long, after a first burst.
-pub const PING_REPEAT_INTERVAL: Duration = part(MAX_TIMEOUT, 1, 10);
+/// An idle node earns a packet of its [retry budget](crate::budget) in this long for each pair of members.
+pub const RETRY_INTERVAL_PER_PAIR: Duration = part(MAX_RETRY_INTERVAL, 1, 10_000);
+/// However large its cluster is, it earns one in this long.
+pub const MAX_RETRY_INTERVAL: Duration = part(MAX_TIMEOUT, 1, 2);
 /// How quickly the detector forgets a long round trip.
 pub const DELAY_HALF_LIFE: Duration = WAKE_DEADLINE;
 /// How often a part that is waiting for something overdue checks on it.
@@ -249,11 +251,6 @@ impl TokenBucket {
         Self { interval, burst, full_at: Time(0) }
     }
 
-    /// Changes how long each token that is taken from now on takes to come back.
-    pub fn set_interval(&mut self, interval: Duration) {
-        self.interval = interval;
-    }
-
     /// Takes a token, if there is one.
     pub fn take(&mut self, now: Time) -> bool {
         let has_one = self.full_at < now + self.interval * self.burst;
@@ -261,11 +258,6 @@ impl TokenBucket {
             self.full_at = self.full_at.max(now) + self.interval;
         }
         has_one
-    }
-
-    /// Adds tokens ahead of their time.
-    pub fn add(&mut self, tokens: u32) {
-        self.full_at = self.full_at - self.interval * tokens;
     }
 }
 

@@ -49,6 +49,7 @@ impl Gateway {
 
     fn poll_leases(&mut self, now: Time) {
         if self.scheduler.begin_sweep(now) {
+            self.scheduler.hurry_lock_holders(&mut self.transport, now);
             self.evict(self.scheduler.misjudged(&self.transport.clock, now), now);
             let last_heard = |conn| self.sessions.last_heard(conn, now);
             let expired = self.scheduler.expired(last_heard, now);

@@ -6,9 +6,9 @@ pub use tessel_base::timing::*;
 
 // Detecting failures.
 
-/// A gateway that is searching for many leaders probes one host's replicas this often.
-pub const PROBE_INTERVAL: Duration = part(MAX_BACKOFF, 1, 10);
-/// Between its searches for a newer map it waits this long for each member, since each may need new links.
+/// Checks on a host stay urgent for this long after a parked call or a holder of locks has needed it.
+pub const URGENCY_MEMORY: Duration = times(PARKED_HOST_CHECK_INTERVAL, 2);
+/// Between its searches for a newer map a gateway waits this long for each member, since each may need new links.
 pub const MAP_SEARCH_INTERVAL_PER_MEMBER: Duration = part(MAX_BACKOFF, 1, 100);
 
 // Controlling overload.

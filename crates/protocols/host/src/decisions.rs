@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use tessel_base::Time;
+use tessel_base::detector::Detector;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, Reply};
 use tessel_wire::log::Outcome;
 use tessel_wire::{Key, Timestamp, TxId, Write};
 
-use crate::participant::Resolved;
+use crate::participant::{Prepared, Resolved};
 use crate::request::Asker;
 use crate::{Leader, Step, rules};
 
@@ -29,6 +31,17 @@ impl Leader {
             self.watches.foretell(before, resolved.prepared.since, step);
             self.on_resolved(resolved, step);
         }
+    }
+
+    /// Asks for the decisions that are late. One is urgent if it could wake a call, or if its own call holds locks.
+    pub(super) fn seek_decisions(&mut self, detector: &mut Detector, now: Time) {
+        let Self { participant, scheduler, watches, claims, .. } = self;
+        let is_urgent = |prepared: &Prepared| {
+            let mut keys = prepared.accesses.iter().map(|it| it.key);
+            keys.any(|key| watches.is_watched(key) || claims.awaits(key))
+                || scheduler.has_locks(prepared.proposal.priority)
+        };
+        participant.recover(is_urgent, detector, now);
     }
 
     /// Drops a claim that the request `by` has overtaken. That may have taken the claim's own id.

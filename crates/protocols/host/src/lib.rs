@@ -187,7 +187,7 @@ impl Leader {
             self.vote(vote, step);
         }
         self.participant.timer_clocks.poll(step);
-        self.participant.recover(detector, step.now);
+        self.seek_decisions(detector, step.now);
         self.participant.sweep(step, out);
         self.participant.purge(step);
         self.poll_feed(step, out);

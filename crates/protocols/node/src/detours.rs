@@ -21,29 +21,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_base::{FEW_MEMBERS, Time};
+use tessel_base::Time;
 use tessel_wire::peer::{Carried, Envelope, PeerMessage};
 use tessel_wire::{ClusterMap, NodeId};
 
 use super::{Effect, Node};
-use crate::rules;
-use crate::timing::{self, TokenBucket};
+use crate::{rules, timing};
 
 /// How many relays are tried at a time.
 const RELAYS_TRIED: usize = 3;
 /// How many of the peer's neighbours take turns at that. If every member did, one dead node would
 /// have all the others link to each other, and dial it. Only a node that may be cut off asks them all.
 const NEIGHBOURS_TRIED: usize = 3 * RELAYS_TRIED;
-/// How many rounds of calls may be made at once before they are rationed.
-const ROUND_BURST: u32 = 8;
+/// The packets that a round of calls takes, if all are answered.
+const ROUND_PACKETS: u32 = 4 * RELAYS_TRIED as u32 + 2;
 
 /// See the [module](self). A path is named by its first node, which is the peer itself if it is direct.
+#[derive(Default)]
 pub struct Detours {
     taken: BTreeMap<NodeId, Detour>,
     searches: BTreeMap<NodeId, Search>,
-    /// Limits the rounds of calls. Each takes 14 messages, many of them on new links, so the calls of a
-    /// large cluster that is overloaded or has lost a zone could keep it from ever recovering.
-    rounds: TokenBucket,
     /// When a turn to each peer was last logged, and how many there have been since.
     logged: BTreeMap<NodeId, (Time, u32)>,
 }
@@ -61,14 +58,6 @@ struct Search {
     relays_tried: usize,
     /// The path of the first answer, and when it came.
     found: Option<(NodeId, Time)>,
-}
-
-impl Default for Detours {
-    fn default() -> Self {
-        let (taken, searches, logged) = Default::default();
-        let rounds = TokenBucket::new(timing::CALL_INTERVAL_PER_MEMBER, ROUND_BURST);
-        Self { taken, searches, rounds, logged }
-    }
 }
 
 impl Detours {
@@ -97,15 +86,7 @@ impl Detours {
 impl Node {
     /// Looks for other paths to the peers that were suspected during the last poll.
     pub(super) fn seek_detours(&mut self, now: Time) {
-        let members = self.map().members.len();
-        let (mut suspects, is_rationed) =
-            (Vec::from_iter(self.detector.take_suspects()), members > FEW_MEMBERS);
-        if is_rationed {
-            let interval = timing::CALL_INTERVAL_PER_MEMBER * members as u32;
-            self.detours.rounds.set_interval(interval.max(self.timeout(now)));
-            suspects.sort_by_key(|peer| self.detours.searches.get(peer).map(|it| it.call_at));
-        }
-        for peer in suspects {
+        for (peer, haste) in self.detector.take_suspects() {
             let is_partitioned = self.is_partitioned() && !self.replicas.is_empty();
             let timeout = self.detector.timeout_for(peer, now);
             let new = || Search { since: now, call_at: now, relays_tried: 0, found: None };
@@ -119,7 +100,7 @@ impl Node {
                 }
                 None if search.call_at <= now
                     && rules::BrokenLinksAreGoneRound.kept()
-                    && (!is_rationed || self.detours.rounds.take(now)) =>
+                    && self.detector.budget.take(ROUND_PACKETS, haste, search.call_at, now) =>
                 {
                     let all = relays_to(self.gateway.map(), peer, self.id, is_partitioned);
                     let turn = all.iter().cycle().skip(search.relays_tried % all.len().max(1));

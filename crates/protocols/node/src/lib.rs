@@ -89,6 +89,8 @@ const MAX_WAITING_REQUESTS: usize = 1 << 16;
 pub struct Node {
     id: NodeId,
     seed: u64,
+    /// The node acts as if its cluster had at least this many members.
+    least_members: usize,
     new_machine: Option<NewMachine>,
     /// See [`Node::awaits_map`].
     held_for_map: Vec<(NodeId, PeerMessage)>,
@@ -166,6 +168,7 @@ impl Node {
         let mut node = Self {
             id,
             seed,
+            least_members: 0,
             new_machine,
             held_for_map: Vec::new(),
             fence,
@@ -221,6 +224,13 @@ impl Node {
         }
         self.reclaimer.machine = machine;
         self
+    }
+
+    /// Has the node treat late and silent peers as it would in a cluster of at least this many `members`.
+    #[cfg(feature = "sabotage")]
+    #[must_use]
+    pub fn as_if_among(self, members: usize) -> Self {
+        Self { least_members: members, ..self }
     }
 
     /// Takes a reading of the clocks by which timers fire. The driver gives one before each poll.
@@ -296,7 +306,9 @@ impl Node {
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
-        self.replicas.begin_poll(self.machine_time, self.timeout(now), now);
+        let timeout = self.timeout(now);
+        self.detector.budget.set_pace(self.cluster_size(), timeout);
+        self.replicas.begin_poll(self.machine_time, timeout, now);
         if let Some(delays) = self.delay_meter.poll(now) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
@@ -427,6 +439,10 @@ impl Node {
     /// replica.
     fn is_partitioned(&self) -> bool {
         self.replicas.is_empty() || self.replicas.is_any_leaderless()
+    }
+
+    fn cluster_size(&self) -> usize {
+        self.map().members.len().max(self.least_members)
     }
 
     fn site(&mut self, now: Time) -> Site<'_> {

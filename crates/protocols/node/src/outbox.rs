@@ -87,6 +87,7 @@ impl Outbox {
         for packet in reasons.chunk_by(|a, b| a.0 == b.0) {
             let ((to, kind, _), only_answers) = (packet[0], packet.iter().all(|it| it.2));
             self.sent.add(kind);
+            detector.budget.earn(u32::from(!kind.is_suspicion()));
             let lingering = self.lingering.remove(&to).map(|(_, all)| all).unwrap_or_default();
             let timing = match only_answers && lingering.is_empty() {
                 true => detector.stamp_last_word(to, now),

@@ -6,8 +6,6 @@ pub use tessel_base::timing::*;
 
 /// How often two nodes that talk through a relay try their own link again.
 pub const DETOUR_REVIEW_INTERVAL: Duration = UNREACHABLE_AFTER;
-/// A node makes one round of calls in search of a relay in this long for each member of its cluster.
-pub const CALL_INTERVAL_PER_MEMBER: Duration = part(MAX_BACKOFF, 1, 1000);
 /// How often the directory's leader checks which nodes are up.
 pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
 /// How often a node repeats its report of a dead one, and how often the roll is called meanwhile.

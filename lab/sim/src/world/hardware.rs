@@ -14,6 +14,8 @@ use crate::dice::us;
 pub struct Hardware {
     /// With fewer than three nodes, each host has one replica.
     pub nodes: usize,
+    /// Nodes treat late and silent peers as they would in a cluster of at least this many.
+    pub as_if_among: usize,
     /// How many more hosts than nodes the cluster is founded with.
     pub spare_hosts: usize,
     /// The format that the cluster is founded in.
@@ -61,6 +63,7 @@ impl Hardware {
     pub fn plain(nodes: usize, workers: usize) -> Self {
         Self {
             nodes,
+            as_if_among: 0,
             spare_hosts: 0,
             format: Format::NEWEST,
             replication: Replication::Three,

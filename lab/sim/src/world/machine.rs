@@ -160,7 +160,8 @@ impl World {
         let map = map.clone();
         machine.process = Some(Process {
             node: Node::start(id, map, machine.disk.recover(), fence, None, seed, clock.read(now))
-                .reclaiming(pace, retention, name),
+                .reclaiming(pace, retention, name)
+                .as_if_among(self.hardware.as_if_among),
             clock,
             boot_ahead: ms(seed % 3 * 86_400_000),
             has_run: false,

@@ -54,6 +54,9 @@ impl Coordinator {
         {
             return self.fail(id, None, UNFIT, transport, now);
         }
+        if round.stand != Stand::Never {
+            transport.hurry(&round.hosts, now);
+        }
         match (round.stand, *decider) {
             (Stand::Unasked, Some(at)) => {
                 let (host, request) = (round.hosts[at], Request::Await(proposals[at].clone()));

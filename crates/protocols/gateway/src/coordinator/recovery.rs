@@ -20,6 +20,8 @@ impl Coordinator {
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, transport: &mut Transport, now: Time) {
         if !self.has_round(id) {
             self.recoveries.push(id);
+            // A wakeup may be waiting for the decision.
+            transport.hurry(&hosts, now);
         }
         self.resolve(None, id, hosts, transport, now);
     }

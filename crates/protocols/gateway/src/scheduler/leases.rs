@@ -50,6 +50,15 @@ impl Scheduler {
         is_due
     }
 
+    /// A call that waits for one host keeps its locks at the others, so it must soon learn if that host is down.
+    pub fn hurry_lock_holders(&self, transport: &mut Transport, now: Time) {
+        for Call { locks, .. } in self.calls.values() {
+            if locks.open_requests > 0 && !locks.hosts.is_empty() {
+                transport.hurry(&locks.contacted, now);
+            }
+        }
+    }
+
     /// The calls whose claimed age was capped, but would be accepted now. That happens when a
     /// worker notices a failover before its new node does. These calls start afresh.
     pub fn misjudged(&self, clock: &Clock, now: Time) -> Vec<Eviction> {

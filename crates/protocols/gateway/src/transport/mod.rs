@@ -17,12 +17,12 @@ mod route;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tessel_base::detector::Detector;
-use tessel_base::{Clock, Time};
+use tessel_base::{Clock, Haste, Time};
 use tessel_wire::deferred::Look;
 use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
@@ -33,10 +33,11 @@ use self::bulk::Bulk;
 pub use self::cut_off::CutOffCheck;
 use self::route::Route;
 use super::ids::{Caller, FetchId};
-use crate::timing::{self, TokenBucket};
+use crate::timing;
 
-/// How many leaders may be searched for at once before the probes are rate limited.
-const PROBE_BURST: u32 = 16;
+/// About how many packets it takes to probe a host's replicas, and to have them recover transactions.
+const PROBE_PACKETS: u32 = 6;
+const HELP_PACKETS: u32 = 15;
 /// How many members are asked at a time whether they have a newer map.
 const ASKED_FOR_MAP: usize = 4;
 
@@ -69,6 +70,14 @@ impl Purpose {
     /// host may delay.
     fn is_awaited(self) -> bool {
         !matches!(self, Self::Decide(_) | Self::Tidy)
+    }
+
+    /// Whether a wakeup may depend on the reply, or locks are held until it comes.
+    fn is_urgent(self) -> bool {
+        matches!(
+            self,
+            Self::Watch | Self::Claim(_) | Self::Look(_) | Self::Results(_) | Self::Snapshot(_)
+        )
     }
 }
 
@@ -150,9 +159,10 @@ pub struct Transport {
     check_at: Time,
     /// See [`Self::out_of_reach`].
     out_of_reach: Vec<HostId>,
-    /// Limits the rate of probes. When many hosts are silent at once the network is at fault, and
-    /// repeated probes would keep it congested.
-    probes: TokenBucket,
+    /// How many searches have found a leader that was not known, since the last poll.
+    useful_searches: u32,
+    /// The requests for help that each host's replicas are to get at the next poll.
+    pleas: BTreeMap<HostId, Vec<PeerMessage>>,
     ask_for_map_at: Time,
     members_asked: usize,
     last_id: RequestId,
@@ -175,7 +185,8 @@ impl Transport {
             breaks: Breaks::default(),
             check_at: Time::NEVER,
             out_of_reach: Vec::new(),
-            probes: TokenBucket::new(timing::PROBE_INTERVAL, PROBE_BURST),
+            useful_searches: 0,
+            pleas: BTreeMap::new(),
             ask_for_map_at: Time(0),
             members_asked: seed as u16 as usize,
             last_id: RequestId(seed >> 8),
@@ -217,10 +228,9 @@ impl Transport {
         }
     }
 
-    /// Sends `message` once to each node that has a replica of `host`.
+    /// Sends `message` once to each node that has a replica of `host`, if the retry budget allows.
     pub fn tell_replicas(&mut self, host: HostId, message: PeerMessage) {
-        let to_replica = |to| Outgoing { to, message: message.clone(), urgent: true };
-        self.out.extend(self.map.holders(host).map(to_replica));
+        self.pleas.entry(host).or_default().push(message);
     }
 
     pub fn take_outgoing(&mut self, now: Time, out: &mut Vec<Outgoing>) {
@@ -298,6 +308,11 @@ impl Transport {
         if self.change_route(host, |route| route.sound_out(now)) {
             self.tell(host, Request::Probe);
         }
+    }
+
+    /// Makes the checks on these hosts urgent for a while.
+    pub fn hurry(&mut self, hosts: &[HostId], now: Time) {
+        hosts.iter().for_each(|&host| self.route(host).hurry(now));
     }
 
     /// Whether `host` has had no leader for longer than a failover takes.
@@ -381,7 +396,7 @@ impl Transport {
         let is_new_term = is_current && term != old_term || is_found && route.is_lost(now);
         if is_found && route.is_searching() {
             // If the fault was the network's, the other searches will now succeed too.
-            self.probes.add(2);
+            self.useful_searches += u32::from(old_leader != Some(from));
             self.routes.values_mut().for_each(|route| route.probe_again(now));
         }
         self.dispatch(from, FromHost { host, id, term, reply, clock }, is_current, now);
@@ -509,6 +524,9 @@ impl Transport {
             self.postponed.pop_first();
             self.send(id);
         }
+        // A search that succeeds pays for two more, so a gateway that has lost many leaders soon finds all.
+        detector.budget.refund(2 * PROBE_PACKETS * std::mem::take(&mut self.useful_searches));
+        self.send_pleas(detector, now);
         if now < self.check_at {
             return;
         }
@@ -516,13 +534,14 @@ impl Transport {
         self.out_of_reach.clear();
         for (&host, route) in &mut self.routes {
             if route.next_check() <= now {
-                to_probe.extend(route.check(detector, now).map(|due| (due, host)));
+                to_probe
+                    .extend(route.check(detector, now).map(|due| (route.haste(now), due, host)));
             }
             if let Some(asked_at) = route.asked_at() {
                 // A silent replica may lead, behind a broken link. Suspecting it starts a detour.
                 let is_silent = |&replica: &NodeId| {
                     !detector.has_heard(replica, asked_at)
-                        && detector.suspects(replica, asked_at, now)
+                        && detector.suspects(replica, asked_at, route.haste(now), now)
                 };
                 let silent = self.map.holders(host).filter(is_silent).count();
                 if 2 * silent > self.map.holders(host).count()
@@ -536,12 +555,14 @@ impl Transport {
         }
         self.check_at = next.max(now + timing::SWEEP_INTERVAL);
         to_probe.sort();
-        self.probes.set_interval(timing::stretch(timing::PROBE_INTERVAL, detector.timeout(now)));
-        for (_, host) in to_probe {
-            if self.probes.take(now) {
+        for (haste, due, host) in to_probe {
+            if detector.budget.take(PROBE_PACKETS, haste, due, now) {
                 self.route(host).note_probed(2 * detector.timeout(now), now);
-                self.probe(host, now);
+                for replica in self.map.clone().holders(host) {
+                    self.post(replica, host, RequestId::default(), Request::Probe);
+                }
             }
+            self.seek_map(host, now);
         }
         if any_unreachable {
             self.fail_unreachable_queries(now);
@@ -553,13 +574,22 @@ impl Transport {
         postponed.min(self.check_at).min(self.breaks.next_timer())
     }
 
-    fn probe(&mut self, host: HostId, now: Time) {
-        let (map, is_lost) = (self.map.clone(), self.route(host).is_lost(now));
-        for replica in map.holders(host) {
-            self.post(replica, host, RequestId::default(), Request::Probe);
+    fn send_pleas(&mut self, detector: &mut Detector, now: Time) {
+        while let Some((host, messages)) = self.pleas.pop_first() {
+            if detector.budget.take(HELP_PACKETS, Haste::Ordinary, now, now) {
+                for to in self.map.holders(host) {
+                    let plea =
+                        |it: &PeerMessage| Outgoing { to, message: it.clone(), urgent: true };
+                    self.out.extend(messages.iter().map(plea));
+                }
+            }
         }
-        // The host may have joined, or moved, since this node last had a map. Any member has the
-        // newest, so they are asked in turn, and a lost host does not send every gateway to the same one.
+    }
+
+    /// A host that is not found may have joined, or moved, since this node last had a map. Any member has the
+    /// newest, so they are asked in turn, and a lost host does not send every gateway to the same one.
+    fn seek_map(&mut self, host: HostId, now: Time) {
+        let (map, is_lost) = (&self.map, self.is_lost(host, now));
         if (is_lost || !map.hosts.contains_key(&host)) && now >= self.ask_for_map_at {
             let pause = timing::MAP_SEARCH_INTERVAL_PER_MEMBER * map.members.len() as u32;
             self.ask_for_map_at = now + pause.max(timing::MAX_BACKOFF);

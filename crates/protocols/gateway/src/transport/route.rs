@@ -11,8 +11,8 @@
 
 use std::time::Duration;
 
-use tessel_base::Time;
 use tessel_base::detector::Detector;
+use tessel_base::{Haste, Time};
 use tessel_wire::{NodeId, Term};
 
 use super::Purpose;
@@ -26,6 +26,9 @@ pub struct Route {
     /// acknowledgement.
     awaited: u32,
     unacknowledged: u32,
+    /// How many of the first kind are urgent, and until when the checks are urgent even if none is.
+    urgent: u32,
+    hurried_until: Time,
     /// The time from which the leader has owed an answer.
     owed_from: Option<Time>,
     /// The search for a leader goes on until this time, even if no request is outstanding.
@@ -51,6 +54,10 @@ impl Route {
 
     pub fn add_request(&mut self, purpose: Purpose, now: Time) {
         *self.count(purpose) += 1;
+        if purpose.is_urgent() {
+            self.hurry(now);
+            self.urgent += 1;
+        }
         let from = if purpose.is_awaited() { now } else { now + timing::ACKNOWLEDGEMENT_DELAY };
         self.owed_from = Some(self.owed_from.map_or(from, |earlier| earlier.min(from)));
     }
@@ -59,6 +66,16 @@ impl Route {
     /// short deadlines notice a dead leader too.
     pub fn remove_request(&mut self, purpose: Purpose) {
         *self.count(purpose) -= 1;
+        self.urgent -= u32::from(purpose.is_urgent());
+    }
+
+    /// Makes the checks on the leader urgent for a while.
+    pub fn hurry(&mut self, now: Time) {
+        self.hurried_until = now + timing::URGENCY_MEMORY;
+    }
+
+    pub fn haste(&self, now: Time) -> Haste {
+        if self.urgent > 0 || now < self.hurried_until { Haste::Urgent } else { Haste::Ordinary }
     }
 
     /// Keeps the search for the leader going, although no request is outstanding.
@@ -70,6 +87,7 @@ impl Route {
     /// Starts to expect an answer to a probe, so that a silent leader is suspected. Returns whether
     /// to send the probe.
     pub fn sound_out(&mut self, now: Time) -> bool {
+        self.hurry(now);
         self.owed_from.get_or_insert(now);
         let is_new = self.sounded_at.is_none();
         self.sounded_at.get_or_insert(now);
@@ -78,6 +96,7 @@ impl Route {
 
     /// Starts to expect any sign of life from the leader's node. The failure detector pings it if need be.
     pub fn listen_for(&mut self, now: Time) {
+        self.hurry(now);
         self.owed_from.get_or_insert(now);
         self.is_listened_for = true;
     }
@@ -125,7 +144,8 @@ impl Route {
         }
         let is_trusted = self.leader.is_some_and(|leader| {
             let is_prompt = |sounded_at| now - sounded_at < detector.timeout_for(leader, now);
-            self.sounded_at.is_none_or(is_prompt) && !detector.suspects(leader, owed_from, now)
+            self.sounded_at.is_none_or(is_prompt)
+                && !detector.suspects(leader, owed_from, self.haste(now), now)
         });
         if is_trusted {
             self.search = None;

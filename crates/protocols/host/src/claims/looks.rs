@@ -31,7 +31,7 @@ pub struct Looks {
 }
 
 impl Looks {
-    fn at(&self, var: VarId) -> impl Iterator<Item = u64> {
+    pub fn at(&self, var: VarId) -> impl Iterator<Item = u64> {
         self.by_var.range((var, 0)..=(var, u64::MAX)).map(|&(_, number)| number)
     }
 

@@ -76,6 +76,11 @@ impl Claims {
         }
     }
 
+    /// Whether a claim, or a look at a claim's guard, waits for a change to this key.
+    pub fn awaits(&self, key: Key) -> bool {
+        self.lines.has_line(key) || self.looks.at(key.var).next().is_some()
+    }
+
     /// Drops what is kept for a commit. Returns its request, if that has not been answered.
     pub fn withdraw(&mut self, id: TxId) -> Option<Asker> {
         self.promises.end(id).inspect(|var| self.stir(var.head()));

@@ -6,8 +6,8 @@
 //! has ended, or if an earlier leader took the prepare, the participant turns to the gateway on its own
 //! node. That gateway queries the other participants and finishes the protocol.
 
-use tessel_base::Time;
 use tessel_base::detector::Detector;
+use tessel_base::{Haste, Time};
 use tessel_wire::NodeId;
 use tessel_wire::host::Reply;
 
@@ -23,11 +23,13 @@ pub struct Recovery {
     /// When this leader prepared or inherited the transaction.
     pub(super) since: Time,
     asked_at: Option<Time>,
+    /// It stays urgent once it has been, since its locks end when its gateway is suspected.
+    haste: Haste,
 }
 
 impl Recovery {
     pub fn new(coordinator: Option<NodeId>, now: Time) -> Self {
-        Self { coordinator, since: now, asked_at: None }
+        Self { coordinator, since: now, asked_at: None, haste: Haste::Ordinary }
     }
 
     /// The earliest time at which the decision may count as late.
@@ -37,16 +39,19 @@ impl Recovery {
 
     /// The node to ask now, if it is time to ask.
     fn poll(&mut self, detector: &mut Detector, now: Time) -> Option<NodeId> {
-        let is_orphaned = self.coordinator.take_if(|it| detector.suspects(*it, self.since, now));
+        let is_orphaned =
+            self.coordinator.take_if(|it| detector.suspects(*it, self.since, self.haste, now));
         let pause = 2 * detector.timeout(now);
         let due = match (self.asked_at, self.coordinator) {
             (Some(at), _) => timing::back_off(self.since, pause, at),
             (None, Some(_)) => self.since + pause,
             (None, None) => now,
         };
-        (is_orphaned.is_some() || due <= now).then(|| {
+        let node = self.coordinator.unwrap_or(detector.me());
+        let is_due = is_orphaned.is_some() || due <= now;
+        (is_due && detector.may_remind(node, self.haste, due, now)).then(|| {
             self.asked_at = Some(now);
-            self.coordinator.unwrap_or(detector.me())
+            node
         })
     }
 }
@@ -62,7 +67,12 @@ impl Participant {
     }
 
     /// Asks for every decision that is late.
-    pub fn recover(&mut self, detector: &mut Detector, now: Time) {
+    pub fn recover(
+        &mut self,
+        is_urgent: impl Fn(&Prepared) -> bool,
+        detector: &mut Detector,
+        now: Time,
+    ) {
         if now < self.recover_at {
             return;
         }
@@ -70,6 +80,9 @@ impl Participant {
         for prepared in self.intents.transactions_mut() {
             let first_check = prepared.recovery.first_check();
             next = next.min(first_check);
+            if first_check <= now && is_urgent(prepared) {
+                prepared.recovery.haste = Haste::Urgent;
+            }
             if first_check <= now
                 && let Some(node) = prepared.recovery.poll(detector, now)
             {

@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_base::Time;
 use tessel_base::detector::Detector;
+use tessel_base::{Haste, Time};
 use tessel_wire::{Access, Key, NodeId, Priority};
 
 use crate::request::Asker;
@@ -140,10 +140,13 @@ impl Leases {
             }
             let due =
                 timing::back_off(lease.since, pause, lease.reminded_at.unwrap_or(lease.since));
-            if detector.suspects(lease.gateway, lease.since, now) {
+            if detector.suspects(lease.gateway, lease.since, Haste::Urgent, now) {
                 suspects.insert(lease.gateway);
                 lease.suspected_at = suspected_at.or(Some(now));
-            } else if due <= now {
+            } else if due <= now
+                && (sweep.reminders.contains_key(&lease.gateway)
+                    || detector.may_remind(lease.gateway, Haste::Urgent, due, now))
+            {
                 lease.reminded_at = Some(now);
                 sweep.reminders.entry(lease.gateway).or_default().push(priority);
             }

@@ -160,6 +160,11 @@ impl Scheduler {
         self.locks.holder(item).is_some()
     }
 
+    /// Whether the call with this priority has been granted locks that it has not released.
+    pub fn has_locks(&self, priority: Priority) -> bool {
+        self.leases.locked_keys(priority).next().is_some()
+    }
+
     /// Whether a vote may be cast now. If not, it comes back from [`Self::take_held_votes`].
     pub fn may_vote(&mut self, vote: OwedVote, prepared: &Prepared, now: Time) -> bool {
         self.barriers.may_vote(vote, prepared, now)

@@ -22,8 +22,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_base::Time;
 use tessel_base::detector::Detector;
+use tessel_base::{Haste, Time};
 use tessel_state::{Items, Position};
 use tessel_wire::host::{Change, Inherited, News, Reply};
 use tessel_wire::log::Mutation;
@@ -315,7 +315,8 @@ impl Watches {
             let sent = self.unacked.range(its.clone()).filter(|(_, news)| news.is_sent);
             let Some(oldest) = sent.map(|(_, news)| news.at).next() else { continue };
             self.check_at = Some(now + timing::SWEEP_INTERVAL);
-            subscriber.unresponsive = detector.suspects(node, oldest + timing::LINGER, now);
+            subscriber.unresponsive =
+                detector.suspects(node, oldest + timing::LINGER, Haste::Urgent, now);
             if !subscriber.unresponsive
                 && (std::mem::take(&mut subscriber.may_have_missed_news)
                     || now - oldest > timing::LOST_AFTER)
@@ -395,6 +396,11 @@ impl Watches {
     /// Whether some node has consumers parked on the bag or queue with this head.
     pub fn has_consumers(&self, key: Key) -> bool {
         self.offers.has_subscribers(key)
+    }
+
+    /// Whether a change to this key would be news for some node.
+    pub fn is_watched(&self, key: Key) -> bool {
+        self.watchers.contains_key(&key) || self.has_consumers(key)
     }
 
     pub fn is_awaited(&self) -> bool {
