@@ -52,6 +52,8 @@ pub enum PeerMessage {
     NewerMap(u64),
     /// The overrides that the sender knows of. Since format 0.5.
     Overrides(Arc<crate::overrides::Overrides>),
+    /// Gossip: each of these hosts has a new leader, which serves in this term on this node. Since format 0.5.
+    Leaders(Vec<(HostId, crate::Term, NodeId)>),
 }
 
 /// Passes between two nodes whose own link may be broken. A node that is not `to` forwards it there.

@@ -61,6 +61,8 @@ pub struct Detector {
 struct Peer {
     /// When the peer's last echo arrived.
     heard: Time,
+    /// When the node last had some other reason than delay to think that the peer may have failed.
+    doubted_at: Time,
     /// The send time of the oldest packet that the peer has not echoed.
     unconfirmed_since: Option<Time>,
     /// When a packet to the peer last carried this node's time.
@@ -148,6 +150,11 @@ impl Detector {
             self.suspected.entry(node).and_modify(|it| *it = haste.min(*it)).or_insert(haste);
         }
         is_suspect
+    }
+
+    /// Notes a sign that `node` may have failed. The waits for it that have begun are patient no longer.
+    pub fn doubt(&mut self, node: NodeId, now: Time) {
+        self.peers.entry(node).and_modify(|peer| peer.doubted_at = now);
     }
 
     /// Whether the budget allows a reminder to `node` that fell `due` then.

@@ -179,6 +179,12 @@ impl Gateway {
         self.drain(now);
     }
 
+    /// Takes in the news that `leader` serves `host` in `term`, which other nodes have passed on.
+    pub fn hear_of_leader(&mut self, host: HostId, term: Term, leader: NodeId, now: Time) {
+        self.transport.hear_of_leader(host, term, leader, now);
+        self.drain(now);
+    }
+
     /// Repeats what may have been lost on the link to `node`, which may also have died.
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
         if is_dead && !self.transport.hosts_led_by(node).is_empty() {

@@ -157,6 +157,10 @@ impl HostedReplica {
         }
     }
 
+    pub fn host(&self) -> HostId {
+        self.host
+    }
+
     pub fn has_leader(&self) -> bool {
         self.leader.is_some()
     }

@@ -115,7 +115,7 @@ impl Node {
     /// `4p + 1` on, wrapping around. That is a de Bruijn graph, so a map from any node reaches
     /// 1,000 nodes in five steps, and each hears it from four others. Absent members have no positions,
     /// or the loss of a zone would leave some nodes with no one to hear from.
-    fn spread(&mut self, message: &PeerMessage) {
+    pub(super) fn spread(&mut self, message: &PeerMessage) {
         let map = self.gateway.map();
         let is_present =
             |node: &NodeId| map.members.len() <= FEW_MEMBERS || !map.absent.contains(node);

@@ -14,6 +14,7 @@ mod fencing;
 mod gossip;
 mod inquiries;
 mod intake;
+mod leaders;
 mod lineage;
 mod load;
 mod machines;
@@ -62,6 +63,7 @@ pub use self::fencing::Fence;
 use self::gossip::CatchUp;
 use self::inquiries::Inquiries;
 use self::intake::Intake;
+use self::leaders::LeaderNews;
 pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
 pub use self::machines::{NewMachine, Outdated};
@@ -115,6 +117,7 @@ pub struct Node {
     /// The placement controller, while this node leads the directory.
     controller: Option<PlacementController>,
     catch_up: CatchUp,
+    leader_news: LeaderNews,
     reports: Reports,
     suspects: Suspects,
     disk_watch: DiskWatch,
@@ -189,6 +192,7 @@ impl Node {
             discarding: BTreeSet::new(),
             controller: None,
             catch_up: CatchUp::default(),
+            leader_news: LeaderNews::default(),
             reports: Reports::default(),
             suspects: Suspects::default(),
             disk_watch: DiskWatch::default(),
@@ -340,11 +344,13 @@ impl Node {
             self.replicas
                 .each_awake(|hosted| hosted.poll_replica(now, effects, &mut self.from_leaders));
             self.settle_images(now);
-            if self.from_leaders.is_empty() && self.snapshots.out.is_empty() {
+            let has_new_leader = self.announce_leaders(now);
+            if !has_new_leader && self.from_leaders.is_empty() && self.snapshots.out.is_empty() {
                 break;
             }
         }
         self.replicas.end_poll();
+        self.spread_leaders(now);
         self.follow_directory(now);
         // Too few replicas are unaware of a run that has joined for an earlier one to count with them.
         self.fence_hosts(Replica::has_joined);
@@ -379,6 +385,7 @@ impl Node {
             self.report_timer(),
             self.intake.next_timer(),
             self.catch_up.next_timer(),
+            self.leader_news.next_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
         ];
@@ -527,6 +534,7 @@ impl Node {
             PeerMessage::Map(map) => self.adopt(map, now),
             PeerMessage::MapChange(change) => self.handle_map_change(from, &change, now),
             PeerMessage::NewerMap(epoch) => self.catch_up.note_offer(from, epoch, now),
+            PeerMessage::Leaders(news) => self.hear_of_leaders(&news, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Timing(timing) => {
                 if let Some(delay) = self.detector.handle(from, timing, now) {

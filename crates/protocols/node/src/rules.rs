@@ -5,6 +5,8 @@ tessel_base::rules! {
     OutgrownFoldersStop,
     /// A node that suspects a peer looks for a relay to it.
     BrokenLinksAreGoneRound,
+    /// In a large cluster, each new leader announces itself by gossip.
+    LeadersAreGossiped,
     /// A change of the path between two nodes counts as a broken link, at both ends.
     TurnIsABrokenLink,
     /// A run of a node that a later run has superseded is not believed, and stops.

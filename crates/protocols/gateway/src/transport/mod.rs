@@ -419,6 +419,16 @@ impl Transport {
         }
     }
 
+    /// A leader's announcement counts as its own word, even though other nodes have passed it on.
+    pub fn hear_of_leader(&mut self, host: HostId, term: Term, leader: NodeId, now: Time) {
+        if self.map.holders(host).any(|it| it == leader) && term > self.route(host).term {
+            let (id, clock, reply) = (RequestId::default(), Timestamp::NEVER, Reply::Serving);
+            // Unlike the answer to a probe, this is no sign that other searches would succeed.
+            self.route(host).end_search();
+            self.handle(leader, FromHost { host, id, term, clock, reply }, now);
+        }
+    }
+
     /// The link to `node` has broken, so requests or their replies may have been lost. They are sent
     /// again once a leader has been heard from.
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {

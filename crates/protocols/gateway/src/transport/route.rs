@@ -124,6 +124,10 @@ impl Route {
         }
     }
 
+    pub fn end_search(&mut self) {
+        self.search = None;
+    }
+
     /// Makes the next check probe the replicas, if a search is under way.
     pub fn probe_again(&mut self, now: Time) {
         if let Some(search) = &mut self.search {
