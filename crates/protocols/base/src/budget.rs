@@ -24,8 +24,10 @@ const MOST_SAVED: i64 = 128;
 pub enum Haste {
     /// A wakeup may depend on the answer, or locks are held until it comes.
     Urgent,
-    /// Only the calls that need the answer are delayed.
+    /// Only the calls that need the answer are delayed, but there is more reason for doubt than that delay.
     Ordinary,
+    /// The answer is merely late.
+    Patient,
 }
 
 /// See the [module](self).

@@ -16,6 +16,10 @@
 //! keeps the node's [retry budget](crate::budget), on which its pings draw too. Among many peers most links are
 //! seldom used, so it judges those by the round trips of the others.
 //!
+//! In a large cluster only a node's neighbours, which share hosts with it, judge it quickly. They elect new
+//! leaders, and those announce themselves. Every other node is **patient**: unless its wait is
+//! [urgent](Haste::Urgent), it sends nothing until the peer has been silent for [`timing::PATIENCE`].
+//!
 //! No safety rule rests on a suspicion.
 
 use std::collections::BTreeMap;
@@ -26,7 +30,7 @@ use tessel_wire::NodeId;
 use tessel_wire::peer::{Echo, Timing};
 
 use crate::budget::RetryBudget;
-use crate::{FEW_MEMBERS, Haste, Time, timing};
+use crate::{FEW_MEMBERS, Haste, Time, rules, timing};
 
 /// A link with fewer samples than this may never have been measured without a queue. Its shortest
 /// round trip is then assumed to include the typical delay of the time, and its samples do not
@@ -49,6 +53,7 @@ pub struct Detector {
     typical_round_trip: Decaying,
     /// What every check on a late or silent node draws on.
     pub budget: RetryBudget,
+    is_patient: bool,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
     /// The peers that some part of the node has found to be suspect since it was last asked.
@@ -109,6 +114,7 @@ impl Detector {
             typical,
             typical_round_trip,
             budget: RetryBudget::default(),
+            is_patient: false,
             due,
             suspected,
             contended_until,
@@ -124,19 +130,35 @@ impl Detector {
         self.me
     }
 
+    /// Sets whether the node can rely on others to tell it of failures.
+    pub fn set_patient(&mut self, is_patient: bool) {
+        self.is_patient = is_patient && rules::LateAnswersAreAwaitedQuietly.kept();
+    }
+
+    /// For how long a wait causes no message, whatever the timeout is.
+    pub fn patience(&self, haste: Haste) -> Duration {
+        let is_quiet = haste == Haste::Patient || !rules::UrgentChecksAreQuick.kept();
+        if self.is_patient && is_quiet { timing::PATIENCE } else { Duration::ZERO }
+    }
+
     /// Whether `node` seems to be down or cut off. The caller has been waiting for its answer from
     /// `since` on. Pings the node if a ping is due and the budget allows. An urgent wait always gets its first.
     pub fn suspects(&mut self, node: NodeId, since: Time, haste: Haste, now: Time) -> bool {
         if node == self.me {
             return false;
         }
-        let timeout = self.timeout_for(node, now);
+        let (timeout, patience) = (self.timeout_for(node, now), self.patience(haste));
         let peer = self.peers.entry(node).or_default();
+        let patience = if since < peer.doubted_at { Duration::ZERO } else { patience };
+        if now < since + patience {
+            return false;
+        }
+        let quiet = timeout.max(patience);
         let ping_at = match (peer.ping, peer.unconfirmed_since) {
             (Some(ping), _) => ping.repeat_at,
-            (None, Some(sent)) => since.max(sent) + timeout,
+            (None, Some(sent)) => since.max(sent) + quiet,
             // The peer has all that was sent to it, and is taking its time over the answer.
-            (None, None) => (since + timeout).max(peer.heard + timeout.max(timing::MAX_TIMEOUT)),
+            (None, None) => (since + quiet).max(peer.heard + quiet.max(timing::MAX_TIMEOUT)),
         };
         let is_assured = haste == Haste::Urgent && peer.ping.is_none();
         if ping_at <= now && (self.budget.take(EXCHANGE, haste, ping_at, now) || is_assured) {
@@ -195,7 +217,7 @@ impl Detector {
     pub fn congestion(&self, now: Time) -> Duration {
         let round_trip = self.typical_round_trip.read(now);
         let is_congested =
-            round_trip > timing::MAX_TIMEOUT && crate::rules::RepeatsFollowRoundTrips.kept();
+            round_trip > timing::MAX_TIMEOUT && rules::RepeatsFollowRoundTrips.kept();
         if is_congested { 2 * round_trip } else { Duration::ZERO }
     }
 
@@ -212,7 +234,7 @@ impl Detector {
     /// Takes in a peer's [`Timing`]. If that completes a round trip, returns how much of the round
     /// trip was spent in queues.
     pub fn handle(&mut self, from: NodeId, timing: Timing, now: Time) -> Option<Duration> {
-        let timeout = self.timeout_for(from, now);
+        let (timeout, patience) = (self.timeout_for(from, now), self.patience(Haste::Patient));
         let peer = self.peers.entry(from).or_default();
         peer.to_echo = timing.sent_us.map(|sent_us| (sent_us, now)).or(peer.to_echo);
         if timing.is_ping {
@@ -226,11 +248,13 @@ impl Detector {
             return None;
         }
         let round_trip = now - Time(sent_us.saturating_add(held_us));
+        let is_slow =
+            round_trip > if peer.ping.is_some() { timeout } else { timeout.max(patience) };
         (peer.echoed, peer.heard, peer.ping) = (Time(sent_us), now, None);
         peer.unconfirmed_since = peer.stamped.filter(|&stamped| stamped > peer.echoed);
         peer.recent = [round_trip, peer.recent[0]];
         self.typical_round_trip.follow(round_trip, now);
-        if round_trip > timeout && self.budget.take(EXCHANGE, Haste::Ordinary, now, now) {
+        if is_slow && self.budget.take(EXCHANGE, Haste::Patient, now, now) {
             // A second sample tells a slow link from a peer that was paused.
             peer.owes_ping = true;
             self.due.push(from);

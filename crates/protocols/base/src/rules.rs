@@ -27,6 +27,10 @@ rules! {
     RepeatsFollowRoundTrips,
     /// Pings, probes, reminders and searches for a relay draw on one retry budget.
     SuspicionIsBudgeted,
+    /// In a large cluster, an answer that is merely late causes no message at first.
+    LateAnswersAreAwaitedQuietly,
+    /// Checks for parked calls and holders of locks are quick even there.
+    UrgentChecksAreQuick,
     /// An armed timer is a root, since it will fire even if nothing refers to it.
     ArmedTimersAreRoots,
     /// Each connection is enrolled in a host's log before it gets or stores a reference there.

@@ -46,6 +46,8 @@ pub const LINGER: Duration = HEARTBEAT;
 /// How long a gateway waits for a bare acknowledgement before it suspects the host. No call is
 /// waiting for one.
 pub const ACKNOWLEDGEMENT_DELAY: Duration = WAKE_DEADLINE;
+/// In a large cluster, a peer that is merely late is left alone for this long.
+pub const PATIENCE: Duration = times(WAKE_DEADLINE, 2);
 /// A host that has had no leader for this long may have moved, or been restored from an old disk.
 pub const LOST_AFTER: Duration = WAKE_DEADLINE;
 /// A host that has had no leader for this long is unreachable. The requests that can safely fail

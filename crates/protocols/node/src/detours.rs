@@ -87,7 +87,7 @@ impl Node {
     /// Looks for other paths to the peers that were suspected during the last poll.
     pub(super) fn seek_detours(&mut self, now: Time) {
         for (peer, haste) in self.detector.take_suspects() {
-            let is_partitioned = self.is_partitioned() && !self.replicas.is_empty();
+            let is_partitioned = self.replicas.is_any_leaderless();
             let timeout = self.detector.timeout_for(peer, now);
             let new = || Search { since: now, call_at: now, relays_tried: 0, found: None };
             let search = self.detours.searches.entry(peer).or_insert_with(new);

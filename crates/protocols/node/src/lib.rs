@@ -312,6 +312,8 @@ impl Node {
         let first = effects.len();
         let timeout = self.timeout(now);
         self.detector.budget.set_pace(self.cluster_size(), timeout);
+        // A node that may be cut off would miss the gossip.
+        self.detector.set_patient(self.has_leader_gossip() && !self.replicas.is_any_leaderless());
         self.replicas.begin_poll(self.machine_time, timeout, now);
         if let Some(delays) = self.delay_meter.poll(now) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));

@@ -7,7 +7,8 @@
 //! Only a host's own replicas decide whether its leader is alive. A gateway that has lost the
 //! leader, or suspects it, probes the replicas. A replica that does not lead keeps the probe, and
 //! answers it again if it is elected. So a new leader announces itself to the gateways that are
-//! waiting for it, and a probe is repeated only in case it was lost.
+//! waiting for it, and a probe is repeated only in case it was lost. In a large cluster it announces itself
+//! to every gateway, by gossip, so a gateway that has no urgent need of a late leader just waits.
 
 use std::time::Duration;
 
@@ -74,8 +75,13 @@ impl Route {
         self.hurried_until = now + timing::URGENCY_MEMORY;
     }
 
+    /// Patience is only for a leader that has been heard from. News of the next may predate this node's start.
     pub fn haste(&self, now: Time) -> Haste {
-        if self.urgent > 0 || now < self.hurried_until { Haste::Urgent } else { Haste::Ordinary }
+        match self.urgent > 0 || now < self.hurried_until {
+            true => Haste::Urgent,
+            false if self.term == Term(0) || !self.is_sound() => Haste::Ordinary,
+            false => Haste::Patient,
+        }
     }
 
     /// Keeps the search for the leader going, although no request is outstanding.

@@ -29,7 +29,7 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn new(coordinator: Option<NodeId>, now: Time) -> Self {
-        Self { coordinator, since: now, asked_at: None, haste: Haste::Ordinary }
+        Self { coordinator, since: now, asked_at: None, haste: Haste::Patient }
     }
 
     /// The earliest time at which the decision may count as late.
@@ -41,7 +41,8 @@ impl Recovery {
     fn poll(&mut self, detector: &mut Detector, now: Time) -> Option<NodeId> {
         let is_orphaned =
             self.coordinator.take_if(|it| detector.suspects(*it, self.since, self.haste, now));
-        let pause = 2 * detector.timeout(now);
+        let haste = self.coordinator.map_or(Haste::Urgent, |_| self.haste);
+        let pause = detector.patience(haste).max(2 * detector.timeout(now));
         let due = match (self.asked_at, self.coordinator) {
             (Some(at), _) => timing::back_off(self.since, pause, at),
             (None, Some(_)) => self.since + pause,
