@@ -1,6 +1,9 @@
 //! This crate's safety rules, each of which a test can switch off.
 
 tessel_base::rules! {
+    /// A gateway is reminded of all its late decisions together, and then left alone for a while.
+    RemindersAreGathered,
+
     // Reading.
 
     /// A read waits for the undecided commits that could change its answer.

@@ -5,6 +5,11 @@
 //! changes nothing if that gateway is still at work. Once that gateway is suspected or its process
 //! has ended, or if an earlier leader took the prepare, the participant turns to the gateway on its own
 //! node. That gateway queries the other participants and finishes the protocol.
+//!
+//! A gateway gets the reminders of all its late transactions together, and then none for a while.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessel_base::detector::Detector;
 use tessel_base::{Haste, Time};
@@ -13,7 +18,7 @@ use tessel_wire::host::Reply;
 
 use super::{Participant, Prepared};
 use crate::request::Asker;
-use crate::timing;
+use crate::{rules, timing};
 
 /// Which gateway to ask for one transaction's decision, and when.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +34,8 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn new(coordinator: Option<NodeId>, now: Time) -> Self {
-        Self { coordinator, since: now, asked_at: None, haste: Haste::Patient }
+        let haste = if coordinator.is_some() { Haste::Patient } else { Haste::Urgent };
+        Self { coordinator, since: now, asked_at: None, haste }
     }
 
     /// The earliest time at which the decision may count as late.
@@ -37,22 +43,44 @@ impl Recovery {
         if self.coordinator.is_some() { self.since + timing::MIN_TIMEOUT } else { self.since }
     }
 
-    /// The node to ask now, if it is time to ask.
-    fn poll(&mut self, detector: &mut Detector, now: Time) -> Option<NodeId> {
-        let is_orphaned =
-            self.coordinator.take_if(|it| detector.suspects(*it, self.since, self.haste, now));
-        let haste = self.coordinator.map_or(Haste::Urgent, |_| self.haste);
-        let pause = detector.patience(haste).max(2 * detector.timeout(now));
-        let due = match (self.asked_at, self.coordinator) {
+    /// Stops relying on the coordinator if that is suspected. Returns when to ask for the decision.
+    fn poll(&mut self, detector: &mut Detector, now: Time) -> Time {
+        if self
+            .coordinator
+            .take_if(|it| detector.suspects(*it, self.since, self.haste, now))
+            .is_some()
+        {
+            *self = Self::new(None, self.since);
+        }
+        let pause = pause(self.haste, detector, now);
+        match (self.asked_at, self.coordinator) {
             (Some(at), _) => timing::back_off(self.since, pause, at),
             (None, Some(_)) => self.since + pause,
             (None, None) => now,
-        };
-        let node = self.coordinator.unwrap_or(detector.me());
-        let is_due = is_orphaned.is_some() || due <= now;
-        (is_due && detector.may_remind(node, self.haste, due, now)).then(|| {
-            self.asked_at = Some(now);
-            node
+        }
+    }
+}
+
+/// How long a decision may take before it is asked for, and the least time until it is asked for again.
+fn pause(haste: Haste, detector: &Detector, now: Time) -> Duration {
+    detector.patience(haste).max(2 * detector.timeout(now))
+}
+
+/// What one sweep has found of one gateway's undecided transactions.
+#[derive(Default)]
+struct Reminder {
+    /// The haste of the most urgent that is due, and when it fell due.
+    due: Option<(Haste, Time)>,
+    last_sent: Option<Time>,
+}
+
+impl Reminder {
+    fn may_go(&self, node: NodeId, detector: &mut Detector, now: Time) -> bool {
+        self.due.is_some_and(|(haste, due)| {
+            let is_too_soon =
+                self.last_sent.is_some_and(|at| now - at < pause(haste, detector, now));
+            !(is_too_soon && rules::RemindersAreGathered.kept())
+                && detector.may_remind(node, haste, due, now)
         })
     }
 }
@@ -62,7 +90,7 @@ impl Participant {
     pub fn on_gateway_lost(&mut self, node: NodeId, now: Time) {
         for Prepared { recovery, .. } in self.intents.transactions_mut() {
             if recovery.coordinator == Some(node) {
-                (recovery.coordinator, recovery.asked_at, self.recover_at) = (None, None, now);
+                (*recovery, self.recover_at) = (Recovery::new(None, recovery.since), now);
             }
         }
     }
@@ -77,22 +105,38 @@ impl Participant {
         if now < self.recover_at {
             return;
         }
-        let mut next = Time::NEVER;
+        let (mut next, mut reminders) = (Time::NEVER, BTreeMap::<NodeId, Reminder>::new());
+        let (me, mut late) = (detector.me(), Vec::new());
         for prepared in self.intents.transactions_mut() {
-            let first_check = prepared.recovery.first_check();
-            next = next.min(first_check);
-            if first_check <= now && is_urgent(prepared) {
+            next = next.min(prepared.recovery.first_check());
+            if now < prepared.recovery.first_check() {
+                continue;
+            }
+            if is_urgent(prepared) {
                 prepared.recovery.haste = Haste::Urgent;
             }
-            if first_check <= now
-                && let Some(node) = prepared.recovery.poll(detector, now)
-            {
-                let (id, hosts) = (prepared.proposal.id, prepared.proposal.hosts.clone());
-                self.outbox.now(Asker::unprompted(node), Reply::Undecided(id, hosts));
-                // Hand back the requests that are waiting for a batch's outcome. A gateway does not
-                // say when it abandons a request, so they would otherwise pile up.
-                self.members.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
+            let due = prepared.recovery.poll(detector, now);
+            let Recovery { coordinator, asked_at, haste, .. } = prepared.recovery;
+            let node = coordinator.unwrap_or(me);
+            if node != me {
+                let it = reminders.entry(node).or_default();
+                it.due = it.due.into_iter().chain((due <= now).then_some((haste, due))).min();
+                it.last_sent = it.last_sent.max(asked_at);
             }
+            if due <= now || node != me && asked_at.is_some() {
+                late.push((node, prepared));
+            }
+        }
+        reminders.retain(|&node, it| it.may_go(node, detector, now));
+        for (node, prepared) in
+            late.into_iter().filter(|it| it.0 == me || reminders.contains_key(&it.0))
+        {
+            prepared.recovery.asked_at = Some(now);
+            let (id, hosts) = (prepared.proposal.id, prepared.proposal.hosts.clone());
+            self.outbox.now(Asker::unprompted(node), Reply::Undecided(id, hosts));
+            // Hand back the requests that are waiting for a batch's outcome. A gateway does not
+            // say when it abandons a request, so they would otherwise pile up.
+            self.members.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
         }
         self.recover_at = next.max(now + timing::SWEEP_INTERVAL);
     }
