@@ -98,8 +98,7 @@ impl Cluster {
 }
 
 #[test]
-#[should_panic(expected = "they are still behind")]
-fn known_issue_weak_nodes_catch_up_after_a_burst() {
+fn weak_nodes_catch_up_after_a_burst() {
     let [burst, _, after] = Cluster::new(Hardware::plain(NODES, NODES)).burst();
     assert!(after.p99 < ms(200), "they are still behind");
     assert!(burst.suspicion < 0.05, "suspicion took {}", burst.suspicion);

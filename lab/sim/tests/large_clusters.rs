@@ -1,0 +1,264 @@
+//! In a large cluster only neighbours judge a node, but wakeups (P4) and locks (P6) wait no longer for that.
+//!
+//! Worker `i` starts on node `i + 1`. Host `n` is led by node `n`, and has its other replicas on the next two.
+
+use std::cell::RefCell;
+use std::panic::catch_unwind;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessel_base::Rule;
+use tessel_sim::Step::*;
+use tessel_sim::history::End;
+use tessel_sim::{Fault, Hardware, Packet, Step, World, ms, rules};
+use tessel_wire::host::{Reply, Request};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{Format, HostId, Key, NodeId, Shape, VarId};
+use tessel_worker::Items;
+
+const NODES: usize = 20;
+const A: Key = VarId::root(HostId(2)).at(0);
+const B: Key = VarId::root(HostId(15)).at(0);
+const A_LEADER: NodeId = NodeId(2);
+const B_LEADER: NodeId = NodeId(15);
+/// Two workers whose nodes share no host with those leaders or with each other.
+const WRITER: usize = 9;
+const OTHER: usize = 5;
+const GATEWAY: NodeId = NodeId(10);
+
+/// Both workers' gateways have heard from both hosts, and have no urgent need of them.
+fn ready_in(format: Format) -> World {
+    let hardware = Hardware { format, ..Hardware::plain(NODES, NODES) };
+    let mut world = World::ready_on(hardware, 1).unwrap();
+    [WRITER, OTHER].into_iter().for_each(|it| _ = time(&mut world, it, [Set(A), Set(B)]));
+    world.run_for(ms(2500));
+    world
+}
+
+fn ready() -> World {
+    ready_in(Format::NEWEST)
+}
+
+/// How long a call takes to commit.
+fn time(world: &mut World, worker: usize, steps: impl Into<Vec<Step>>) -> Duration {
+    let call = world.complete(worker, steps).unwrap();
+    let call = &world.history().calls[call];
+    assert!(matches!(call.end, Some((_, End::Done))));
+    call.ended() - call.began
+}
+
+fn break_link(world: &mut World, nodes: [NodeId; 2]) {
+    world.inflict(Fault::Cut(nodes.into(), nodes.into()));
+}
+
+fn is_decision(packet: &Packet) -> bool {
+    matches!(packet.request(), Some(Request::Decide(..)))
+}
+
+/// Commits through [`GATEWAY`], and loses the decisions.
+fn commit_and_lose_decisions(world: &mut World, steps: impl Into<Vec<Step>>) {
+    world.hold(is_decision);
+    time(world, WRITER, steps);
+    world.held().clear();
+    world.release();
+}
+
+/// The packets that all nodes have sent because of suspicion.
+fn suspicion(world: &World) -> u64 {
+    let counts = world.nodes().into_iter().filter_map(|it| world.node(it));
+    counts.flat_map(|it| it.packets().iter()).filter(|it| it.0.is_suspicion()).map(|it| it.2).sum()
+}
+
+/// Checks that `story` passes, and fails with this `complaint` once the rule is off.
+fn needs(rule: Rule, complaint: &str, story: impl Fn() + std::panic::UnwindSafe) {
+    story();
+    let panic = rule.broken_in(|| catch_unwind(story)).expect_err("the rule made no difference");
+    let said = panic.downcast_ref::<String>().map(String::as_str);
+    let said = said.or(panic.downcast_ref::<&str>().copied());
+    assert!(said.is_some_and(|it| it.contains(complaint)), "{said:?}");
+}
+
+#[test]
+fn a_late_answer_causes_no_message_at_first() {
+    needs(rules::LateAnswersAreAwaitedQuietly, "were suspicious", || {
+        let world = &mut ready();
+        let before = suspicion(world);
+        break_link(world, [GATEWAY, A_LEADER]);
+        let call = world.call(WRITER, [Set(A), Set(B)]);
+        world.run_for(ms(1900));
+        assert_eq!(suspicion(world), before, "some nodes were suspicious");
+        world.run_for(ms(1000));
+        assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+    });
+}
+
+#[test]
+fn gateways_turn_to_a_new_leader_as_soon_as_it_is_elected() {
+    needs(rules::LeadersAreGossiped, "the old leader", || {
+        let world = &mut ready();
+        world.inflict(Fault::PowerOff(A_LEADER));
+        assert!(time(world, WRITER, [Set(A), Set(B)]) < ms(500), "it waited for the old leader");
+        assert!(time(world, OTHER, [Set(A)]) < ms(20));
+    });
+}
+
+#[test]
+fn the_commits_of_a_dead_leaders_gateway_are_soon_recovered() {
+    needs(rules::LeadersAreGossiped, "the dead gateway", || {
+        let world = &mut ready();
+        commit_and_lose_decisions(world, [Set(A), Set(B)]);
+        world.inflict(Fault::PowerOff(GATEWAY));
+        world.inflict(Fault::KillWorker(WRITER));
+        assert!(time(world, OTHER, [Read(A)]) < ms(700), "it waited for the dead gateway");
+    });
+}
+
+/// Release 0.4 would not understand the gossip.
+#[test]
+fn until_an_upgrade_is_finalised_each_gateway_finds_a_new_leader_by_itself() {
+    let world = &mut ready_in(Format::V0_4);
+    world.hold(|packet| matches!(packet.message, PeerMessage::Leaders(_)));
+    world.inflict(Fault::PowerOff(A_LEADER));
+    assert!(time(world, WRITER, [Set(A), Set(B)]) < ms(500));
+    assert!(world.held().is_empty());
+}
+
+fn assert_woken_within_a_second(world: &mut World, parked: usize) {
+    world.run_for(ms(1000));
+    assert!(world.history().calls[parked].attempts.len() > 1, "the call was not woken");
+}
+
+/// The call parks before its link breaks, or just as it does.
+#[test]
+fn a_parked_call_wakes_behind_a_broken_link() {
+    for is_watch_lost in [false, true] {
+        needs(rules::UrgentChecksAreQuick, "was not woken", || {
+            let world = &mut ready();
+            world.hold(move |it| is_watch_lost && matches!(it.request(), Some(Request::Watch(_))));
+            let parked = world.call(WRITER, [AwaitChange(A)]);
+            world.run_for(ms(20));
+            break_link(world, [GATEWAY, A_LEADER]);
+            world.held().clear();
+            world.release();
+            time(world, OTHER, [Set(A)]);
+            assert_woken_within_a_second(world, parked);
+        });
+    }
+}
+
+/// The participant has to recover the commit, and its link to the other participant is broken too.
+#[test]
+fn a_parked_call_wakes_though_a_broken_link_keeps_the_decision_from_its_host() {
+    for is_consumer in [false, true] {
+        needs(rules::UrgentChecksAreQuick, "was not woken", || {
+            let world = &mut ready();
+            let bag = Items::Bag(world.create(0, [Create(A.host(), Shape::Bag)]).unwrap()[0]);
+            let (wait, write) =
+                if is_consumer { (Pop(bag), Put(bag)) } else { (AwaitChange(A), Set(A)) };
+            time(world, 1, [Read(B)]);
+            let parked = world.call(OTHER, [wait]);
+            world.run_for(ms(3000));
+            commit_and_lose_decisions(world, [write, Set(B)]);
+            [GATEWAY, B_LEADER].into_iter().for_each(|it| break_link(world, [it, A_LEADER]));
+            assert_woken_within_a_second(world, parked);
+        });
+    }
+}
+
+/// Starts a call whose rerun locks `A`, sleeps, and then reads `B`. Returns while it sleeps.
+fn lock_and_sleep(world: &mut World) {
+    let first = OrElse(vec![AwaitChange(A), Fail], vec![Sleep(ms(10)), Append(A)]);
+    let holder = world.call(WRITER, [Catch(vec![first], vec![Sleep(ms(40)), Read(B), Append(A)])]);
+    world.run_for(ms(3));
+    time(world, OTHER, [Set(A)]);
+    world.run_until("a rerun", |it| it.history().calls[holder].attempts.len() == 2).unwrap();
+    world.run_for(ms(10));
+}
+
+#[test]
+fn a_call_keeps_its_lock_only_briefly_behind_a_broken_link() {
+    for unreachable in [A_LEADER, B_LEADER] {
+        needs(rules::UrgentChecksAreQuick, "kept the lock", || {
+            let world = &mut ready();
+            lock_and_sleep(world);
+            break_link(world, [GATEWAY, unreachable]);
+            assert!(time(world, OTHER, [Append(A)]) < ms(600), "the call kept the lock");
+        });
+    }
+}
+
+#[test]
+fn a_gateway_is_reminded_of_its_late_decisions_together() {
+    needs(rules::RemindersAreGathered, "reminders", || {
+        let (world, reminders) = (&mut ready(), Rc::new(RefCell::new(Vec::new())));
+        let noted = reminders.clone();
+        world.hold(move |packet| {
+            if let (PeerMessage::FromHost(it), A_LEADER) = (&packet.message, packet.from)
+                && let Reply::Undecided(id, _) = it.reply
+            {
+                noted.borrow_mut().push((it.clock, id));
+            }
+            is_decision(packet)
+        });
+        for index in 1..=20 {
+            time(world, WRITER, [Set(A.var.at(index)), Set(B.var.at(index))]);
+            world.run_for(ms(50));
+        }
+        world.run_for(ms(3500));
+        let (mut times, mut ids): (Vec<_>, Vec<_>) = reminders.take().into_iter().unzip();
+        times.dedup();
+        assert!(times.len() <= 2, "there were {} reminders", times.len());
+        ids.sort();
+        ids.dedup();
+        assert_eq!(ids.len(), 20);
+    });
+}
+
+/// One gateway waits for six hosts that have lost every replica.
+#[test]
+fn a_node_that_waits_for_many_dead_ones_soon_sends_little() {
+    needs(rules::SuspicionIsBudgeted, "packets a second", || {
+        let hardware = Hardware { as_if_among: 1000, ..Hardware::plain(NODES, 1) };
+        let world = &mut World::ready_on(hardware, 1).unwrap();
+        let keys = Vec::from_iter((8..14).map(|host| VarId::root(HostId(host)).at(0)));
+        keys.iter().for_each(|&key| _ = world.call(0, [AwaitChange(key)]));
+        world.run_for(ms(100));
+        (8..16).for_each(|node| world.inflict(Fault::PowerOff(NodeId(node))));
+        let sent = |world: &mut World| -> u64 {
+            world.run_for(ms(4000));
+            let counts = world.node(NodeId(1)).unwrap().packets().iter();
+            counts.filter(|it| it.0.is_suspicion()).map(|it| it.2).sum()
+        };
+        let (before, after) = (sent(world), sent(world));
+        let rate = (after - before) / 4;
+        assert!((1..=20).contains(&rate), "it sent {rate} packets a second");
+    });
+}
+
+/// Seeds excuse a late wakeup while any link is cut. Here links break as calls park and commits change their keys.
+#[test]
+fn wakeups_are_prompt_whichever_links_break() {
+    for seed in 0..40 {
+        let hardware = Hardware { as_if_among: 1000, ..Hardware::plain(7, 7) };
+        let (world, mut dice) =
+            (&mut World::ready_on(hardware, seed).unwrap(), fastrand::Rng::with_seed(seed));
+        let keys = Vec::from_iter((1..=7).map(|host| VarId::root(HostId(host)).at(0)));
+        (0..7).for_each(|worker| _ = time(world, worker, [ReadMany(keys.clone())]));
+        for _ in 0..4 {
+            let [watched, other] = [(); 2].map(|()| dice.usize(..7));
+            let [reader, writer] = [(); 2].map(|()| dice.usize(..7));
+            let parked = world.call(reader, [AwaitChange(keys[watched])]);
+            world.run_until("a park", |it| it.history().calls[parked].is_parked()).unwrap();
+            let link = [watched, [reader, writer, other][dice.usize(..3)]];
+            let link = link.map(|at| NodeId(at as u32 + 1));
+            let delay = Duration::from_micros(dice.u64(..3000));
+            if link[0] != link[1] {
+                world.inflict_after(delay, Fault::Cut(vec![link[dice.usize(..2)]], link.into()));
+            }
+            time(world, writer, [Set(keys[watched]), Set(keys[other].var.at(1))]);
+            assert_woken_within_a_second(world, parked);
+            world.inflict(Fault::Heal);
+            world.run_for(ms(dice.u64(..3000)));
+        }
+    }
+}
