@@ -142,7 +142,6 @@ fn so_it_does_after_a_zone_has_been_replaced_and_has_returned() {
 }
 
 #[test]
-#[should_panic(expected = "it is still behind")]
-fn known_issue_over_a_hundred_nodes_come_back_as_soon() {
+fn over_a_hundred_nodes_come_back_as_soon() {
     assert!(recovers_from_a_restart(120), "it is still behind");
 }

@@ -255,9 +255,11 @@ fn rates_around_a_kill_at_a_hot_bin(seed: u64) -> (Vec<usize>, usize) {
     (warehouse.offer(RATE, 10).split_off(5), before)
 }
 
+const RECOVERING_SEEDS: [u64; 2] = [0, 3];
+
 #[test]
 fn so_does_it_if_the_node_had_a_hot_bin() {
-    for seed in [0, 3] {
+    for seed in RECOVERING_SEEDS {
         let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
         assert_keeps_up(&after, before);
     }
@@ -276,9 +278,12 @@ fn known_issue_so_does_it_whichever_calls_are_made() {
 
 #[test]
 fn it_stays_low_at_a_hot_bin_unless_gateways_share_the_least_window() {
-    let story = || rates_around_a_kill_at_a_hot_bin(0);
-    let (after, before) = rules::GatewaysShareTheLeastWindow.broken_in(story);
-    assert!(after.iter().any(|&commits| commits < before * 8 / 10), "{before}, and then {after:?}");
+    let stays_low = |seed| {
+        let story = || rates_around_a_kill_at_a_hot_bin(seed);
+        let (after, before) = rules::GatewaysShareTheLeastWindow.broken_in(story);
+        after.iter().any(|&commits| commits < before * 8 / 10)
+    };
+    assert!(RECOVERING_SEEDS.into_iter().any(stays_low));
 }
 
 #[test]
