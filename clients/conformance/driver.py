@@ -154,6 +154,7 @@ FORMS = {
     "snapshot": snapshot,
     "atomically": lambda _, body, timeout=None: Driver.t.atomically(branch(body), timeout=timeout),
     "other_code": lambda _, body: Driver.t.atomically(lambda tx: evaluate(tx, body)),
+    "named": lambda _, name, body: Driver.t.atomically(tessel.named(name, branch(body))),
     "or_else": lambda tx, *branches: tx.or_else(*map(branch, branches)),
     "catch": lambda tx, body, handler: tx.catch(branch(body), branch(handler), Thrown),
     "try": attempt,

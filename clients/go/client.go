@@ -121,19 +121,19 @@ func Import[V Variable](ctx context.Context, c *Client, text string) (v V, err e
 // ends, or the client is closed, while a commit is on its way, or if an operator has declared this
 // process gone.
 func (c *Client) Atomically(ctx context.Context, body func(tx *Tx) error) error {
-	return c.run(ctx, body, "begin", codeOf(body))
+	return c.run(ctx, body, "begin", codeOf(body), nameOf(ctx, body))
 }
 
 // codeOf identifies a body's code. Under overload, the calls of different bodies take turns.
 func codeOf(body any) uintptr { return reflect.ValueOf(body).Pointer() }
 
 // run runs body for each attempt of the transaction or snapshot that verb starts.
-func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, argument any) error {
+func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, arguments ...any) error {
 	if err := refuseNesting(ctx); err != nil {
 		return err
 	}
 	next := &attempt{}
-	call, stop, err := c.start(ctx, next.fields(), verb, argument)
+	call, stop, err := c.start(ctx, next.fields(), verb, arguments...)
 	defer stop()
 	defer func() {
 		if err == nil && next.number != 0 { // The body has ended its goroutine.
@@ -177,7 +177,7 @@ func refuseNesting(ctx context.Context) error {
 // Atomically is [Client.Atomically] for a body that has a result.
 func Atomically[T any](ctx context.Context, c *Client, body func(tx *Tx) (T, error)) (T, error) {
 	var result, zero T
-	if err := c.run(ctx, into(&result, body), "begin", codeOf(body)); err != nil {
+	if err := c.run(ctx, into(&result, body), "begin", codeOf(body), nameOf(ctx, body)); err != nil {
 		return zero, err
 	}
 	return result, nil

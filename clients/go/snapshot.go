@@ -14,7 +14,7 @@ import (
 // have side effects. Reads fail with [ErrSnapshotLost] after five minutes, if a node that has part of
 // the snapshot fails, or if the snapshot keeps too much memory that has since been overwritten.
 func (c *Client) Snapshot(ctx context.Context, read func(s *Tx) error) error {
-	return c.run(ctx, read, "snapshot", nil)
+	return c.run(ctx, read, "snapshot")
 }
 
 // SnapshotFor is [Client.Snapshot] with a lifetime of up to an hour.

@@ -357,3 +357,83 @@ tests:
       - { series: 'tessel_feed_lost{job="tessel",instance="a",consumer="quick",host="1"}', values: 0x90 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselCallsSlow fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_call_seconds_bucket{job="tessel",instance="a",call="order",le="0.5"}', values: 0+90x90 }
+      - { series: 'tessel_call_seconds_bucket{job="tessel",instance="a",call="order",le="4"}', values: 0+100x90 }
+      - { series: 'tessel_call_seconds_bucket{job="tessel",instance="a",call="order",le="+Inf"}', values: 0+100x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselCallsSlow"}', value: 1 }]
+  - name: TesselCallsSlow is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_call_seconds_bucket{job="tessel",instance="a",call="order",le="0.5"}', values: 0+999x90 }
+      - { series: 'tessel_call_seconds_bucket{job="tessel",instance="a",call="order",le="4"}', values: 0+1000x90 }
+      - { series: 'tessel_call_seconds_bucket{job="tessel",instance="a",call="order",le="+Inf"}', values: 0+1000x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselCallsWaiting fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_oldest_request_seconds{job="tessel",instance="a"}', values: 3x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselCallsWaiting"}', value: 1 }]
+  - name: TesselCallsWaiting is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_oldest_request_seconds{job="tessel",instance="a"}', values: 1x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselJobsOld fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_oldest_job_seconds{job="tessel",instance="a",queue="picks"}', values: 0+60x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselJobsOld"}', value: 1 }]
+  - name: TesselJobsOld is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_oldest_job_seconds{job="tessel",instance="a",queue="picks"}', values: 600x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselJobsDead fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_jobs{job="tessel",instance="a",queue="picks",state="dead"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselJobsDead"}', value: 1 }]
+  - name: TesselJobsDead is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_jobs{job="tessel",instance="a",queue="picks",state="dead"}', values: 0x90 }
+      - { series: 'tessel_jobs{job="tessel",instance="a",queue="picks",state="ready"}', values: 5x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselWorkersUnheard fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_unheard_workers{job="tessel",instance="a"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselWorkersUnheard"}', value: 1 }]
+  - name: TesselWorkersUnheard is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_unheard_workers{job="tessel",instance="a"}', values: 1x30 0x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }

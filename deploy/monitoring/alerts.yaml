@@ -84,6 +84,22 @@ groups:
           summary: 'One commit in a hundred at {{ $labels.instance }} takes over 250 ms'
           description: 'A disk or the network is slow, or a node is busy.'
 
+      - alert: TesselCallsSlow
+        expr: histogram_quantile(0.99, sum by (job, call, le) (rate(tessel_call_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: 'One call of {{ $labels.call }} in a hundred takes over 1 s'
+          description: '`tessel top` says where the time goes.'
+
+      - alert: TesselCallsWaiting
+        expr: tessel_oldest_request_seconds > 2
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: 'Calls at {{ $labels.instance }} keep waiting for over 2 s'
+          description: '`tessel top` names the keys that they wait for, and `tessel status` any host that is away.'
+
       - alert: TesselFlushesSlow
         expr: histogram_quantile(0.99, rate(tessel_flush_seconds_bucket[5m])) > 0.1
         for: 10m
@@ -107,6 +123,30 @@ groups:
         annotations:
           summary: '{{ $labels.queue }} holds over 1,000 items, and is not shrinking'
           description: 'Its workers are too few, or have stopped.'
+
+      - alert: TesselJobsOld
+        expr: tessel_oldest_job_seconds > 900
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: 'A job in {{ $labels.queue }} has been ready for over 15 minutes'
+          description: 'Its workers are too few, or have stopped. See `tessel jobs list`.'
+
+      - alert: TesselJobsDead
+        expr: tessel_jobs{state="dead"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.queue }} has jobs that have used all their tries'
+          description: '`tessel jobs show` gives the reason. Mend that, and run `tessel jobs retry`.'
+
+      - alert: TesselWorkersUnheard
+        expr: max by (job) (tessel_unheard_workers) > 0
+        for: 1h
+        labels: { severity: info }
+        annotations:
+          summary: 'Some workers have not been heard from for an hour'
+          description: 'What they held is kept. `tessel status` names their machines, and `tessel gone` frees it.'
 
       - alert: TesselNotReclaiming
         # A cluster with nothing to reclaim makes no collections at all.

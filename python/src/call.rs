@@ -52,6 +52,11 @@ impl Call {
         values::to_python(py, results.to_dynamic())
     }
 
+    /// The keys that the call has conflicted on, once it has ended.
+    fn conflicts(&self) -> Option<String> {
+        lock(&self.0.get().ok()?.1).call.conflicts()
+    }
+
     /// Ends the call, for a caller that must not block while its claim is withdrawn.
     fn withdraw(&self) -> PyResult<Option<Task>> {
         let (caller, state) = self.0.get()?.clone();

@@ -123,10 +123,10 @@ impl Connection {
         Ok(self.session()?.tessel()?.address())
     }
 
-    /// `code` identifies the body's code.
-    fn call(&self, timeout: Option<f64>, code: u64) -> PyResult<Call> {
+    /// `code` identifies the body's code, and `name` is what an operator sees the call as.
+    fn call(&self, timeout: Option<f64>, code: u64, name: &str) -> PyResult<Call> {
         Call::new(Caller::new(self.session()?, timeout)?, |tessel, limit| {
-            tessel_ffi::Call::new(tessel, limit, code)
+            tessel_ffi::Call::new(tessel, limit, code, name)
         })
     }
 

@@ -23,7 +23,7 @@ from __future__ import annotations
 
 from . import _classes  # noqa: F401 (The native module finds each handle's class there.)
 from ._blocking import Snapshot, Tessel, Tx, connect, open, use_identity
-from ._client import transactional
+from ._client import named, transactional
 from ._errors import (
     BadValue,
     Closed,
@@ -121,6 +121,7 @@ __all__ = [
     "Unreachable",
     "WrongType",
     "connect",
+    "named",
     "open",
     "register_codec",
     "transactional",

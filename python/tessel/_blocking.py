@@ -306,7 +306,7 @@ class Tessel(Client):
         """
         call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn(body)
         try:
-            with Trace(body) as trace:
+            with Trace(body, call) as trace:
                 try:
                     attempt = _block(call.advance(None))
                     while attempt is not None:

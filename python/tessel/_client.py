@@ -115,7 +115,7 @@ class Client(Variables):
             self._open.pop().close()
 
     def _call(self, body: Callable[..., Any], timeout: float | None) -> _native.Call:
-        return self._outside_body().call(timeout, _code_of(body))
+        return self._outside_body().call(timeout, _code_of(body), _name_of(body))
 
     def _commit(self, commit: _native.Commit, then: Callable[[Any], Any] | None = None) -> Any:
         """Runs a request, and gives what `then` makes of its reply. An interruption is a doubt."""
@@ -184,6 +184,26 @@ def _code_of(body: Any) -> int:
         return _code_of(body.func)
     body = getattr(body, "__wrapped__", body)  # Every `@transactional` wrapper has the same code.
     return id(getattr(body, "__code__", type(body)))
+
+
+def named(name: str, body: Callable[P, R]) -> Callable[P, R]:
+    """The same body, but `tessel top` and metrics show its calls under `name`.
+
+    By default a call has its function's name. A name is for a kind of call, so put no id in it.
+    """
+    if not isinstance(name, str):
+        raise TypeError(f"a call's name must be text, and not {type(name).__name__}")
+    renamed = functools.partial(body)
+    vars(renamed)["__qualname__"] = name.encode(errors="replace").decode()
+    return renamed
+
+
+def _name_of(body: Any) -> str:
+    name = getattr(body, "__qualname__", None)
+    if not isinstance(name, str):
+        is_partial = isinstance(body, functools.partial)
+        return _name_of(body.func) if is_partial else type(body).__name__
+    return name.replace("<locals>.", "")
 
 
 def routes(addresses: Addresses | None) -> list[str]:

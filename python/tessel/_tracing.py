@@ -10,6 +10,7 @@ from ._typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from ._attempt import Attempt
+    from ._native import Call
 
 _tracer: Any = None
 
@@ -21,9 +22,11 @@ def use_tracer(tracer: Any) -> None:
     attributes=...)` is a context manager that gives a span with `set_attribute(key, value)`.
 
     `tessel.transaction` has the attributes `tessel.body`, `tessel.attempts` and `tessel.outcome`,
-    which is `committed`, `in doubt` or `failed`. Inside it, `tessel.attempt` has `tessel.number`,
-    `tessel.reason` and `tessel.outcome`, which says how the body ended: `returned`, `failed`, or
-    `stopped` by a retry or a conflict. If the tracer raises, that is logged and goes no further.
+    which is `committed`, `in doubt` or `failed`. After conflicts, `tessel.conflicts` has the key of
+    each, as its variable's id with an index or a hash. Inside it, `tessel.attempt` has
+    `tessel.number`, `tessel.reason` and `tessel.outcome`, which says how the body ended:
+    `returned`, `failed`, or `stopped` by a retry or a conflict. If the tracer raises, that is
+    logged and goes no further.
     """
     global _tracer
     _tracer = tracer
@@ -32,10 +35,10 @@ def use_tracer(tracer: Any) -> None:
 class Trace:
     """The spans of one call. As a context manager, it is the span of the whole."""
 
-    __slots__ = ("_attempts", "_open", "_tracer")
+    __slots__ = ("_attempts", "_call", "_open", "_tracer")
 
-    def __init__(self, body: Callable[..., Any]) -> None:
-        self._tracer, self._attempts = _tracer, 0
+    def __init__(self, body: Callable[..., Any], call: Call) -> None:
+        self._tracer, self._attempts, self._call = _tracer, 0, call
         self._open: list[tuple[AbstractContextManager[Any], Any] | None] = []
         if self._tracer is not None:
             name = getattr(body, "__qualname__", None) or type(body).__qualname__
@@ -62,7 +65,10 @@ class Trace:
             self._end({"tessel.outcome": "failed"}, None)
         failure = "in doubt" if isinstance(error, InDoubt) else "failed"
         outcome = "committed" if error is None else failure
-        self._end({"tessel.attempts": self._attempts, "tessel.outcome": outcome}, error)
+        attributes = {"tessel.attempts": self._attempts, "tessel.outcome": outcome}
+        if conflicts := self._call.conflicts():
+            attributes["tessel.conflicts"] = conflicts.split()
+        self._end(attributes, error)
 
     def _start(self, name: str, attributes: dict[str, Any]) -> None:
         try:

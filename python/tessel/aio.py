@@ -387,7 +387,7 @@ class Tessel(Client):
         call, faster, drawn = self._call(body, timeout), as_claim_later(body), Drawn(body)
         unsettled.add(id(call))
         try:
-            with Trace(body) as trace:
+            with Trace(body, call) as trace:
                 try:
                     attempt = await complete(call.advance(None))
                     while attempt is not None:

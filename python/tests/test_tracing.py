@@ -86,3 +86,19 @@ def test_a_tracer_that_fails_does_not_make_a_commit_look_like_a_failure(t, trace
     t.atomically(count.add, 1)
     assert t.atomically(count.get) == 1
     assert "the tracer failed" in caplog.text
+
+
+def test_a_span_names_the_key_of_a_conflict(cluster, t, traced):
+    _, exporter = traced
+    steady, price = t.var(1), t.var(1)
+
+    def order(tx):
+        total = steady.read(tx) + price.read(tx)
+        if tx.attempt == 1:
+            cluster.ask("set", price.id, "2")
+        steady.write(tx, total)
+
+    t.atomically(tessel.named("order", order))
+    whole = exporter.get_finished_spans()[-1].attributes
+    [key] = whole["tessel.conflicts"]
+    assert (whole["tessel.body"], cluster.ask("get", key)["value"]) == ("order", 2)

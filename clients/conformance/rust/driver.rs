@@ -180,6 +180,10 @@ impl<'a> Place<'a> {
             "other_code" => {
                 Ok(tessel().atomically(async |tx| self.eval_in(tx, &args[0]).await).await?)
             }
+            "named" => {
+                let named = tessel().named(args[0].as_str().expect("a name is text"));
+                Ok(named.atomically(async |tx| self.eval_in(tx, &args[1]).await).await?)
+            }
             "or_else" => self.or_else(self.tx(), args).await,
             "catch" => {
                 let body = async |tx: &Tx| self.eval_in(tx, &args[0]).await;

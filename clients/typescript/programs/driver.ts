@@ -46,6 +46,7 @@ const forms: Table = {
   snapshot: (place, read, seconds) =>
     tessel.snapshot(branch(place, read), { lifetime: seconds && 1000 * seconds }),
   other_code: (place, body) => tessel.atomically((tx) => branch(place, body)(tx)),
+  named: (place, name, body) => tessel.atomically(branch(place, body), { name }),
   or_else: (place, first, ...others) =>
     place.tx.orElse(branch(place, first), ...others.map((other) => branch(place, other))),
   catch: (place, body, handler) =>

@@ -1,3 +1,4 @@
+import { nameOf } from "./call-names.js";
 import { Call, refuseNesting } from "./call.js";
 import { TesselError, stillInDoubt } from "./errors.js";
 import "./classes.js";
@@ -73,9 +74,13 @@ export class Tessel {
    * without awaiting an operation, nothing is applied. A timeout, an abort or `close` that comes
    * while a commit is on its way gives an `InDoubtError`, and so may an operator's declaring this
    * process gone. Every other error applied nothing.
+   *
+   * `tessel top` and metrics show the call under `name`. By default that is the body's name, or else
+   * where the body was first run from. A name is for a kind of call, so put no id in it.
    */
-  atomically<T>(body: Body<T>, options?: Options): Promise<T> {
-    return this.#run(body, options, "begin", codeOf(body));
+  atomically<T>(body: Body<T>, options?: Options & { name?: string }): Promise<T> {
+    const code = codeOf(body);
+    return this.#run(body, options, "begin", code, options?.name ?? nameOf(body, code));
   }
 
   /**
@@ -97,7 +102,7 @@ export class Tessel {
     body: Body<T>,
     options: Options | undefined,
     verb: string,
-    argument: unknown,
+    ...rest: unknown[]
   ): Promise<T> {
     return new Promise((resolve, reject) => {
       const token = this.#connection.newToken();
@@ -109,7 +114,7 @@ export class Tessel {
       };
       const call = new Call(this.#connection, token, body, caller, options);
       call.isSnapshot = verb === "snapshot";
-      this.#connection.start([verb, seconds(options), argument], call, token);
+      this.#connection.start([verb, seconds(options), ...rest], call, token);
     });
   }
 

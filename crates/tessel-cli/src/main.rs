@@ -34,6 +34,7 @@ mod settings;
 mod siblings;
 mod spread;
 mod status;
+mod top;
 mod typed;
 mod up;
 mod upgrade;
@@ -76,6 +77,8 @@ enum Command {
     Init(init::Init),
     /// Show each node and host, and what is wrong
     Status(status::Status),
+    /// Show each kind of call: its rate and latency, where its time goes, and its conflicts
+    Top(top::Top),
     /// Ask one node whether it is running, or ready, and fail if not
     Health(health::Health),
     /// Print a variable's value
@@ -164,6 +167,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Unpin(host) => host.set_pinned(false),
         Command::Health(health) => health.run(),
         Command::Status(status) => status.run(),
+        Command::Top(top) => top.run(),
         Command::Get(get) => get.run(),
         Command::Set(set) => set.run(),
         Command::Unset(unset) => unset.run(),

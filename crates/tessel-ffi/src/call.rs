@@ -4,7 +4,7 @@
 //! client, and waits to be told how the client's body ended.
 
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ struct Handover {
     succeeded: Option<bool>,
     /// Those of the last attempt, if its body has succeeded.
     results: Vec<(u64, Later<Dynamic>)>,
+    /// The keys of the call's conflicts, once it has ended.
+    conflicts: Option<String>,
 }
 
 /// How a call stood when it was given up.
@@ -61,8 +63,9 @@ impl GaveUp {
 
 impl Call {
     /// A transaction that starts when it is first polled. `code` is any number that identifies the
-    /// code of its body.
-    pub fn new(tessel: Tessel, limit: Limit, code: u64) -> Self {
+    /// code of its body, and `name` is what an operator sees it as.
+    pub fn new(tessel: Tessel, limit: Limit, code: u64, name: &str) -> Self {
+        let code = (code, binding::call_name(name));
         let handover = Arc::<Mutex<Handover>>::default();
         let running = run(tessel, limit.clone(), code, handover.clone()).boxed();
         Self { limit, handover, running: Some(running), ending: GaveUp::NotApplied }
@@ -105,6 +108,11 @@ impl Call {
         })
     }
 
+    /// The keys that the call has conflicted on, with spaces between them, once it has ended.
+    pub fn conflicts(&self) -> Option<String> {
+        self.handover.lock().conflicts.clone()
+    }
+
     /// Whether the last body has left operations for its commit.
     pub fn has_operations(&self) -> bool {
         !self.handover.lock().results.is_empty()
@@ -131,11 +139,14 @@ impl Call {
 async fn run(
     tessel: Tessel,
     limit: Limit,
-    code: u64,
+    code: (u64, &'static str),
     handover: Arc<Mutex<Handover>>,
 ) -> Result<(), Failure> {
-    let body = async move |tx: &Tx| hand_over(tx, &handover).await;
-    binding::atomically(&tessel, code, limit.reached(), body).await
+    let (shared, conflicts) = (handover.clone(), OnceLock::new());
+    let body = async move |tx: &Tx| hand_over(tx, &shared).await;
+    let result = binding::atomically(&tessel, code, &conflicts, limit.reached(), body).await;
+    handover.lock().conflicts = conflicts.into_inner();
+    result
 }
 
 async fn run_snapshot(

@@ -29,7 +29,7 @@ pub use plan::Plan;
 pub use ports::Claim;
 pub use programs::{lab_program, server_program};
 pub use survey::{Survey, newest_map};
-pub use tessel_server::{Line, Probe, in_plain_words};
+pub use tessel_server::{Line, Probe, in_parallel, in_plain_words};
 pub use usage::Usage;
 
 /// Tries for about three seconds, since a killed process keeps its locks and ports until it is

@@ -50,6 +50,30 @@ impl Histogram {
         self.counts[bucket.unwrap_or(Self::BOUNDS)] += 1;
         self.sum_us += us;
     }
+
+    pub fn add(&mut self, other: &Self) {
+        self.counts.resize(self.counts.len().max(other.counts.len()), 0);
+        self.counts.iter_mut().zip(&other.counts).for_each(|(sum, count)| *sum += count);
+        self.sum_us = self.sum_us.saturating_add(other.sum_us);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    /// The duration that this fraction were within, if each bucket's are evenly spread up to `longest_us`.
+    pub fn quantile_us(&self, fraction: f64, longest_us: u64) -> Option<f64> {
+        let (mut rank, mut from) = (fraction * self.count() as f64, 0.0);
+        for (bucket, &count) in self.counts.iter().enumerate() {
+            let bound = if bucket < Self::BOUNDS { Self::bound_us(bucket) } else { u64::MAX };
+            let (to, count) = (bound.min(longest_us) as f64, count as f64);
+            if count > 0.0 && rank <= count {
+                return Some(from + (to - from) * rank / count);
+            }
+            (rank, from) = (rank - count, to);
+        }
+        None
+    }
 }
 
 /// How often commits have recently tried to change a key, and how often they had read an outdated

@@ -50,6 +50,8 @@ impl Demand {
                 demand.max_host = *host;
                 demand.add_enrolment(adopted, *sponsors)
             }
+            Request::Report(report) => report.check()?,
+            Request::Writers(keys) => at_most(keys.len(), calls::REPORT_KEYS, "keys")?,
             Request::Return(_, key) => demand.max_host = key.host(),
             _ => {}
         }

@@ -12,7 +12,7 @@
 //! - [`jobs`]: how a work queue stores its jobs.
 //! - [`backup`] and [`snapshot`]: between whoever cuts or reads one state of a cluster, and its hosts.
 //! - [`feed`]: between a consumer of changes and the hosts.
-//! - [`status`] and [`activity`]: what a node tells an operator.
+//! - [`status`], [`activity`] and [`calls`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.
 //! - [`limits`] and [`demand`]: how large any of it may be.
 //!
@@ -25,6 +25,7 @@
 pub mod activity;
 pub mod backup;
 mod block;
+pub mod calls;
 pub mod capacity;
 mod codec;
 pub mod consistency;

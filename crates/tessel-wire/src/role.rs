@@ -108,6 +108,9 @@ impl Request {
             | Self::Headroom
             | Self::Unheard(_)
             | Self::Awaited
+            | Self::Report(_)
+            | Self::Calls
+            | Self::Writers(_)
             | Self::Load
             | Self::Packets
             | Self::Status => Role::Reader,
@@ -160,6 +163,9 @@ impl Request {
             | Self::Headroom
             | Self::Unheard(_)
             | Self::Awaited
+            | Self::Report(_)
+            | Self::Calls
+            | Self::Writers(_)
             | Self::Load
             | Self::Packets
             | Self::NewHost(_)

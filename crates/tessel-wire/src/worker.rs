@@ -116,6 +116,12 @@ pub enum Request {
     Unheard(SessionId),
     /// Asks how many packets the node has sent to other nodes. The response is `Packets`. Since format 0.5.
     Packets,
+    /// Says how the session's latest calls have gone. Since format 0.5.
+    Report(calls::Report),
+    /// Asks how the calls of the node's workers have gone. The response is `Calls`. Since format 0.5.
+    Calls,
+    /// Asks which calls have lately changed these keys. The response is `Writers`. Since format 0.5.
+    Writers(Vec<Key>),
 }
 
 impl Request {
@@ -264,6 +270,10 @@ pub enum Response {
     Reclaiming(Option<Box<crate::reclaim::Progress>>),
     /// Each kind of packet, and how many have been sent since the node started. Since format 0.5.
     Packets(Vec<(String, u64)>),
+    /// Since format 0.5.
+    Calls(Box<calls::Summary>),
+    /// Keys, each with the name of a call and how often that was seen to change it. Since format 0.5.
+    Writers(Vec<(Key, String, u64)>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

@@ -128,13 +128,22 @@ pub fn content(
 
 /// As [`Tessel::atomically_until`], for a binding. Under overload, the calls of different bodies
 /// take turns. All of a binding's bodies have the same Rust type, so it tells them apart by `code`.
+/// `name` is from [`call_name`]. If the call meets conflicts, their keys are left in `conflicts`.
 pub async fn atomically(
     tessel: &Tessel,
-    code: u64,
+    (code, name): (u64, &'static str),
+    conflicts: &std::sync::OnceLock<String>,
     stop: impl Future<Output = ()>,
     body: impl AsyncFnOnce(&Tx) -> Attempt<()> + Clone,
 ) -> Result<(), Failure> {
-    tessel.transact(worker::Kind(code), body, None, stop, || Error::Cancelled).await
+    let label =
+        crate::call_names::Label { kind: worker::Kind(code), name, conflicts: Some(conflicts) };
+    tessel.transact(label, body, None, stop, || Error::Cancelled).await
+}
+
+/// A lasting copy of a call's [name](Tessel::named).
+pub fn call_name(name: &str) -> &'static str {
+    crate::call_names::intern(name)
 }
 
 /// Runs `work`, and only then sends the requests that it made, so that they share one write.

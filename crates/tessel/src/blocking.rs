@@ -121,7 +121,7 @@ impl Tessel {
 
     /// See [`crate::Tessel::atomically`]. **The body may run many times.**
     pub fn atomically<T>(&self, body: impl FnOnce(&Tx) -> Attempt<T> + Clone) -> Result<T> {
-        self.engine.run(self.inner.atomically(async move |tx| body(&Tx(tx))))
+        self.engine.run(self.inner.named_after(&body).atomically(async move |tx| body(&Tx(tx))))
     }
 
     /// See [`crate::Tessel::atomically_within`]. After `limit`, each operation that the body waits
@@ -131,7 +131,13 @@ impl Tessel {
         limit: Duration,
         body: impl FnOnce(&Tx) -> Attempt<T> + Clone,
     ) -> Result<T, Failure> {
-        self.engine.run(self.inner.atomically_within(limit, async move |tx| body(&Tx(tx))))
+        let named = self.inner.named_after(&body);
+        self.engine.run(named.atomically_within(limit, async move |tx| body(&Tx(tx))))
+    }
+
+    /// See [`crate::Tessel::named`].
+    pub fn named(&self, name: &str) -> Self {
+        Self { inner: self.inner.named(name), engine: self.engine.clone() }
     }
 
     /// See [`crate::Tessel::snapshot`].

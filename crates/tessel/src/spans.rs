@@ -1,5 +1,8 @@
 //! The `tracing` spans of a call and its attempts. The crate's documentation lists their fields.
 
+use std::sync::OnceLock;
+
+use tessel_wire::Key;
 use tessel_worker::Stop;
 use tracing::field::{Empty, display};
 use tracing::{Span, debug_span};
@@ -9,7 +12,22 @@ use crate::{Attempt, Failure, Result, Tx};
 const TARGET: &str = "tessel::transaction";
 
 pub(crate) fn transaction() -> Span {
-    debug_span!(target: TARGET, "transaction", attempts = Empty, outcome = Empty)
+    debug_span!(target: TARGET, "transaction", attempts = Empty, conflicts = Empty, outcome = Empty)
+}
+
+pub(crate) fn record_conflicts(span: &Span, copy: Option<&OnceLock<String>>, keys: &[Key]) {
+    if keys.is_empty() || (span.is_disabled() && copy.is_none()) {
+        return;
+    }
+    let path = |key: &Key| match key.index {
+        0 => key.var.to_string(),
+        // No array is so long, so this is the hash of a map's key.
+        index if index >> 40 > 0 => format!("{}[#{index:x}]", key.var),
+        index => format!("{}[{index}]", key.var),
+    };
+    let paths = Vec::from_iter(keys.iter().map(path)).join(" ");
+    span.record("conflicts", &paths);
+    copy.map(|it| it.set(paths));
 }
 
 pub(crate) fn attempt(transaction: &Span, tx: &Tx) -> Span {

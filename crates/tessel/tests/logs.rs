@@ -116,3 +116,28 @@ async fn each_attempt_is_a_span_inside_its_transaction_and_its_caller() {
         assert!(log.contains(line), "no {line} in:\n{log}");
     }
 }
+
+#[tokio::test]
+async fn a_transactions_span_names_the_key_of_its_conflict() {
+    let log = Log::start("tessel::transaction");
+    let (tessel, _folder) = alone().await;
+    let prices = tessel.array(3, 1_u32).await.unwrap();
+    let [steady, price] = [1, 2].map(|at| prices.at(at).unwrap());
+    let (has_read, has_changed) = (&tokio::sync::Notify::new(), &tokio::sync::Notify::new());
+    let order = tessel.atomically(async |tx| {
+        let total = steady.read(tx).await? + price.read(tx).await?;
+        if tx.attempt() == 1 {
+            has_read.notify_one();
+            has_changed.notified().await;
+        }
+        steady.write(tx, total)
+    });
+    let reprice = async {
+        has_read.notified().await;
+        tessel.atomically(async |tx| price.write(tx, 2)).await.map(|()| has_changed.notify_one())
+    };
+    tokio::try_join!(order, reprice).unwrap();
+    let (log, line) =
+        (log.take(), format!("conflicts=\"{}[2]\" attempts=2", prices.id().variable()));
+    assert!(log.contains(&line), "no {line} in:\n{log}");
+}

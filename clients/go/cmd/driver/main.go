@@ -75,6 +75,8 @@ func (p place) form(name string, args []any) (result any, err error) {
 		return result, err
 	case "other_code":
 		return tessel.Atomically(p.ctx, client, func(tx *tessel.Tx) (any, error) { return p.branch(args[0])(tx) })
+	case "named":
+		return tessel.Atomically(tessel.Named(p.ctx, args[0].(string)), client, p.branch(args[1]))
 	case "or_else":
 		var branches []func(*tessel.Tx) (any, error)
 		for _, arg := range args {

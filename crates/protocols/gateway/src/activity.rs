@@ -30,8 +30,8 @@ pub struct ParkSummary<Keys> {
     pub conn: ConnId,
     /// The priority of its rerun.
     pub priority: Priority,
-    /// When it parked, if it did so on this connection.
-    pub since: Option<Time>,
+    /// When it parked on this connection.
+    pub since: Time,
     pub keys: Keys,
 }
 
@@ -65,7 +65,7 @@ pub fn most_parked(
 ) -> Vec<Parking> {
     let mut by_key = FxHashMap::<Key, (usize, (Time, Priority, ConnId))>::default();
     for ParkSummary { conn, priority, since, keys } in parks.take(PARKS) {
-        let park = (since.unwrap_or(now), priority, conn);
+        let park = (since, priority, conn);
         for key in keys.take(KEYS_PER_PARK) {
             let (count, first) = by_key.entry(key).or_insert((0, park));
             (*count, *first) = (*count + 1, park.min(*first));

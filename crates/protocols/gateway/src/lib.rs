@@ -15,6 +15,7 @@
 //! | `parking` | parked transactions, their watches, and the order of waking |
 //! | `bounds` | the check that a commit which waits for a host could succeed |
 //! | `looks` | the questions that one host has for another, about its claims' guards |
+//! | `calls` | the figures of the workers' calls, for an operator |
 //! | `introductions` | a new host's question for the directory, about the feed |
 //!
 //! Each part owns its state, sends through the transport, and calls no other part. `request` takes
@@ -22,6 +23,7 @@
 
 mod activity;
 mod bounds;
+mod calls;
 mod collection;
 mod combiner;
 mod coordinator;
@@ -51,6 +53,7 @@ use tessel_wire::worker::{FromWorker, Response, ToWorker};
 use tessel_wire::*;
 
 use self::bounds::BoundsChecks;
+use self::calls::Calls;
 use self::combiner::Combiner;
 use self::coordinator::Coordinator;
 #[cfg(feature = "sabotage")]
@@ -79,6 +82,7 @@ pub struct Gateway {
     parking: Parking,
     looks: Looks,
     bounds: BoundsChecks,
+    calls: Calls,
     /// The new hosts for which the directory has been asked about the feed.
     introducing: std::collections::BTreeSet<HostId>,
 }
@@ -100,6 +104,7 @@ impl Gateway {
             parking,
             looks,
             bounds: BoundsChecks::default(),
+            calls: Calls::default(),
             introducing: Default::default(),
         }
     }
@@ -146,6 +151,7 @@ impl Gateway {
             self.end_rerun(priority, Ending::Left, now);
         }
         self.scheduler.admission.on_left(conn);
+        self.calls.on_left(conn);
         self.sessions.leave(conn);
         self.drain(now);
     }
@@ -315,6 +321,16 @@ impl Gateway {
             commits: self.coordinator.stats().commits,
             conflicts: self.coordinator.stats().conflicts,
         }
+    }
+
+    /// Takes in how long a flush of the node's log has taken.
+    pub fn note_flush(&mut self, took: Duration, now: Time) {
+        self.calls.on_flush(took, now);
+    }
+
+    /// How the workers' calls have gone. The records of counter fields are left for the hosts to give.
+    pub fn calls(&self, now: Time) -> tessel_wire::calls::Summary {
+        self.calls.summary(self.sessions.arrivals(), now)
     }
 
     /// What the workers are doing. The hot keys are left empty, since only hosts know them.

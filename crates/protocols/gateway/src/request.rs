@@ -78,7 +78,13 @@ impl Gateway {
                 sessions.holds.enrol_later(conn, host, adopted, sponsors)
             }
             Request::Goodbye => sessions.holds.goodbye(conn),
+            Request::Report(report) => self.calls.on_report(conn, report, now),
+            Request::Writers(keys) => {
+                let writers = Response::Writers(self.calls.writers(&keys, now));
+                self.respond(conn, caller.id, writers, now)
+            }
             Request::Alive
+            | Request::Calls
             | Request::Received(_)
             | Request::Status
             | Request::Headroom
@@ -106,17 +112,22 @@ impl Gateway {
         }
         match self.scheduler.submit(caller, request, bytes, &mut self.transport, now) {
             Submitted::Start(request) => self.start(caller, request, now),
-            Submitted::Queued => self.sessions.open(caller, Open::Queued),
+            Submitted::Queued => self.sessions.open(caller, Open::Queued { since: now }),
             Submitted::Resting(priority) => {
                 self.revoke_locks(priority);
-                self.sessions.open(caller, Open::Queued);
+                self.sessions.open(caller, Open::Queued { since: now });
             }
         }
     }
 
     /// Starts a request whose turn has come.
     pub(crate) fn start(&mut self, caller: Caller, request: Request, now: Time) {
-        match (self.sessions.get(caller), request) {
+        let open = self.sessions.get(caller);
+        if let Some(Open::Queued { since }) = open {
+            let is_commit = matches!(request, Request::Commit { .. });
+            self.calls.on_admitted(caller.conn, is_commit, now - since);
+        }
+        match (open, request) {
             // The coordinator has kept the commit's parts.
             (Some(Open::Held { priority, id, since }), _) => {
                 self.sessions.open(caller, Open::Commit { priority, id, since });
@@ -322,7 +333,7 @@ impl Gateway {
                 self.coordinator.cancel(caller, id, &mut self.transport, now);
             }
             Some(Open::Park(id)) => self.parking.cancel(id),
-            Some(Open::Queued) => self.scheduler.withdraw(caller),
+            Some(Open::Queued { .. }) => self.scheduler.withdraw(caller),
             None => {}
         }
     }
@@ -340,7 +351,7 @@ impl Gateway {
                 self.combiner.withdraw(caller);
             }
             Open::Waking { priority, .. } => self.scheduler.on_prefetched(priority, now),
-            Open::Queued | Open::Resolve(_) | Open::Park(_) => {}
+            Open::Queued { .. } | Open::Resolve(_) | Open::Park(_) => {}
         }
         Some(open)
     }

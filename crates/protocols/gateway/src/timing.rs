@@ -68,3 +68,7 @@ pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
 pub const CLOCK_BURST: Duration = WAKE_DEADLINE;
 /// How often a gateway whose clock seems to be behind asks its home host for the time.
 pub const CLOCK_PROBE_INTERVAL: Duration = KEEPALIVE;
+/// The span over which calls are summed up for an operator, who is shown the last one or two.
+pub const CALLS_WINDOW: Duration = times(WAKE_DEADLINE, 5);
+/// A gateway that has too many names of calls forgets those that have not been used for this long.
+pub const NAME_MEMORY: Duration = times(WAKE_DEADLINE, 600);

@@ -8,7 +8,8 @@ use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_state::State;
 use tessel_wire::activity::Hot;
-use tessel_wire::{Key, Part, ReadCondition};
+use tessel_wire::pointers::pointers_in;
+use tessel_wire::{Content, Key, Part, ReadCondition, Shape};
 
 use crate::timing;
 
@@ -21,6 +22,8 @@ const KEYS: usize = 1024;
 const KEYS_PER_PART: usize = 16;
 /// A key that was sampled less often than this is not reported, since that may be chance.
 const MIN_SAMPLES: u32 = 4;
+/// The most counter fields whose records are reported.
+const RECORDS: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -34,6 +37,8 @@ struct Window {
     start: Time,
     seen: u32,
     tallies: FxHashMap<Key, Tally>,
+    /// The index of the record of each counter field that has been sampled often.
+    records: FxHashMap<Key, u64>,
 }
 
 #[derive(Default)]
@@ -77,6 +82,28 @@ impl Heat {
     }
 }
 
+impl Heat {
+    /// The hottest counter fields, each with the index of its record.
+    pub fn records(&self, now: Time) -> impl Iterator<Item = (Key, u64)> {
+        let mut hot = Vec::from_iter(self.hot(now));
+        hot.sort_by(|a, b| b.heat().total_cmp(&a.heat()).then(a.key.cmp(&b.key)));
+        let record = |key| self.current.records.get(&key).or(self.last.records.get(&key));
+        hot.into_iter().filter_map(move |it| Some((it.key, *record(it.key)?))).take(RECORDS)
+    }
+}
+
+/// The index of the record that has `count` as a field. A part that changes a count relies on its record.
+fn record_of(count: Key, part: &Part, state: &State) -> Option<u64> {
+    let used =
+        part.writes.iter().map(|it| it.cell()).chain(part.conditions.iter().map(|it| it.key()));
+    let has_count = |key: &Key| match state.cell(*key).map(|cell| &cell.content) {
+        Some(Content::Value(record)) => pointers_in(record).any(|(_, index)| index == count.index),
+        _ => false,
+    };
+    let records = used.filter(|key| key.var == count.var && key.index >= Shape::FIELD_COUNTS.end);
+    records.take(2 * KEYS_PER_PART).find(has_count).map(|key| key.index)
+}
+
 impl Window {
     fn sample(&mut self, part: &Part, state: &State, weight: u32) {
         self.seen += weight;
@@ -85,7 +112,16 @@ impl Window {
         });
         for write in writes.take(KEYS_PER_PART) {
             let tally = Tally { samples: 1, writes: weight, conflicts: 0 };
-            self.tallies.entry(write.cell()).or_default().add(tally);
+            let key = write.cell();
+            let sum = self.tallies.entry(key).or_default();
+            sum.add(tally);
+            if sum.samples >= MIN_SAMPLES / 2
+                && matches!(write, tessel_wire::Write::Add(..))
+                && Shape::FIELD_COUNTS.contains(&key.index)
+                && !self.records.contains_key(&key)
+            {
+                self.records.extend(record_of(key, part, state).map(|index| (key, index)));
+            }
         }
         for condition in part.conditions.iter().take(KEYS_PER_PART) {
             if let ReadCondition::Version(key, version) = *condition
@@ -99,6 +135,7 @@ impl Window {
             let mut samples: Vec<_> = self.tallies.values().map(|tally| tally.samples).collect();
             let median = *samples.select_nth_unstable(KEYS / 2).1;
             self.tallies.retain(|_, tally| tally.samples > median);
+            self.records.retain(|key, _| self.tallies.contains_key(key));
         }
     }
 }

@@ -360,6 +360,11 @@ impl HostedReplica {
         self.leader.iter().flat_map(move |_| self.heat.hot(now))
     }
 
+    /// The busiest counter fields, each with the index of its record.
+    pub fn busy_records(&self, now: Time) -> impl Iterator<Item = (Key, u64)> {
+        self.leader.iter().flat_map(move |_| self.heat.records(now))
+    }
+
     pub fn awaited(&self, now: Time) -> impl Iterator<Item = Awaited> {
         self.leader.iter().flat_map(move |leader| leader.awaited(now))
     }

@@ -305,6 +305,7 @@ impl Node {
     /// Notes how long the disk took over one flush of the log.
     pub fn note_flush(&mut self, took: Duration) {
         self.delay_meter.note_flush(took);
+        self.gateway.note_flush(took, self.machine_time.at);
     }
 
     /// Runs the timers that are due, and appends all that there is to do to `effects`.

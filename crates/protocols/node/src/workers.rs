@@ -4,6 +4,7 @@
 use tessel_base::{ConnId, Time};
 use tessel_host::Owner;
 use tessel_wire::activity::{self, Activity};
+use tessel_wire::calls::Summary;
 use tessel_wire::handshake::Rejection;
 use tessel_wire::reclaim::Body;
 use tessel_wire::status::NodeStatus;
@@ -36,6 +37,11 @@ impl Node {
             Request::Awaited => {
                 let all = self.replicas.values().flat_map(|hosted| hosted.awaited(now));
                 Response::Awaited(activity::Awaited::worst(all))
+            }
+            Request::Calls => {
+                let records = self.replicas.values().flat_map(|hosted| hosted.busy_records(now));
+                let summary = self.gateway.calls(now);
+                Response::Calls(Box::new(Summary { records: records.collect(), ..summary }))
             }
             Request::Load => return self.inquire(conn, message.id, Inquiry::Load, now),
             Request::Packets => {

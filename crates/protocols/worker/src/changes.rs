@@ -377,6 +377,14 @@ impl Changes {
             .filter(|(key, _)| !self.created.contains_key(&key.var))
     }
 
+    /// The heads of the bags and queues that it takes stored items from.
+    pub fn taken_from(&self) -> impl Iterator<Item = Key> {
+        self.traffic
+            .iter()
+            .filter(|(_, it)| it.stored_taken > 0)
+            .map(|(items, _)| items.var().head())
+    }
+
     /// Whether a change to a new variable refers to a new one. It is then sent as a write, and not as
     /// the variable's first value, since a host looks for cycles only where references are written.
     fn may_close_cycle(&self, change: &Change) -> bool {

@@ -29,6 +29,7 @@ mod guess;
 mod holding;
 mod layouts;
 mod locks;
+mod meter;
 mod operations;
 mod pending;
 mod prefetch;
@@ -72,6 +73,7 @@ pub use self::doubt::InDoubt;
 pub use self::error::{Error, Failure, Stop};
 pub use self::feed::{Follower, Standing};
 pub use self::fields::{FieldChange, RecordKey, field_count, stored_field};
+pub use self::meter::Meter;
 pub use self::operations::OperationId;
 pub use self::resolve::Resolution;
 use self::session::Session;
@@ -219,6 +221,11 @@ impl Worker {
     /// the driver will report it if the node [stalls](Self::stalled). Poll afterwards.
     pub fn connected(&self, watched: bool) {
         self.drive(|session, now| session.connected(watched, now));
+    }
+
+    /// Says which format the next connection's node knows. Calls are reported only to a node that can take that.
+    pub fn expect_format(&self, format: tessel_wire::Format) {
+        self.session().tally.set_wanted(format >= tessel_wire::Format::V0_5);
     }
 
     /// Reports that more has arrived of a message that is not yet whole. The answer to a ping may be

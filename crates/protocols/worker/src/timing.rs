@@ -47,3 +47,10 @@ pub const LAST_RESEND: Duration = part(WAKE_DEADLINE, 1, 4);
 pub const SNAPSHOT_LIFETIME: Duration = times(WAKE_DEADLINE, 300);
 /// A body that only reads, and takes this long, is rerun on a cut and not with locks.
 pub const SLOW_BODY: Duration = HEARTBEAT;
+
+// Reports of calls.
+
+/// A report goes with any other message after this long, and by itself after the second span. That is
+/// longer than a release lingers, so that a commit's report can go with its release.
+pub const REPORT_DELAY: Duration = part(RELEASE_LINGER, 1, 2);
+pub const LONGEST_REPORT_DELAY: Duration = part(RELEASE_LINGER, 3, 2);

@@ -8,6 +8,7 @@ use std::{cmp::Reverse, fs};
 
 use tessel::Kind;
 use tessel_launch::Probe;
+use tessel_wire::calls::Summary;
 use tessel_wire::inspect::Outline;
 use tessel_wire::jobs::Counts;
 use tessel_wire::status::NodeStatus;
@@ -181,4 +182,10 @@ pub fn packets(probe: Probe) -> Vec<(String, u64)> {
         Ok(Response::Packets(counts)) => counts,
         _ => Vec::new(),
     }
+}
+
+/// How the calls of this node's workers have gone.
+pub fn calls(probe: Probe) -> Option<Box<Summary>> {
+    let response = probe.open().and_then(|mut line| line.ask(Request::Calls));
+    if let Ok(Response::Calls(summary)) = response { Some(summary) } else { None }
 }

@@ -3,11 +3,14 @@
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, NoLabelSet, text};
+use prometheus_client::encoding::{
+    DescriptorEncoder, EncodeLabelSet, MetricEncoder, NoLabelSet, text,
+};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tessel_wire::HostId;
 use tessel_wire::activity::Histogram;
+use tessel_wire::calls::Summary;
 use tessel_wire::capacity::Headroom;
 use tessel_wire::jobs::{Counts, State};
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
@@ -24,7 +27,7 @@ const COUNTERS: [Metric<NodeStatus>; 2] = [
     ("tessel_conflicts", "Commits that a host refused", |it| it.gateway.conflicts),
 ];
 
-const GAUGES: [Metric<NodeStatus>; 8] = [
+const GAUGES: [Metric<NodeStatus>; 9] = [
     ("tessel_node", "This node's number", |it| it.node.0.into()),
     ("tessel_ready", "Whether /ready succeeds", |it| super::check_ready(it).is_ok().into()),
     ("tessel_workers", "Connected workers", |it| it.gateway.workers),
@@ -32,6 +35,9 @@ const GAUGES: [Metric<NodeStatus>; 8] = [
     ("tessel_calls_queued", "Reads and commits that wait for admission", |it| it.gateway.queued),
     ("tessel_calls_in_flight", "Reads and commits that wait for a host", |it| it.gateway.in_flight),
     ("tessel_watches", "Keys that transactions here are parked on", |it| it.gateway.watches),
+    ("tessel_unheard_workers", "Silent workers that the hosts led here keep variables for", |it| {
+        it.reclaiming.as_ref().map_or(0, |progress| progress.unheard.len() as u64)
+    }),
     ("process_resident_memory_bytes", "Resident memory", |it| it.process.rss_bytes),
 ];
 
@@ -75,6 +81,7 @@ const FEED_GAUGES: [Metric<Backlog>; 3] = [
 #[derive(Debug)]
 pub struct Report {
     pub status: NodeStatus,
+    pub calls: Option<Box<Summary>>,
     pub wanted: Vec<(HostId, usize)>,
     pub packets: Vec<(String, u64)>,
     pub queues: Vec<Queue>,
@@ -213,6 +220,7 @@ impl Collector for Report {
         histogram(&mut out, "tessel_commit_seconds", help, &status.activity.latency)?;
         let help = "The time to write and flush one batch of the log";
         histogram(&mut out, "tessel_flush_seconds", help, &status.flushes)?;
+        self.calls.iter().try_for_each(|it| super::call_metrics::encode(it, &mut out))?;
         self.encode_load(&mut out)?;
         self.encode_packets(&mut out)?;
         self.encode_feed(&mut out)?;
@@ -236,7 +244,7 @@ fn family(
 }
 
 /// The encoder writes a label's value as it is given. A path has no line breaks.
-fn escaped(label: &str) -> String {
+pub fn escaped(label: &str) -> String {
     label.replace('\\', "\\\\").replace('"', "\\\"")
 }
 
@@ -251,14 +259,13 @@ fn histogram(
     help: &str,
     times: &Histogram,
 ) -> fmt::Result {
+    encode_times(&mut out.encode_descriptor(name, help, None, MetricType::Histogram)?, times)
+}
+
+pub fn encode_times(out: &mut MetricEncoder, times: &Histogram) -> fmt::Result {
     let Histogram { counts, sum_us } = times;
     let bounds = (0..Histogram::BOUNDS).map(|bucket| Histogram::bound_us(bucket) as f64 / 1e6);
     let padded = counts.iter().copied().chain(std::iter::repeat(0));
     let buckets: Vec<_> = bounds.chain([f64::MAX]).zip(padded).collect();
-    out.encode_descriptor(name, help, None, MetricType::Histogram)?.encode_histogram::<NoLabelSet>(
-        *sum_us as f64 / 1e6,
-        counts.iter().sum(),
-        &buckets,
-        None,
-    )
+    out.encode_histogram::<NoLabelSet>(*sum_us as f64 / 1e6, counts.iter().sum(), &buckets, None)
 }

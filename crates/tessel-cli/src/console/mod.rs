@@ -5,9 +5,11 @@
 //! With no client it does nothing.
 
 mod access;
+mod call_metrics;
 mod gauges;
 mod metrics;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -21,19 +23,16 @@ use tessel_wire::status::{NodeStatus, ReplicaStatus, Role};
 use tessel_wire::{ClusterId, NodeId};
 
 use crate::output::listed;
-use crate::status::{self, Activity, Names};
+use crate::status::{self, Activity, NameCache};
+use crate::top::{Summaries, View};
 
 /// How long this node has to report, before it counts as stuck.
 const OWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the other nodes have to report. The page updates no faster than this while one of them
 /// is paused.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The minimum intervals between surveys of the cluster, and between readings of its names, however
-/// many pages are open.
+/// The minimum interval between surveys of the cluster, however many pages are open.
 const SURVEY_EVERY: Duration = Duration::from_millis(500);
-const NAMES_EVERY: Duration = Duration::from_secs(5);
-/// The names are read again sooner if a variable is listed that has none yet.
-const NEW_NAMES_EVERY: Duration = Duration::from_secs(1);
 /// How often the page looks for work queues. It counts their jobs each time.
 const QUEUES_EVERY: Duration = Duration::from_secs(10);
 
@@ -60,7 +59,7 @@ pub struct Console {
 struct Cache {
     queues: Option<(Instant, Vec<gauges::Queue>)>,
     state: Option<(Instant, String)>,
-    names: Option<(Instant, Names)>,
+    names: NameCache,
 }
 
 impl Console {
@@ -124,11 +123,22 @@ impl Console {
         let jobs = gauges::jobs(probe, &queues);
         let (backlogs, expiries) = (gauges::backlogs(probe, &status), gauges::expiries());
         let (wanted, packets) = (gauges::wanted_replicas(probe, &status), gauges::packets(probe));
-        Ok(metrics::Report { status, wanted, packets, queues, jobs, backlogs, disk, expiries }
-            .into_text())
+        let calls = gauges::calls(probe);
+        Ok(metrics::Report {
+            status,
+            calls,
+            wanted,
+            packets,
+            queues,
+            jobs,
+            backlogs,
+            disk,
+            expiries,
+        }
+        .into_text())
     }
 
-    /// What `tessel status --json` prints, and the counters that the page draws its plots from.
+    /// What `tessel status` and `tessel top` print as JSON, and the counters that the page draws its plots from.
     fn state(&self) -> Result<String, String> {
         let (cluster, node) = self.member()?;
         let mut cache = self.cache.lock().expect("surveying does not panic");
@@ -139,16 +149,15 @@ impl Console {
         let survey = Survey::take(std::slice::from_ref(&self.address), SURVEY_TIMEOUT)
             .map_err(|error| error.to_string())?;
         let activity = Activity::of(&survey);
-        let keys = activity.keys();
-        cache.names.take_if(|(read, names)| match keys.iter().all(|&key| names.has(key)) {
-            true => read.elapsed() > NAMES_EVERY,
-            false => read.elapsed() > NEW_NAMES_EVERY,
-        });
-        let read = || (Instant::now(), Names::read(&survey, &keys, SURVEY_TIMEOUT));
-        let (_, names) = cache.names.get_or_insert_with(read);
+        let summaries = Summaries::take(&survey, SURVEY_TIMEOUT);
+        let keys =
+            BTreeSet::from_iter([activity.keys(), View::keys(&summaries, &activity)].concat());
+        let names =
+            cache.names.covering(&survey, &Vec::from_iter(keys), &summaries, SURVEY_TIMEOUT);
 
         let mut state = status::to_json(&survey);
         activity.add_to(&mut state, names);
+        state["top"] = json!(View::of(&survey, &summaries, &activity, names, SURVEY_TIMEOUT));
         let probe = Probe { address: &self.address, cluster, node, timeout: SURVEY_TIMEOUT };
         let served = survey.map.hosts.keys().copied().filter(|&it| survey.leader(it).is_some());
         cache.queues.take_if(|(found, _)| found.elapsed() > QUEUES_EVERY);

@@ -19,7 +19,7 @@ const PRINTED_LINES: usize = 5;
 /// The nodes' lists, merged.
 pub struct Activity {
     hot: Vec<Hot>,
-    awaited: Vec<Awaited>,
+    pub awaited: Vec<Awaited>,
     oldest: Vec<(NodeId, Running)>,
     parked: Vec<(NodeId, Parking)>,
 }
@@ -160,7 +160,7 @@ fn doing(stage: Stage) -> &'static str {
     }
 }
 
-fn span(us: u64) -> String {
+pub fn span(us: u64) -> String {
     match us / 1000 {
         ..1000 => format!("{:.1} ms", us as f64 / 1e3),
         ms => format!("{:.1} s", ms as f64 / 1e3),

@@ -4,6 +4,7 @@
 //! is needed.
 
 mod activity;
+mod counts;
 mod headroom;
 pub mod load;
 mod machines;
@@ -20,10 +21,11 @@ use tessel_launch::Survey;
 use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId, Standing};
 
-pub use self::activity::Activity;
-pub use self::names::Names;
+pub use self::activity::{Activity, span};
+pub use self::names::{NameCache, Names};
 use crate::client::Client;
 use crate::output::{counted, listed, say, table};
+use crate::top::Summaries;
 use crate::why::holder_json;
 
 #[derive(clap::Args)]
@@ -37,21 +39,30 @@ impl Status {
         let mut survey = self.client.survey()?;
         survey.look_further(self.client.probe_timeout());
         let activity = Activity::of(&survey);
-        let names = Names::read(&survey, &activity.keys(), self.client.probe_timeout());
+        let summaries = Summaries::take(&survey, self.client.probe_timeout());
+        let names = Names::read(&survey, &activity.keys(), &summaries, self.client.probe_timeout());
+        let warnings = summaries.warnings();
         if !self.client.json {
-            return Ok(print_words(&survey, &activity, &names)?);
+            return Ok(print_words(&survey, &activity, &names, &warnings)?);
         }
         let mut status = to_json(&survey);
         activity.add_to(&mut status, &names);
+        status["warnings"] = warnings.into();
         Ok(say(status)?)
     }
 }
 
-fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Result<()> {
+fn print_words(
+    survey: &Survey,
+    activity: &Activity,
+    names: &Names,
+    warnings: &[String],
+) -> io::Result<()> {
     let problems = problems::find(survey);
     let (under_way, risks) = (under_way::find(survey), machines::risks(survey));
     let verdict = match (survey.is_served(), problems.is_empty()) {
         (true, true) if !survey.map.moves.is_empty() => "serves every host, and is moving replicas",
+        (true, true) if !warnings.is_empty() => "is healthy, but calls are slow",
         (true, true) if risks.is_empty() || survey.map.is_on_one_machine() => "is healthy",
         (true, true) => "is healthy, but would not survive the loss of one machine",
         (true, false) => "serves every host, but needs attention",
@@ -79,6 +90,7 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
     activity.print(names)?;
     problems
         .iter()
+        .chain(&Vec::from_iter(warnings.iter().map(|it| format!("{it} See `tessel top`."))))
         .chain(&under_way)
         .chain(&risks)
         .chain(&Vec::from_iter(headroom::warnings(survey)))

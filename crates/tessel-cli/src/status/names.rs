@@ -3,17 +3,23 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel::{Id, Kind};
 use tessel_launch::Survey;
 use tessel_wire::inspect::Inspection;
 use tessel_wire::{ClusterMap, Key, Shape, Value, VarId};
 
+use super::counts;
 use crate::inspector::{
     self, Inspector, Reached, entries_in, entry_step, id_from_outline, names_in,
 };
 use crate::path::{Path, Root, Step};
+use crate::top::Summaries;
+
+/// How often labels are read again, and how often if a key is listed that has none yet.
+const NAMES_EVERY: Duration = Duration::from_secs(5);
+const NEW_NAMES_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Label {
@@ -26,22 +32,27 @@ pub struct Names(BTreeMap<Key, Label>);
 
 impl Names {
     /// Labels `keys`, as far as their hosts answer within `timeout`.
-    pub fn read(survey: &Survey, keys: &[Key], timeout: Duration) -> Self {
+    pub fn read(survey: &Survey, keys: &[Key], summaries: &Summaries, timeout: Duration) -> Self {
         let open = || Inspector::of(survey, timeout);
         let Some(mut inspector) = (!keys.is_empty()).then(open).flatten() else {
             return Self::default();
         };
         let asks: Vec<_> = keys.iter().map(|&key| (key, inspector::VALUE)).collect();
         let inspections = inspector.inspect(&asks);
+        // A plain map's entry may have the index of a count, but then it holds a value.
+        let is_count = |(key, seen): &(&Key, &Option<Inspection>)| {
+            let has_entry =
+                |it: &Inspection| it.values.iter().any(|(index, _)| *index == key.index);
+            Shape::FIELD_COUNTS.contains(&key.index)
+                && seen.as_ref().is_some_and(|it| !has_entry(it))
+        };
+        let counts = Vec::from_iter(keys.iter().zip(&inspections).filter(is_count).map(|it| *it.0));
+        let mut fields = counts::find(&mut inspector, &counts, summaries);
         let mut paths = find_paths(&mut inspector, survey, keys);
         let label = |(&key, inspection): (&Key, Option<Inspection>)| {
-            Some((key, label(key, &inspection?, paths.remove(&key))))
+            Some((key, label(key, &inspection?, paths.remove(&key), fields.remove(&key))))
         };
         Self(keys.iter().zip(inspections).filter_map(label).collect())
-    }
-
-    pub fn has(&self, key: Key) -> bool {
-        self.0.contains_key(&key)
     }
 
     pub fn of(&self, key: Key) -> Label {
@@ -52,6 +63,27 @@ impl Names {
             },
             kind: "unknown".to_owned(),
         })
+    }
+}
+
+/// The labels for a view that is drawn again and again, since finding them may take a long search.
+#[derive(Default)]
+pub struct NameCache(Option<(Instant, Names)>);
+
+impl NameCache {
+    pub fn covering(
+        &mut self,
+        survey: &Survey,
+        keys: &[Key],
+        summaries: &Summaries,
+        timeout: Duration,
+    ) -> &Names {
+        self.0.take_if(|(read, names)| match keys.iter().all(|key| names.0.contains_key(key)) {
+            true => read.elapsed() > NAMES_EVERY,
+            false => read.elapsed() > NEW_NAMES_EVERY,
+        });
+        let read = || (Instant::now(), Names::read(survey, keys, summaries, timeout));
+        &self.0.get_or_insert_with(read).1
     }
 }
 
@@ -72,7 +104,12 @@ fn find_paths(inspector: &mut Inspector, survey: &Survey, keys: &[Key]) -> BTree
     paths
 }
 
-fn label(key: Key, inspection: &Inspection, found: Option<Reached>) -> Label {
+fn label(
+    key: Key,
+    inspection: &Inspection,
+    found: Option<Reached>,
+    field: Option<[Step; 2]>,
+) -> Label {
     let label = |path: &Path, kind: &str| Label { path: path.to_string(), kind: kind.to_owned() };
     let cell = inspection.values.iter().find(|(index, _)| *index == key.index);
     let cell = cell.map_or_else(Value::default, |(_, value)| value.clone());
@@ -83,6 +120,9 @@ fn label(key: Key, inspection: &Inspection, found: Option<Reached>) -> Label {
     let Reached { path, kind, id, .. } = reached.clone();
     let is_names = key.var == VarId::names(key.host());
     match id.kind() {
+        _ if let Some([record, field]) = field => {
+            label(&path.then(record).then(field), "counter field")
+        }
         _ if key == ClusterMap::KEY => label(&path, "cluster map"),
         Kind::VarArray | Kind::CounterArray => {
             let kind = element(id, key.index).kind();

@@ -362,7 +362,7 @@ fn beyond_loopback_the_page_needs_an_operators_certificate_or_a_flag() {
 }
 
 #[track_caller]
-fn expect_text(page: &mut Browser, selector: &str, words: &str) {
+pub fn expect_text(page: &mut Browser, selector: &str, words: &str) {
     let what = format!("{selector} has {words:?}");
     eventually(&what, || page.text(selector).filter(|text| text.contains(words)));
 }

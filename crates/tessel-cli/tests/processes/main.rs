@@ -41,6 +41,7 @@ mod siblings;
 mod starting;
 mod stranded;
 mod tls;
+mod top;
 mod twins;
 mod typed_ids;
 #[path = "../../../../lab/program/tests/verdict/mod.rs"]

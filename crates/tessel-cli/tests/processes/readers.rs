@@ -125,6 +125,8 @@ fn a_reader_is_refused_every_request_that_does_more_than_read() {
         Request::Headroom,
         Request::Load,
         Request::Awaited,
+        Request::Calls,
+        Request::Writers(vec![key]),
         Request::Packets,
         Request::Unheard(SessionId(0)),
         Request::Why(key.var),

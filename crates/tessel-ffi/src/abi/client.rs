@@ -110,8 +110,11 @@ impl Client {
             "begin" => {
                 let (limit, tessel) = (self.limit(&mut args)?, self.tessel()?);
                 let code = args.optional(Arguments::number)?.map_or(0, |code: i128| code as u64);
+                let name = args.optional(Arguments::text)?.unwrap_or_default();
                 let job = self.add_job(token, limit.clone())?;
-                self.drive(&job, |job| job.begin(Call::new(tessel, limit, code), &self.feeds))
+                self.drive(&job, |job| {
+                    job.begin(Call::new(tessel, limit, code, &name), &self.feeds)
+                })
             }
             "snapshot" => {
                 let (limit, tessel) = (self.limit(&mut args)?, self.tessel()?);

@@ -216,6 +216,7 @@ impl Link {
         (outbox.socket, outbox.address) = (Some(connection.socket().clone()), address);
         outbox.session = connection.session();
         outbox.shm = connection.shm().map(|shm| shm.outlet());
+        self.worker.expect_format(connection.format);
         self.worker.connected(outbox.shm.is_some());
     }
 

@@ -61,8 +61,10 @@ struct Park {
     interests: Vec<Interest>,
     /// The keys that it has pinned.
     pinned: Vec<Key>,
-    /// When the transaction parked. Unknown if it first parked on another connection.
+    /// When the transaction began to wait. Unknown if that was on another connection, or at a host.
     since: Option<Time>,
+    /// When its request came, which is all that an operator is shown.
+    arrived: Time,
     /// Once the park is due: the latest time to wake it, and the interest that set that time.
     deadline: Option<(Time, Interest)>,
     /// When the first change that put it off may have been made.
@@ -115,10 +117,10 @@ impl Parking {
     }
 
     pub fn summaries(&self) -> impl Iterator<Item = ParkSummary<impl Iterator<Item = Key>>> {
-        self.parks.values().map(|Park { rerun, interests, since, .. }| ParkSummary {
+        self.parks.values().map(|Park { rerun, interests, arrived, .. }| ParkSummary {
             conn: rerun.caller.conn,
             priority: rerun.priority,
-            since: *since,
+            since: *arrived,
             keys: interests.iter().map(|interest| interest.key),
         })
     }
@@ -141,8 +143,10 @@ impl Parking {
         for read in &reads {
             *self.conns.entry(read.key.host()).or_default().entry(caller.conn).or_default() += 1;
         }
-        self.parks
-            .insert(id, Park { rerun, interests, pinned, since, deadline: None, changed: None });
+        self.parks.insert(
+            id,
+            Park { rerun, interests, pinned, since, arrived: now, deadline: None, changed: None },
+        );
 
         let stale: Vec<_> =
             reads.iter().flat_map(|read| self.watches.join(id, read, now)).collect();

@@ -29,7 +29,9 @@ use crate::timing;
 #[derive(Clone, Copy, Debug)]
 pub enum Open {
     /// A request that the scheduler has not started yet.
-    Queued,
+    Queued {
+        since: Time,
+    },
     Query {
         priority: Priority,
         since: Time,
@@ -229,9 +231,21 @@ impl Sessions {
         let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
         let open = waiting.flat_map(|conn| conn.open.values());
         open.fold((0, 0), |(queued, started), open| match open {
-            Open::Queued => (queued + 1, started),
+            Open::Queued { .. } => (queued + 1, started),
             Open::Park(_) | Open::Waking { .. } => (queued, started),
             _ => (queued, started + 1),
+        })
+    }
+
+    /// When each open read and commit arrived, or was admitted.
+    pub fn arrivals(&self) -> impl Iterator<Item = Time> {
+        let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
+        waiting.flat_map(|conn| conn.open.values()).filter_map(|open| match *open {
+            Open::Queued { since }
+            | Open::Query { since, .. }
+            | Open::Commit { since, .. }
+            | Open::Held { since, .. } => Some(since),
+            _ => None,
         })
     }
 

@@ -1,5 +1,6 @@
 //! Ending an attempt whose body has returned: committing its changes, or else confirming its reads.
 
+use tessel_wire::calls::Phase;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{HostId, Part, Query, ReadCondition, Refusal, Timestamp, TxId};
 
@@ -66,6 +67,12 @@ impl Call {
         let id = self.draw_id(attempt, &hosts);
         let (priority, parts) = (self.locks().priority, parts.into_vec());
         let request = Request::Commit { id, priority, parts };
+        let phase = if self.stands && request.may_stand() { Phase::Parked } else { Phase::Disks };
+        match self.laps.phase {
+            // The body has only just ended, which saves a look at the clock.
+            Phase::Reads => self.laps.phase = phase,
+            _ => self.laps.enter(phase, self.worker.0.driver.now()),
+        }
         let connections_lost = self.worker.session().connections_lost;
         let pending = self.worker.submit(request, enrolled_at.clone())?;
         self.worker.set_uncommitted(&attempt.changes, false);
@@ -87,6 +94,10 @@ impl Call {
             return Ok(Sent::Committed(response?));
         }
         self.worker.set_uncommitted(&attempt.changes, true);
+        if phase == Phase::Disks && !self.was_interrupted {
+            self.laps.phase = Phase::Locks;
+        }
+        self.laps.enter(Phase::Locks, self.worker.0.driver.now());
         match response? {
             Response::Refused(refusal) => {
                 if refusal == Refusal::NotEnrolled {

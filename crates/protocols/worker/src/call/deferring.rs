@@ -56,6 +56,7 @@ impl Call {
         let mut state = tx.clone().end();
         let stand_in = crate::locks::Locks::new(state.locks.priority);
         self.locks = Some(mem::replace(&mut state.locks, stand_in));
+        self.laps.explain_loss(&state.attempt);
         if let Some(finish) = self.offer(&mut state).await? {
             return Ok(Some(finish));
         }
@@ -164,6 +165,7 @@ impl Call {
                 Refusal::Conflict | Refusal::Unmet(Unmet::Woken) => {
                     if attempt.has_presumed() || self.is_stale(attempt).await? {
                         (self.prefetch, self.retried) = (mem::take(&mut state.asked), false);
+                        self.laps.note_loss(&state.attempt, &self.worker);
                         // A rerun with locks could not stand.
                         self.was_interrupted = true;
                         self.plan_rerun(&state.attempt, true, false);

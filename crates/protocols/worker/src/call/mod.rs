@@ -24,6 +24,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use futures_util::FutureExt;
+use tessel_wire::calls::Phase;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
 
@@ -36,6 +37,7 @@ use super::copied::Stamps;
 use super::fetch::Asks;
 use super::layouts::LayoutUse;
 use super::locks::Locks;
+use super::meter::{Laps, Meter};
 use super::pending::Pending;
 use super::prefetch::Prefetch;
 use super::session::Owner;
@@ -124,22 +126,25 @@ pub struct Call {
     commit: Option<Pending>,
     /// The commit whose refusal proves nothing yet.
     doubt: Option<Box<InDoubt>>,
+    laps: Laps,
 }
 
 impl Worker {
     /// Runs `body` as a transaction, as many times as it takes or until `cancel` is ready.
-    pub fn atomically<T, E>(
+    pub async fn atomically<T, E>(
         &self,
         body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
         cancel: impl Future<Output = ()>,
-    ) -> impl Future<Output = Outcome<T, E>> {
-        self.atomically_as(Kind::of(&body), body, cancel)
+    ) -> Outcome<T, E> {
+        let mut meter = self.meter(std::any::type_name_of_val(&body));
+        self.atomically_as(Kind::of(&body), &mut meter, body, cancel).await
     }
 
-    /// As [`Self::atomically`], but the call waits for credit as one of this `kind`.
+    /// As [`Self::atomically`], but the call waits for credit as one of this `kind`, and runs on this `meter`.
     pub async fn atomically_as<T, E>(
         &self,
         kind: Kind,
+        meter: &mut Meter<'_>,
         body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
         cancel: impl Future<Output = ()>,
     ) -> Outcome<T, E> {
@@ -160,8 +165,14 @@ impl Worker {
         };
         boxed(|| async {
             let mut call = self.call(kind);
-            (call.has_credit, call.owner) = (true, owner);
-            let result = call.run(body, cancel).await;
+            (call.has_credit, call.owner, call.laps) = (true, owner, meter.begin_run());
+            let mut running = scopeguard::guard((&mut call, false), |(call, has_succeeded)| {
+                call.time_body();
+                meter.end_run(&mut call.laps, has_succeeded);
+            });
+            let result = running.0.run(body, cancel).await;
+            running.1 = result.is_ok();
+            drop(running);
             let (attempts, timestamp, was_standing) =
                 (call.attempts, call.timestamp, call.is_standing());
             let own_results = mem::take(&mut call.own_results);
@@ -207,6 +218,7 @@ impl Worker {
             stands: false,
             commit: None,
             doubt: None,
+            laps: Laps::default(),
         }
     }
 }
@@ -254,6 +266,7 @@ impl Call {
         if may_defer {
             self.end_urgency();
         }
+        self.laps.enter(Phase::Body, self.worker.0.driver.now());
         let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer);
         let tx = self.tx.insert(tx);
         if let Some(reader) = reader {
@@ -283,7 +296,16 @@ impl Call {
             tx.resume(0);
         }
         self.attempts += 1;
+        self.laps.attempts += 1;
         Ok(tx.clone())
+    }
+
+    /// If a body has been running, divides its time between itself and the reads that it waited for.
+    fn time_body(&mut self) {
+        let Some(tx) = self.tx.as_ref().filter(|_| self.laps.phase == Phase::Body) else { return };
+        let (waited, has_locks) = tx.inspect(|it| (it.stopwatch.waited, it.locks.attempt > 1));
+        let phase = if has_locks { Phase::Locks } else { Phase::Reads };
+        self.laps.end_body(waited, phase, self.worker.0.driver.now());
     }
 
     async fn conclude(&mut self, succeeded: bool) -> Result<Finish, Error> {
@@ -318,6 +340,7 @@ impl Call {
         let State { mut attempt, locks, noted, asked, first_pop, source, stopwatch, .. } =
             self.tx.take().expect("as above").end();
         self.locks = Some(locks);
+        self.laps.explain_loss(&attempt);
         if let Source::Rerun(reader) = &source {
             return Box::pin(self.finish_on_cut(reader, &attempt, noted)).await;
         }
@@ -334,6 +357,7 @@ impl Call {
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 (self.cuts, self.reads_layouts) = (Cuts::Possible, false);
+                self.laps.enter(Phase::Parked, self.worker.0.driver.now());
                 return boxed(|| self.await_rerun(&mut attempt)).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
@@ -345,6 +369,9 @@ impl Call {
             self.start_afresh();
             (self.reason, self.prefetch) = (Reason::Conflict, Prefetch::default());
         } else if finish == Finish::Rerun {
+            if !self.was_interrupted {
+                self.laps.note_loss(&attempt, &self.worker);
+            }
             self.consider_cut(&attempt, was_slow_reader);
             self.plan_rerun(&attempt, noted.is_none(), may_pop_again);
             self.runs_in_place = !attempt.may_defer || self.urgent.is_some();
@@ -364,6 +391,7 @@ impl Call {
             later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it));
         }
         if let Some(timestamp) = self.timestamp {
+            self.laps.note_commit(attempt, &self.worker);
             self.worker.remember(attempt, timestamp, self.reason == Reason::Conflict);
         }
     }

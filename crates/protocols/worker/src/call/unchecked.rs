@@ -44,6 +44,7 @@ impl Call {
     /// Ends the attempt whose body has returned: commits it, confirms it, or parks until it is
     /// worth running again. After an error the call is over.
     pub async fn finish(&mut self, succeeded: bool) -> Result<Finish, Error> {
+        self.time_body();
         self.unchecked = self.tx.as_ref().expect("an attempt has begun").unchecked();
         let mut finish = self.conclude(succeeded).await;
         match finish {

@@ -150,6 +150,15 @@ impl Deferred {
         self.is_overtaken.load(Relaxed)
     }
 
+    /// The key that each step changes. For a take, that is the head of its first supply.
+    pub fn targets(&self) -> impl Iterator<Item = Key> {
+        self.steps.iter().filter_map(|step| match &step.action {
+            Action::Take(supplies) => Some(supplies.first()?.var().head()),
+            Action::Update(update) => Some(update.key),
+            Action::Store(to) => Some(to.key()),
+        })
+    }
+
     pub fn operations(&self) -> impl Iterator<Item = &Step> {
         self.steps.iter().filter(|step| step.action.host().is_some())
     }

@@ -19,6 +19,7 @@ mod open;
 mod releases;
 mod room;
 mod sending;
+mod tally;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
@@ -47,6 +48,8 @@ use self::open::{Open, Stage, call_of};
 use self::releases::Releases;
 pub use self::room::Need;
 use self::room::Room;
+pub use self::tally::Sample;
+use self::tally::Tally;
 use super::guess::Guesses;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
@@ -126,6 +129,7 @@ pub struct Session {
     pub woken: SmallVec<[Waker; 2]>,
 
     pub keeper: Keeper,
+    pub tally: Tally,
 }
 
 /// The operations that calls use.
@@ -169,6 +173,7 @@ impl Session {
             poll_asked: false,
             woken: SmallVec::new(),
             keeper: Keeper::default(),
+            tally: Tally::default(),
         }
     }
 

@@ -80,9 +80,9 @@ impl Session {
 
     #[inline(never)]
     fn has_output(&self, now: Time) -> bool {
-        let due = self.releases.due();
-        let releases = due <= now || (self.closed && due != Time::NEVER);
-        let unprompted = releases || self.holds_due() <= now;
+        let due = self.releases.due().min(self.tally.due());
+        let is_due = due <= now || (self.closed && due != Time::NEVER);
+        let unprompted = is_due || self.holds_due() <= now;
         self.link == Link::Up && (self.can_send() || !self.notices.is_empty() || unprompted)
     }
 
@@ -108,6 +108,9 @@ impl Session {
         self.last_sent = now;
         if !mem::replace(&mut self.is_identified, true) {
             put(NO_ID, &Request::Identify(self.names.secret), out);
+        }
+        if self.tally.is_ripe(now) || (self.closed && self.tally.due() != Time::NEVER) {
+            rarely(|| put(NO_ID, &Request::Report(self.tally.take_report()), out));
         }
         if !self.notices.is_empty() {
             rarely(|| self.notices.drain(..).for_each(|it| put(it.id, &it.request, out)));
@@ -160,7 +163,7 @@ impl Session {
         self.credits.next_timer(now).min(pause_ends.min(overdue)).min(match self.link {
             Link::Down => unreachable,
             Link::Greeting => check,
-            Link::Up => check.min(self.releases.due()).min(self.holds_due()),
+            Link::Up => check.min(self.releases.due()).min(self.holds_due()).min(self.tally.due()),
         })
     }
 

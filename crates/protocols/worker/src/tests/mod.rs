@@ -5,6 +5,7 @@ mod credits;
 mod kinds;
 mod presuming;
 mod reading;
+mod reports;
 mod reruns;
 
 use std::collections::VecDeque;

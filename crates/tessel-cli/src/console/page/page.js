@@ -4,6 +4,8 @@
 const EVERY_MS = 1000;
 const SHORTEST_PLOT_S = 15;
 const LONGEST_PLOT_S = 300;
+const PHASES = ["admission", "reads", "locks", "disks", "body"];
+const DISKS = 8;
 
 const points = [];
 let last = null;
@@ -11,6 +13,7 @@ let last = null;
 const byId = (id) => document.getElementById(id);
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 const whole = (number) => (number == null ? "–" : Math.round(number).toLocaleString("en"));
+const perSecond = (rate) => (rate < 10 ? rate.toFixed(1) : whole(rate));
 const hostName = (host) => (host === 0 ? "directory" : `host ${host}`);
 
 function span(ms) {
@@ -117,9 +120,9 @@ function table(id, rows, ifEmpty, columns) {
   byId(id).replaceChildren(...lines.map((line) => element("tr", "", ...line)));
 }
 
-function variable(row) {
-  return Object.assign(element("code", "", row.variable), { title: row.variable });
-}
+const code = (text) => Object.assign(element("code", "", text), { title: text });
+const variable = (row) => code(row.variable);
+const writers = (row) => code(row.written_by.join(", ") || "–");
 
 function bar(fraction) {
   const made = element("span", "bar");
@@ -141,11 +144,12 @@ function say(tone, verdict) {
 }
 
 function drawSummary(state, now) {
-  if (state.healthy) say("good", "healthy");
+  if (state.healthy && state.top.warnings.length) say("warn", "healthy, but calls are slow");
+  else if (state.healthy) say("good", "healthy");
   else if (state.served) say("warn", "serving, but needs attention");
   else say("bad", "not serving every host");
   byId("where").textContent = `cluster ${state.cluster}, seen from node ${state.seen_from}`;
-  const notes = [...state.problems, ...state.under_way];
+  const notes = [...state.problems, ...state.top.warnings, ...state.under_way, ...state.top.gaps];
   byId("problems").replaceChildren(...notes.map((text) => element("li", "", text)));
   const up = state.nodes.filter((node) => node.up);
   const figures = {
@@ -188,6 +192,36 @@ function drawPlaces(state, now) {
   ]);
 }
 
+function drawCalls({ calls, contended, disks }) {
+  const share = (it, phase) => it.mean_ms[phase] / (sum(Object.values(it.mean_ms)) || 1);
+  const percent = (fraction) => (fraction < 0.005 ? "–" : `${whole(100 * fraction)}%`);
+  const phaseCell = (it, phase) => element(phase === it.mostly ? "b" : "span", "", percent(share(it, phase)));
+  table("calls", calls, "No call has ended in the last few seconds.", [
+    ["call", (it) => code(it.name)],
+    ["calls/s", (it) => perSecond(it.calls_per_s), "number"],
+    ["attempts", (it) => it.attempts.toFixed(2), "number"],
+    ["failed", (it) => percent(it.failures / it.calls), "number"],
+    ["median", (it) => span(it.p50_ms), "number"],
+    ["99th percentile", (it) => span(it.p99_ms), "number"],
+    ...PHASES.map((phase) => [phase, (it) => phaseCell(it, phase), "number"]),
+    ["parked", (it) => span(it.parked_ms || null), "number"],
+  ]);
+  table("contended", contended, "No call has met a conflict in the last few seconds.", [
+    ["variable", variable],
+    ["lost by", (it) => code(it.call)],
+    ["conflicts/s", (it) => perSecond(it.conflicts_per_s), "number"],
+    ["wait each", (it) => span(it.wait_ms), "number"],
+    ["written by", writers],
+  ]);
+  table("disks", disks.slice(0, DISKS), "No disk has been written to in the last few seconds.", [
+    ["node", (it) => it.node],
+    ["address", (it) => code(it.address)],
+    ["flushes/s", (it) => perSecond(it.flushes_per_s), "number"],
+    ["median", (it) => span(it.p50_ms), "number"],
+    ["99th percentile", (it) => span(it.p99_ms), "number"],
+  ]);
+}
+
 function drawActivity(state) {
   const heat = (it) => it.writes_per_s + it.conflicts_per_s;
   table("hottest", state.hottest, "Nothing has been written often in the last few seconds.", [
@@ -198,12 +232,13 @@ function drawActivity(state) {
     ["writes/s", (it) => whole(it.writes_per_s), "number"],
     ["conflicts/s", (it) => whole(it.conflicts_per_s), "number"],
   ]);
-  table("awaited", state.awaited, "No request is waiting for another transaction.", [
+  table("awaited", state.top.waiting, "No request is waiting for another transaction.", [
     ["variable", variable],
     ["kind", (it) => it.kind],
     ["host", (it) => it.host],
     ["requests", (it) => whole(it.requests), "number"],
     ["longest, ms", (it) => whole(it.longest_ms), "number"],
+    ["written by", writers],
   ]);
   table("oldest", state.oldest, "No transaction is committing, or holds a lock.", [
     ["worker", (it) => it.worker],
@@ -236,6 +271,7 @@ function take(state) {
   plot("throughput", ["commits", "conflicts"]);
   plot("latency", ["median", "tail"]);
   drawPlaces(state, points.at(-1));
+  drawCalls(state.top);
   drawActivity(state);
 }
 

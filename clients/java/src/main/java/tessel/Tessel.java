@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -30,20 +31,22 @@ public final class Tessel implements AutoCloseable {
   private final Connection connection;
   private final int home;
   private final Duration timeout;
+  private final String name;
 
-  private Tessel(Connection connection, int home, Duration timeout) {
+  private Tessel(Connection connection, int home, Duration timeout, String name) {
     this.connection = connection;
     this.home = home;
     this.timeout = timeout;
+    this.name = name;
   }
 
   /** Connects to one of the addresses that answers, or with none to $TESSEL_ADDRESS. */
   public static Tessel connect(String... addresses) {
     Connection connection = new Connection();
     try {
-      Tessel unconnected = new Tessel(connection, 0, null);
+      Tessel unconnected = new Tessel(connection, 0, null, null);
       int home = unconnected.ask(Integer.class, "connect", (Object[]) addresses);
-      return new Tessel(connection, home, null);
+      return new Tessel(connection, home, null, null);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
@@ -60,7 +63,16 @@ public final class Tessel implements AutoCloseable {
 
   /** The same connection, but each call through it gives up after {@code timeout}. */
   public Tessel within(Duration timeout) {
-    return new Tessel(connection, home, timeout);
+    return new Tessel(connection, home, timeout, name);
+  }
+
+  /**
+   * The same connection, but {@code tessel top} and metrics show its calls under {@code name}. By
+   * default a call is named after its body's class, or for a lambda the method that first runs it.
+   * A name is for a kind of call, so put no id in it.
+   */
+  public Tessel named(String name) {
+    return new Tessel(connection, home, timeout, Objects.requireNonNull(name));
   }
 
   /**
@@ -83,8 +95,9 @@ public final class Tessel implements AutoCloseable {
     refuseNesting();
     long call = newJob();
     long start = System.nanoTime();
+    String shown = name == null ? CallNames.of(code) : name;
     List<Object> next =
-        connection.ask(call, call, List.class, "begin", seconds(timeout), code.hashCode());
+        connection.ask(call, call, List.class, "begin", seconds(timeout), code.hashCode(), shown);
     boolean mayWait = true;
     while (true) {
       Attempt attempt = new Attempt(connection, call, next);

@@ -102,6 +102,7 @@ public final class Driver {
               ? tessel.snapshot(seconds(args[1]), branch(args[0]))
               : tessel.snapshot(branch(args[0]));
       case "other_code" -> tessel.atomically(t -> eval(t, args[0]));
+      case "named" -> tessel.named((String) args[0]).atomically(branch(args[1]));
       case "or_else" ->
           tx.<Object, RuntimeException>orElse(
               branch(args[0]), Stream.of(args).skip(1).map(Driver::branch).toArray(Body[]::new));
