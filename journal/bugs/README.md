@@ -537,6 +537,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Four failures of seeded runs, after covers, put-backs and rivals' ages](four-seeded-failures.md).
 - [What fresh seeds found: an enrolment that was set aside too long, and false alarms](fresh-seeds.md).
 - [A new host followed an override that no one gave](leap-taken-for-an-override.md).
+- [A wrong `--machine` before finalising locked every node out](wrong-name-before-finalising.md).
 - [A pair took back a member whose disk was full](full-disk-taken-back.md), and then waited for it.
 - [A leap of the cluster's time kept fences for a minute](fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](releases-lost-in-a-flood.md), which failed a test now and then.

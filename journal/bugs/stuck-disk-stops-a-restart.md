@@ -19,6 +19,9 @@ node that was leaving became one of a pair. That test of the disk is gone.
 
 New hosts also waited until a hang was noticed. A node whose disk has stood still for three seconds now says that it can take none, which has no other effect.
 
+Two ways to spare a restart those first seconds were weighed, and not built. A stopping node could wait until each neighbour has finished a write or is stuck, but that takes longer than the 8 s in which it must exit.
+Or the hung node could answer before it has saved the run, and say so. Only an asker with no rival could count that answer. It would help after a crash too, but needs a new proof of `node/fencing.rs`, and cannot work among five, where skipping relies on saved runs.
+
 **What it cost.** An idle node flushes a few bytes every five seconds. A restart within 15 seconds of a hang still waits for that disk. Nothing is reported until an upgrade to 0.4 is finalised.
 
 **The tests.** `no_restart_waits_for_a_node_whose_disk_is_stuck`, the two stories after it, and `python/tests/test_failure_costs.py`.

@@ -7,31 +7,63 @@
 //! machines if the cluster has any, and none if it has not. Release 0.4 let a cluster grow from one
 //! machine, and nothing on an old disk of that machine could show that it had.
 //!
-//! A machine's name may change, so the map records the kind. A map of format 0.4 has no record, and is
-//! judged by its names.
+//! A machine's name may change, so the map records the kind. A map of format 0.4 is judged by its names, since a node of
+//! release 0.4 may still change its kind. If this release makes those names mislead, it leaves a **provisional** record
+//! with a hash of them. That lapses once release 0.4 has changed a member.
 
 use std::collections::BTreeSet;
 
+use twox_hash::XxHash64;
+
 use crate::log::Point;
-use crate::{ClusterMap, Format, HostId, NodeId, Replication};
+use crate::{ClusterMap, Format, HostId, NodeId, Replication, Term, frame};
 
 /// The key in [`ClusterMap::arrivals`] under which the kind is kept. No host has this number.
 const KIND: HostId = HostId(u32::MAX - 1);
 
+/// The `hash` is zero unless the record is provisional.
+fn record(is_on_one_machine: bool, hash: Term) -> Point {
+    Point { index: if is_on_one_machine { 1 } else { 3 }, term: hash }
+}
+
 impl ClusterMap {
     /// Whether the cluster was founded on one machine.
     pub fn is_on_one_machine(&self) -> bool {
-        match self.arrivals.get(&KIND) {
+        match self.recorded_kind() {
             Some(kind) => kind.index == 1,
             None => self.machines(self.members.keys().copied()).len() <= 1,
         }
     }
 
+    fn recorded_kind(&self) -> Option<&Point> {
+        self.arrivals.get(&KIND).filter(|it| it.term == Term(0) || it.term == self.hash_of_names())
+    }
+
+    fn hash_of_names(&self) -> Term {
+        let names = Vec::from_iter(self.members.iter().map(|(node, it)| (node, &it.machine)));
+        Term(XxHash64::oneshot(0, &frame::encode(&names)) | 1)
+    }
+
+    /// Has `edit` add, remove or rename members, and leaves the cluster of the kind that it was.
+    pub fn keeping_kind<T>(&mut self, edit: impl FnOnce(&mut Self) -> T) -> T {
+        if self.arrivals.get(&KIND).is_some_and(|it| it.term == Term(0)) {
+            return edit(self);
+        }
+        let kind = |map: &Self| map.check_kind().ok().map(|()| map.is_on_one_machine());
+        let Some(is_one) = kind(self) else { return edit(self) };
+        self.arrivals.insert(KIND, record(is_one, Term(0)));
+        let result = edit(self);
+        self.arrivals.remove(&KIND);
+        if kind(self) != Some(is_one) {
+            self.arrivals.insert(KIND, record(is_one, self.hash_of_names()));
+        }
+        result
+    }
+
     /// Records the cluster's kind for good, unless nodes of release 0.4 may still change it.
     pub fn record_kind(&mut self) {
         if self.formats.required >= Format::V0_5 {
-            let index = if self.is_on_one_machine() { 1 } else { 3 };
-            self.arrivals.insert(KIND, Point { index, ..Point::default() });
+            self.arrivals.insert(KIND, record(self.is_on_one_machine(), Term(0)));
         }
     }
 
@@ -61,7 +93,7 @@ impl ClusterMap {
 
     /// Says what to do, if this is a map of format 0.4 whose cluster is of neither kind.
     pub fn check_kind(&self) -> Result<(), String> {
-        if self.arrivals.contains_key(&KIND) || self.is_on_one_machine() {
+        if self.recorded_kind().is_some() || self.is_on_one_machine() {
             return Ok(());
         }
         let is_crowded = |(_, replicas): &(&HostId, &Vec<NodeId>)| {
@@ -118,6 +150,31 @@ mod tests {
         let mut map = cluster("aab");
         map.standings.insert(NodeId(3), Standing::Gone);
         assert!(map.check_kind().is_ok() && map.is_on_one_machine());
+    }
+
+    #[test]
+    fn a_provisional_record_lasts_until_release_0_4_changes_a_member() {
+        let rename = |map: &mut ClusterMap, node, name: &str| {
+            map.members.get_mut(&NodeId(node)).unwrap().machine = name.into();
+        };
+        for (letters, is_one) in [("aaa", true), ("abc", false)] {
+            let mut map = cluster(letters);
+            map.keeping_kind(|map| rename(map, 1, "c"));
+            assert_eq!((map.check_kind(), map.is_on_one_machine()), (Ok(()), is_one));
+            assert!(map.misplaced_beside(HostId(1), NodeId(1)).is_some());
+
+            let mut changed = map.clone();
+            rename(&mut changed, 2, "c");
+            assert_eq!(changed.is_on_one_machine(), !is_one);
+
+            let mut finalised = ClusterMap { formats: Format::V0_5.into(), ..map.clone() };
+            finalised.record_kind();
+            rename(&mut finalised, 2, "c");
+            assert_eq!(finalised.is_on_one_machine(), is_one);
+
+            map.keeping_kind(|map| rename(map, 1, "a"));
+            assert_eq!(map, cluster(letters));
+        }
     }
 
     #[test]

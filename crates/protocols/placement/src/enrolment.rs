@@ -100,7 +100,7 @@ pub fn admit(map: &mut ClusterMap, joiner: Member, silent: &[NodeId]) -> Result<
         return Err(Refusal::OtherMachine);
     }
     let mut next = map.clone();
-    let node = join_avoiding(&mut next, joiner, silent);
+    let node = next.keeping_kind(|next| join_avoiding(next, joiner, silent));
     if next.hosts[&next.own_host(node)].len() < map.wanted_count(HostId::DIRECTORY).min(REPLICAS) {
         return Err(Refusal::TooFewMachines);
     }

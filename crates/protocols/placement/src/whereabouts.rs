@@ -26,6 +26,10 @@ impl Whereabouts {
     /// that had the same name, and are still reached at the same host, take it too. The addresses are those
     /// of the node's `own` map, since the directory may not have recorded that it has moved.
     pub fn record(&self, map: &mut ClusterMap, own: &ClusterMap, me: NodeId) -> bool {
+        map.keeping_kind(|map| self.edit(map, own, me))
+    }
+
+    fn edit(&self, map: &mut ClusterMap, own: &ClusterMap, me: NodeId) -> bool {
         let Some(entry) = map.members.get_mut(&me) else { return false };
         let old = entry.clone();
         entry.machine = self.machine.as_ref().unwrap_or(&self.identity).clone();
@@ -48,7 +52,7 @@ fn host_of(map: &ClusterMap, node: NodeId) -> Option<&str> {
 
 #[cfg(test)]
 mod tests {
-    use tessel_wire::{ClusterId, Member};
+    use tessel_wire::{ClusterId, Format, Member, Standing};
 
     use super::*;
 
@@ -82,6 +86,32 @@ mod tests {
         assert_eq!(names("aab", None, &[(1, "b", "b")]), "bab");
         assert_eq!(names("aab", None, &[(1, "a", "d")]), "ddb");
         assert_eq!(names("aab", Some("d"), &[(1, "a", "a")]), "dab");
+    }
+
+    #[test]
+    fn before_finalising_a_wrong_name_leaves_the_kind_alone_while_members_come_and_go() {
+        let member = |it: char| Member { machine: it.into(), permanent: true, ..Member::default() };
+        for (letters, joiner) in [("aaa", 'a'), ("abc", 'd')] {
+            let blank = ClusterMap { formats: Format::V0_4.into(), ..ClusterMap::default() };
+            let first = crate::found_as(blank, letters.chars().map(member).collect());
+            let check = |map: &ClusterMap| {
+                assert_eq!(map.check_kind(), Ok(()), "no node can start");
+                assert_eq!(map.is_on_one_machine(), first.is_on_one_machine());
+            };
+            let (mut map, identity) = (first.clone(), "b".into());
+            let wrong =
+                Whereabouts { identity, machine: Some("b".into()), zone: None, permanent: None };
+            wrong.record(&mut map, &first, NodeId(1));
+            check(&map);
+            let program = Member { permanent: false, ..member(joiner) };
+            let program = crate::enrolment::admit(&mut map, program, &[]).unwrap();
+            check(&map);
+            map.hosts.retain(|host, _| first.hosts.contains_key(host));
+            map.standings.insert(program, Standing::Leaving);
+            crate::plan(&mut map);
+            assert!(!map.members.contains_key(&program));
+            check(&map);
+        }
     }
 
     #[test]

@@ -134,8 +134,12 @@ fn folder_of(dir: &Path, index: usize) -> PathBuf {
 }
 
 fn start_node(dir: &Path, index: usize) -> Process {
+    start_node_on("sample", dir, index)
+}
+
+fn start_node_on(machine: &str, dir: &Path, index: usize) -> Process {
     let folder = folder_of(dir, index);
-    let flags = ["--log-limit", "1MiB", "--machine", "sample"];
+    let flags = ["--log-limit", "1MiB", "--machine", machine];
     tessel(&[&["node", "--dir", text(&folder), "--listen", ADDRESSES[index]], &flags[..]].concat())
 }
 
@@ -220,6 +224,24 @@ async fn serve_and_audit(release: &Release, archive: &str) {
         }
         release.audit(&ADDRESSES.map(String::from)).await;
     }
+}
+
+/// The first node is started under a new name, and the others follow only once the map has that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_can_be_renamed_before_finalising() {
+    let (_claim, dir) = (claim_addresses(), Release::last().unpack_folders());
+    let start =
+        |machines: [&str; 3]| [0, 1, 2].map(|it| start_node_on(machines[it], dir.path(), it));
+    let nodes = start(["renamed", "sample", "sample"]);
+    eventually("the stray node is named", || {
+        let status = String::from_utf8(operate(&["status"]).output().stdout).unwrap();
+        status.contains("Nodes 1 and 2 are now on different machines").then_some(())
+    });
+    drop(nodes);
+    let _nodes = start(["renamed"; 3]);
+    operate(&["upgrade", "wait"]).ok();
+    operate(&["upgrade", "finalise"]).ok();
+    Release::last().audit(&ADDRESSES.map(String::from)).await;
 }
 
 #[test]
