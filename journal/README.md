@@ -57,6 +57,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [dropping 0.3](dropping-0.3.md) | what was deleted with the formats before 0.4, and when a format is frozen | current |
 | [edited files](edited-files.md) | deriving or checking all that is in a dump, a settings file or a path | current |
 | [security](security.md) | TLS, and forged ids and timestamps | current |
+| [reader role](reader-role.md) | a certificate that only reads and holds up no writer, and the log of who changed what | current |
 
 | around them | about | status |
 | --- | --- | --- |

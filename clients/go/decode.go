@@ -42,6 +42,9 @@ func (e *exchange) decode(result any) error {
 		}
 		for i := 0; i < count && err == nil; i++ {
 			err = e.decode(parts[i])
+			if key, ok := parts[0].(listedKey); ok && err != nil && i > 0 {
+				err = fmt.Errorf("%w (in the entry with the key %.200s)", err, key)
+			}
 		}
 		return err
 	}

@@ -249,7 +249,7 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		return fmt.Errorf("%w: the value holds itself, or is nested too deeply", ErrBadValue)
 	}
 	if e.request.Len() > maxRequestBytes {
-		return fmt.Errorf("%w: the value is far over the limit of 1 MiB", ErrTooLarge)
+		return fmt.Errorf("%w: this is too much for one operation: a value may have 1 MiB, and a transaction 8 MiB", ErrTooLarge)
 	}
 	switch kind := v.Kind(); {
 	case kind == reflect.Invalid:

@@ -1,6 +1,7 @@
 package tessel
 
 import (
+	"fmt"
 	"math"
 	"time"
 )
@@ -159,7 +160,8 @@ func (l Lease) PutBack(tx *Tx, delay time.Duration) error {
 // Fail is like [Lease.PutBack], but the job keeps the reason. Its delay is backoff after its first
 // try, and doubles after each further one, up to an hour.
 func (l Lease) Fail(tx *Tx, reason string, backoff time.Duration) error {
-	return tx.do(nil, "lease.fail", l.Handle, reason, backoff.Seconds())
+	// The native library keeps 4,096 bytes, and far more would not fit in a request.
+	return tx.do(nil, "lease.fail", l.Handle, fmt.Sprintf("%.4096s", reason), backoff.Seconds())
 }
 
 // PutOff ends the lease without using a try, and has the job come again when it is due.

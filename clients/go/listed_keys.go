@@ -2,6 +2,7 @@ package tessel
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 )
 
@@ -13,6 +14,8 @@ type listedKey struct {
 	stored  *encoded
 	pointer any
 }
+
+func (it listedKey) String() string { return fmt.Sprintf("%#v", reflect.ValueOf(it.pointer).Elem()) }
 
 func (e *exchange) decodeKey(it listedKey) error {
 	before := e.reply

@@ -16,6 +16,9 @@ use crate::reference::Reference;
 /// repeats one part many times, from using up the stack or the memory first.
 pub const DEPTH: usize = 300;
 const BYTES: usize = 8 << 20;
+/// An operation's arguments may be one value or many.
+const TOO_LARGE: &str =
+    "this is too much for one operation: a value may have 1 MiB, and a transaction 8 MiB; split it";
 
 pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
     Encoder { bytes: 0, is_key: false }.encode(object, 0)
@@ -163,7 +166,7 @@ impl Encoder {
     fn spend(&mut self, bytes: usize) -> PyResult<()> {
         self.bytes += bytes;
         match self.bytes > BYTES {
-            true => Err(raise("TooLarge", "the value is far over the limit of 1 MiB; split it")),
+            true => Err(raise("TooLarge", TOO_LARGE)),
             false => Ok(()),
         }
     }

@@ -18,7 +18,7 @@ from ._later import Later, expect, type_of_items
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_write, revive, unchanged
 from ._values.checking import stored_form
-from ._values.keys import listed_keys
+from ._values.keys import listed_keys, listed_value
 from ._values.overwriting import Loss, check_plain_data
 from ._values.parts import copied
 from ._values.reading import reader_of
@@ -243,7 +243,7 @@ class Attempt(Variables):
         entries, read = [], reader_of(map._type(1)).read
         for key, (_, stored) in zip(keys, pairs, strict=True):
             before = unchanged.inexact_readings
-            entries.append((key, read(stored)))
+            entries.append((key, listed_value(read, key, stored)))
             if unchanged.inexact_readings != before:
                 self._inexact[map, repr(key)] = copied(stored)
         return entries

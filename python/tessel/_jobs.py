@@ -295,7 +295,9 @@ class Lease(Handle):
     @operation
     def fail(self, tx: Attempt, reason: str, backoff: Span = 1) -> None:
         """As `put_back`, but the job keeps the `reason`, and the delay doubles with each try."""
-        return tx._ask(self, "fail", reason, _seconds(backoff))
+        # The library keeps 4,096 bytes, and far more would not fit in a request.
+        start = reason[:4096] if isinstance(reason, str) else reason
+        return tx._ask(self, "fail", start, _seconds(backoff))
 
     @operation
     def put_off(self, tx: Attempt, due: Due) -> None:

@@ -166,7 +166,8 @@ class TMap(Handle, Generic[K, T]):
     def items(self, tx: Attempt) -> list[tuple[K, T]]:
         """A list of each key with its value, in no order. This conflicts with every change.
 
-        One transaction can read about 200,000 entries. Go through more by `page`.
+        One transaction can read about 200,000 entries. Go through more by `page`. An ordered map
+        gives its whole `range`, so one that refuses its order from 0.3 needs `page` or a scan.
         """
         return tx._list(self, "entries")
 

@@ -13,7 +13,7 @@ from ._kinds import TArray, TBag, TBoundedBag, TMap, TQueue, TSpreadArray
 from ._typing import Any
 from ._values import revive
 from ._values.hints import split
-from ._values.keys import listed_keys
+from ._values.keys import listed_keys, listed_value
 from ._values.reading import reader_of
 
 
@@ -41,7 +41,8 @@ def _revived_entries(collection: Handle, page: Any) -> tuple[Any, tuple[Any, ...
         return None, ()
     pairs, (_, _, position) = page
     keys, check = listed_keys([key for key, _ in pairs], collection._type(0))
-    values = map(reader_of(collection._type(1)).read, (value for _, value in pairs))
+    read = reader_of(collection._type(1)).read
+    values = (listed_value(read, key, value) for key, value in pairs)
     return (zip(keys, values, strict=True), position), check
 
 

@@ -146,3 +146,26 @@ def test_a_consumer_of_a_copied_variable_can_go_back_to_the_last_release(address
         run(NEW, address, *read)
         t.atomically(rate.write, 1)
         assert [it["changes"][0]["value"] for it in run(OLD, address, *read)] == [1]
+
+
+def test_no_release_takes_a_reader_for_a_writer(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    certs, address = tmp_path / "certs", f"{random_host()}:7400"
+    subprocess.check_call([NEW, "certs", certs])
+    monkeypatch.setenv("TESSEL_TLS", str(certs / "node"))
+
+    def as_reader(program: Path, *words: str) -> subprocess.CompletedProcess[str]:
+        command = [program, *words, "--address", address, "--tls", certs / "reader"]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    with nodes(OLD, tmp_path, [address]):
+        subprocess.check_call([OLD, "init", address, "--timeout", str(PATIENCE)])
+        run(OLD, address, "set", "dock", 1)
+        for program in OLD, NEW:
+            assert "the role of worker" in as_reader(program, "set", "dock", "2").stderr
+    with nodes(NEW, tmp_path, [address]):
+        run(NEW, address, "upgrade", "wait")
+        for program in OLD, NEW:
+            assert "a reader may only read" in as_reader(program, "set", "dock", "2").stderr
+            assert as_reader(program, "get", "dock").stdout == "1\n"

@@ -122,3 +122,19 @@ def test_a_rebuild_that_is_killed_harms_no_writer_and_no_consumer(lone):
                 if transaction.changes[0].value == {"price": "-0.5"}:
                     break
             assert followed == written
+
+
+def test_get_and_watch_show_a_map_whose_orders_are_refused(lone: Cluster) -> None:
+    with tessel.connect(lone.address) as t:
+        lots = make_old(t, "lots", ["9.5", "10"])
+        shown = lone.ask("get", "lots")["value"]
+        assert [key for key, _ in shown["first"]] == [0, 1] and "unordered" not in shown
+        assert "tessel rebuild" in shown["indexes"]["price"]["unordered"]
+
+        t.load(lots, {day: {"price": "1"} for day in ["+12031-05-01", "2031-05-01"]})
+        with subprocess.Popen(lone._command("watch", "lots", "-n2"), stdout=subprocess.PIPE) as it:
+            first = json.loads(it.stdout.readline())
+            assert first == lone.ask("get", "lots") and len(first["value"]["first"]) == 4
+            assert "its keys" in first["value"]["unordered"]
+            t.atomically(lots.insert, 2, {"price": "3"})
+            assert json.loads(it.stdout.readline()) == lone.ask("get", "lots")

@@ -376,3 +376,14 @@ def test_a_variable_keeps_the_class_that_it_was_made_with(t):
         assert t.atomically(var.read) == Pick(7)
         with pytest.raises(tessel.BadValue, match="would become a Pick"):
             t.atomically(var.write, Cancel(7))
+
+
+def test_a_listing_names_the_key_of_a_value_of_the_wrong_type(t: tessel.Tessel) -> None:
+    parts = t.map()
+    t.load(parts, {"sound": {"name": "nut"}, "spoilt": 7})
+    typed = parts.of(str, Part)
+    for body in typed.items, typed.page:
+        with pytest.raises(tessel.WrongType, match="the entry with the key 'spoilt'"):
+            t.atomically(body)
+    with pytest.raises(tessel.WrongType, match="key 'spoilt'"), t.snapshot() as snapshot:
+        list(snapshot.scan(typed))

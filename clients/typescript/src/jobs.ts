@@ -259,6 +259,8 @@ export class Lease extends Handle {
    * try, and doubles after each further one, up to an hour.
    */
   fail(tx: Tx, reason: string, backoff = 1000): Promise<void> {
+    // The native library keeps 4,096 bytes, and far more would not fit in a request.
+    if (reason?.length > 2 * 4096) reason = [...reason.slice(0, 2 * 4096)].slice(0, 4096).join("");
     return scopeOf(tx).ask("lease.fail", [this, reason, backoff / 1000]);
   }
 

@@ -14,6 +14,8 @@ const HANDLE_BYTES = 33;
  */
 const MAX_DEPTH = 300;
 const MAX_BYTES = 16 << 20;
+const TOO_LARGE =
+  "this is too much for one operation: a value may have 1 MiB, and a transaction 8 MiB";
 /** A string up to this long is copied by hand if it is ASCII, which is faster than a call. */
 const SHORT_STRING = 31;
 
@@ -167,7 +169,7 @@ export class Writer {
   #room(marker: number, length: number): Buffer {
     const end = this.length + 1 + length;
     if (end > this.bytes.length) {
-      if (end > MAX_BYTES) throw new TesselError("TooLarge", "the value is far over 1 MiB");
+      if (end > MAX_BYTES) throw new TesselError("TooLarge", TOO_LARGE);
       const larger = Buffer.allocUnsafeSlow(Math.min(2 * end, MAX_BYTES));
       this.bytes.copy(larger, 0, 0, this.length);
       this.bytes = larger;

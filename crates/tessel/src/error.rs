@@ -128,6 +128,14 @@ impl Error {
         }
     }
 
+    /// Has a [`WrongType`](Self::WrongType) say which entry of its map it is about.
+    pub(crate) fn at_key(mut self, key: &crate::Dynamic) -> Self {
+        if let Self::WrongType { reason, .. } = &mut self {
+            *reason += &format!(" (in the entry with the key {:.200})", key.to_string());
+        }
+        self
+    }
+
     pub(crate) fn from_core(error: worker::Error) -> Self {
         use worker::Error as Core;
         match error {

@@ -202,7 +202,7 @@ impl Page {
     {
         let mut entries = Vec::with_capacity(self.values()?.len());
         for stored in self.values()? {
-            entries.append(&mut tx.decode(stored, self.part)?);
+            entries.append(&mut crate::kinds::map::decode_cell(tx, stored, self.part)?);
         }
         tx.typed_keys(map, entries, Extent::Part).await
     }

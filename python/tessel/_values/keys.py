@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import UnionType
 
 from .. import _native
+from .._errors import WrongType
 from .._handle import Handle
 from .._typing import Any
 from .bounds import serialized
@@ -55,6 +56,15 @@ def forms_of(key: Any, hint: Any) -> Any:
     """The spellings under which a key's own entry may be stored."""
     own = converted(key, hint)
     return key if key is own else Spellings(key, own)
+
+
+def listed_value(read: Callable[[Any], Any], key: Any, stored: Any) -> Any:
+    """Reads the value of a listed entry. An error names the key, which the caller cannot know."""
+    try:
+        return read(stored)
+    except WrongType as error:
+        error.args = (f"{error} (in the entry with the key {key!r:.200})",)
+        raise
 
 
 def listed_keys(stored: list[Any], hint: Any) -> tuple[list[Any], tuple[Any, ...]]:

@@ -352,8 +352,22 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         tx: &Tx,
         stored: &Value,
     ) -> Result<Vec<(Q, V)>> {
-        if stored.bytes().is_empty() { Ok(Vec::new()) } else { tx.decode(stored, self.id()) }
+        if stored.bytes().is_empty() { Ok(Vec::new()) } else { decode_cell(tx, stored, self.id()) }
     }
+}
+
+/// The entries in a cell of the map `id`. An error names the key, unless that cannot be read either.
+pub(crate) fn decode_cell<K, V>(tx: &Tx, stored: &Value, id: Id) -> Result<Vec<(K, V)>>
+where
+    K: Serialize + DeserializeOwned,
+    V: Serialize + DeserializeOwned,
+{
+    tx.decode(stored, id).map_err(|error| {
+        match value::parse::<Vec<(Dynamic, IgnoredAny)>>(stored).as_deref() {
+            Ok([(key, _)]) => error.at_key(key),
+            _ => error,
+        }
+    })
 }
 
 /// The stored key of the entry that each of `keys` finds, in a map that has these parts.

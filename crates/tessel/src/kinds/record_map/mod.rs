@@ -23,7 +23,7 @@ use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
 use self::slot::{Loaded, Slot, entries_in, fill_counts, read_fields};
-use super::map::{AsKey, Cursor, Page, all_pages, expiry_at, len_of};
+use super::map::{AsKey, Cursor, Page, all_pages, decode_cell, expiry_at, len_of};
 use super::spread::{first_index, place_of};
 use crate::handle::typed_handle;
 use crate::key::listed::Extent;
@@ -344,7 +344,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
         if layout.counters.is_empty() {
             // With no counts to fill in, each record is decoded only once.
             for stored in values.iter().filter(|stored| !stored.bytes().is_empty()) {
-                entries.append(&mut tx.decode(stored, self.id())?);
+                entries.append(&mut decode_cell(tx, stored, self.id())?);
             }
         } else {
             entries = self.whole_entries(tx, |nth| cells[nth].var, &values).await?;
@@ -365,7 +365,11 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
             tables.resize(entries.len(), table(nth));
         }
         fill_counts(tx, &tables, &mut entries).await?;
-        entries.into_iter().map(|(key, record)| Ok((key, self.typed(tx, &record)?))).collect()
+        let typed = |(key, record)| {
+            let record = self.typed(tx, &record).map_err(|error| error.at_key(&key))?;
+            Ok((key, record))
+        };
+        entries.into_iter().map(typed).collect()
     }
 }
 

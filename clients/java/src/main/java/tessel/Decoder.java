@@ -192,8 +192,12 @@ final class Decoder {
 
   private Object items(int count, Type type) {
     if (raw(type) == Map.Entry.class && count == 2) {
-      return new AbstractMap.SimpleImmutableEntry<>(
-          value(argument(type, 0)), value(argument(type, 1)));
+      Object key = value(argument(type, 0));
+      try {
+        return new AbstractMap.SimpleImmutableEntry<>(key, value(argument(type, 1)));
+      } catch (TesselException e) {
+        throw key instanceof ListedKey<?> listed ? listed.blame(e) : e;
+      }
     }
     if (!raw(type).isAssignableFrom(List.class) && raw(type) != Set.class) {
       throw mismatch("an array", type);

@@ -37,6 +37,10 @@ public final class Lease extends Handle {
    * its first try, and doubles after each further one, up to an hour.
    */
   public void fail(Tx tx, String reason, Duration backoff) {
+    // The native library keeps 4,096 bytes, and far more would not fit in a request.
+    if (reason != null && reason.length() > 2 * 4096) {
+      reason = reason.substring(0, reason.offsetByCodePoints(0, 4096));
+    }
     tx.ask(Object.class, "lease.fail", this, reason, Tessel.seconds(backoff));
   }
 

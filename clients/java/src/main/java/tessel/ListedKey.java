@@ -23,6 +23,14 @@ record ListedKey<K>(Encoder.Encoded stored, K key) {
     return entries;
   }
 
+  /** The same error about this entry's value, with the key, which the caller cannot know. */
+  TesselException blame(TesselException error) {
+    String message = "%s (in the entry with the key %.200s)".formatted(error.getMessage(), key);
+    TesselException named = new TesselException(error.kind(), message);
+    named.initCause(error);
+    return named;
+  }
+
   /** It halves a listing whose keys do not fit in one request. */
   private static <K> void check(Tx tx, TMap<K, ?> map, List<ListedKey<K>> listed, boolean isWhole) {
     List<?> stored = listed.stream().map(ListedKey::stored).toList();

@@ -80,7 +80,9 @@ final class Packer {
   private ByteBuffer start(int marker, long length) {
     long end = buffer.position() + 1 + length;
     if (end > MAX_BYTES) {
-      throw new TesselException(TOO_LARGE, "the value is far over the limit of 1 MiB");
+      throw new TesselException(
+          TOO_LARGE,
+          "this is too much for one operation: a value may have 1 MiB, and a transaction 8 MiB");
     }
     if (end > buffer.capacity()) {
       buffer = ByteBuffer.allocate(2 * (int) end).put(buffer.flip());
