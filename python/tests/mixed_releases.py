@@ -169,3 +169,22 @@ def test_no_release_takes_a_reader_for_a_writer(
         for program in OLD, NEW:
             assert "a reader may only read" in as_reader(program, "set", "dock", "2").stderr
             assert as_reader(program, "get", "dock").stdout == "1\n"
+
+
+def test_top_shows_calls_once_their_node_is_new_and_until_then_says_why_not(
+    address: str, request: pytest.FixtureRequest
+) -> None:
+    with tessel.connect(address) as t:
+        count = t.counter()
+        t.register("count", count)
+
+        def top() -> Any:
+            t.atomically(tessel.named("bump", count.add), 1)
+            run(OLD, address, "get", "count")
+            return run(NEW, address, "top")[0]
+
+        if request.node.callspec.params["address"] == "old nodes":
+            eventually(lambda: "nodes 1, 2 and 3 are left out, since release" in str(top()["gaps"]))
+            assert top()["calls"] == run(NEW, address, "status")[0]["warnings"] == []
+        else:
+            eventually(lambda: "bump" in [call["name"] for call in top()["calls"]])

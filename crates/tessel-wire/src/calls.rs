@@ -36,7 +36,7 @@ pub enum Phase {
     /// Waiting for the commit that succeeded.
     Disks,
     Body,
-    /// Waiting for a change, or in a take that may wait at its host for an item.
+    /// Waiting for a change, or for an item.
     Parked,
 }
 

@@ -88,6 +88,8 @@ pub(crate) struct Laps {
     since: Time,
     spent: Spent,
     pub attempts: u32,
+    /// Whether its last commit could wait at its host for an item.
+    pub may_have_stood: bool,
     losses: Option<Box<Losses>>,
 }
 
@@ -121,14 +123,17 @@ impl Laps {
     fn count(&mut self, worker: &Worker, has_failed: bool) {
         worker.update(|session, now| {
             self.enter(self.phase, now);
-            let Self { name, spent, attempts, .. } = *self;
+            let Self { name, spent, attempts, may_have_stood, .. } = *self;
             let conflicts = self.losses.as_ref().map_or(0, |losses| {
                 losses
                     .uses(&spent)
                     .for_each(|(key, it)| session.tally.note_use(name, key, it, now));
                 losses.count
             });
-            session.tally.note_end(Sample { name, spent, attempts, conflicts, has_failed }, now);
+            session.tally.note_end(
+                Sample { name, spent, attempts, conflicts, has_failed, may_have_stood },
+                now,
+            );
         });
     }
 

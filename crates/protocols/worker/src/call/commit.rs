@@ -67,7 +67,8 @@ impl Call {
         let id = self.draw_id(attempt, &hosts);
         let (priority, parts) = (self.locks().priority, parts.into_vec());
         let request = Request::Commit { id, priority, parts };
-        let phase = if self.stands && request.may_stand() { Phase::Parked } else { Phase::Disks };
+        self.laps.may_have_stood = self.stands && request.may_stand();
+        let phase = if self.laps.may_have_stood { Phase::Parked } else { Phase::Disks };
         match self.laps.phase {
             // The body has only just ended, which saves a look at the clock.
             Phase::Reads => self.laps.phase = phase,

@@ -5,7 +5,9 @@
 
 use tessel_base::Time;
 use tessel_wire::Key;
-use tessel_wire::calls::{Ended, KeyUse, NAME_BYTES, REPORT_CALLS, REPORT_KEYS, Report, Spent};
+use tessel_wire::calls::{
+    Ended, KeyUse, NAME_BYTES, Phase, REPORT_CALLS, REPORT_KEYS, Report, Spent,
+};
 
 use crate::timing;
 
@@ -21,6 +23,9 @@ pub struct Sample {
     pub attempts: u32,
     pub conflicts: u16,
     pub has_failed: bool,
+    /// Whether its commit could wait for an item. No host says for how long it did, so all of that
+    /// commit's time is among the time parked.
+    pub may_have_stood: bool,
 }
 
 #[derive(Default)]
@@ -32,6 +37,8 @@ pub struct Tally {
     is_wanted: bool,
     commits: u8,
     reports: u8,
+    /// How long the last commit took that could not wait for an item. One that could is taken to need as long.
+    commit_us: u64,
     /// A bit for each name whose writes have been sampled lately. Names may share a bit.
     sampled: u64,
     uses: Vec<(&'static str, Key, KeyUse)>,
@@ -92,7 +99,16 @@ impl Tally {
     #[cold]
     pub fn take_report(&mut self) -> Report {
         let mut names = Names::default();
-        for Sample { name, spent, attempts, conflicts, has_failed } in self.samples.drain(..) {
+        for sample in self.samples.drain(..) {
+            let Sample { name, mut spent, attempts, conflicts, has_failed, .. } = sample;
+            match spent.of(Phase::Disks) {
+                _ if has_failed => {}
+                0 if sample.may_have_stood => {
+                    spent.shift(self.commit_us, Phase::Parked, Phase::Disks)
+                }
+                0 => {}
+                commit_us => self.commit_us = commit_us,
+            }
             let ended = names.entry(name);
             ended.latencies_us.push(spent.active().try_into().unwrap_or(u32::MAX));
             ended.attempts = ended.attempts.saturating_add(attempts);
@@ -162,4 +178,23 @@ fn a_closure_is_named_after_its_function_and_no_name_is_too_long() {
     let long = format!("a{}", "é".repeat(80));
     assert_eq!(shown_name(&long).len(), NAME_BYTES - 1);
     assert_eq!(shown_name(&format!("{long}::{{{{closure}}}}")), "é".repeat(50));
+}
+
+#[test]
+fn a_commit_that_could_wait_for_an_item_is_taken_to_need_as_long_as_the_last_one() {
+    let mut tally = Tally::default();
+    tally.set_wanted(true);
+    for (phase, us, may_have_stood) in
+        [(Phase::Disks, 30, false), (Phase::Parked, 500, true), (Phase::Parked, 20, true)]
+    {
+        let mut spent = Spent::default();
+        spent.add(phase, us);
+        let (name, attempts, conflicts, has_failed) = ("pick", 1, 0, false);
+        tally.note_end(
+            Sample { name, spent, attempts, conflicts, has_failed, may_have_stood },
+            Time(0),
+        );
+    }
+    let [ended] = &tally.take_report().0[..] else { panic!("not one line") };
+    assert_eq!((&ended.latencies_us[..], ended.spent.of(Phase::Parked)), (&[30, 30, 20][..], 470));
 }
