@@ -28,18 +28,18 @@ const KEPT_KEYS: usize = 16;
 /// Measures one call as its caller sees it, which may take several runs of the retry loop. The call is
 /// counted when it succeeds, or else when this is dropped. It is small, since millions may wait for credit.
 pub struct Meter<'a> {
-    worker: &'a Worker,
+    /// None once the call has been counted.
+    worker: Option<&'a Worker>,
     name: &'static str,
     began: Time,
     /// What a run has left, unless it succeeded with no conflict.
     laps: Option<Box<Laps>>,
-    is_counted: bool,
 }
 
 impl Worker {
     /// Starts to measure a call.
     pub fn meter(&self, name: &'static str) -> Meter<'_> {
-        Meter { worker: self, name, began: self.0.driver.now(), laps: None, is_counted: false }
+        Meter { worker: Some(self), name, began: self.0.driver.now(), laps: None }
     }
 }
 
@@ -51,7 +51,9 @@ impl Meter<'_> {
 
     /// The call is parked from now on, though not at any node.
     pub fn park(&mut self) {
-        self.laps.iter_mut().for_each(|it| it.enter(Phase::Parked, self.worker.0.driver.now()));
+        if let (Some(worker), Some(laps)) = (self.worker, &mut self.laps) {
+            laps.enter(Phase::Parked, worker.0.driver.now());
+        }
     }
 
     /// What a run of the retry loop starts with.
@@ -61,9 +63,8 @@ impl Meter<'_> {
     }
 
     pub(crate) fn end_run(&mut self, laps: &mut Laps, has_succeeded: bool) {
-        if has_succeeded {
-            laps.count(self.worker, false);
-            self.is_counted = true;
+        if let Some(worker) = self.worker.take_if(|_| has_succeeded) {
+            laps.count(worker, false);
         }
         if !has_succeeded || laps.losses.is_some() {
             crate::rarely(|| self.laps = Some(Box::new(mem::take(laps))));
@@ -73,8 +74,8 @@ impl Meter<'_> {
 
 impl Drop for Meter<'_> {
     fn drop(&mut self) {
-        if !self.is_counted {
-            crate::rarely(|| self.begin_run().count(self.worker, true));
+        if let Some(worker) = self.worker {
+            crate::rarely(|| self.begin_run().count(worker, true));
         }
     }
 }
