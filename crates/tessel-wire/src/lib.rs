@@ -44,6 +44,7 @@ mod hosting;
 mod ids;
 pub mod inspect;
 pub mod jobs;
+pub mod leisure;
 pub mod limits;
 pub mod log;
 mod machines;

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessel_base::Rule;
+use tessel_node::PacketKind;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
 use tessel_sim::{Fault, Hardware, Packet, Step, World, ms, rules};
@@ -260,5 +261,48 @@ fn wakeups_are_prompt_whichever_links_break() {
             world.inflict(Fault::Heal);
             world.run_for(ms(dice.u64(..3000)));
         }
+    }
+}
+
+fn tidying(world: &World) -> u64 {
+    let counts = world.nodes().into_iter().flat_map(|it| world.node(it).unwrap().packets().iter());
+    counts.filter(|it| it.0 == PacketKind::Tidying).map(|it| it.2).sum()
+}
+
+#[test]
+fn the_messages_that_end_a_commit_travel_with_later_calls() {
+    needs(rules::TidyingWaitsForPackets, "packets of their own", || {
+        let world = &mut ready();
+        world.run_for(ms(5000));
+        let before = (tidying(world), suspicion(world));
+        for _ in 0..10 {
+            time(world, WRITER, [Set(A), Set(B)]);
+            world.run_for(ms(600));
+        }
+        assert_eq!(tidying(world) - before.0, 0, "they took packets of their own");
+        world.run_for(ms(10_000));
+        assert_eq!(suspicion(world), before.1);
+        assert_eq!(
+            world.node(A_LEADER).unwrap().state(A.host()).unwrap().state().outcomes().len(),
+            0
+        );
+    });
+}
+
+/// A worker repeats only its recent releases, so no earlier one may be left waiting at its node.
+#[test]
+fn a_commit_is_forgotten_whenever_its_gateway_dies() {
+    for wait in [500, 1500, 2100, 3100] {
+        let world = &mut ready();
+        time(world, WRITER, [Set(A), Set(B)]);
+        world.run_for(ms(wait));
+        world.hold(|it| matches!(it.request(), Some(Request::Forget(_))));
+        time(world, WRITER, [Read(A), Read(B)]);
+        world.inflict(Fault::Kill(GATEWAY));
+        world.held().clear();
+        world.release();
+        world.run_for(ms(3000));
+        let kept = world.node(A_LEADER).unwrap().state(A.host()).unwrap().state().outcomes().len();
+        assert_eq!(kept, 0, "after {wait} ms");
     }
 }

@@ -43,6 +43,10 @@ pub const SWEEP_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
 pub const MAX_BACKOFF: Duration = times(MAX_TIMEOUT, 2);
 /// How long a message that no one is waiting for waits for a packet to travel in.
 pub const LINGER: Duration = HEARTBEAT;
+/// In a large cluster, how long a decision's acknowledgement waits so, and then the request to forget its commit.
+pub const TIDYING_LINGER: Duration = part(RELEASE_LINGER, 4, 5);
+/// And how long the acknowledgement of that request waits.
+pub const LAST_WORD_LINGER: Duration = times(WAKE_DEADLINE, 4);
 /// How long a gateway waits for a bare acknowledgement before it suspects the host. No call is
 /// waiting for one.
 pub const ACKNOWLEDGEMENT_DELAY: Duration = WAKE_DEADLINE;
@@ -140,6 +144,8 @@ pub const HOLD_STAGE_TIMEOUT: Duration = times(MAX_VOTE_HOLD, 4);
 
 /// How long a worker's release of a commit waits for a message to travel with.
 pub const RELEASE_LINGER: Duration = WAKE_DEADLINE;
+/// A host that answers a worker this long after its commit has been there to take the release.
+pub const RELEASE_DELIVERED: Duration = times(RELEASE_LINGER, 2);
 /// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
 pub const FENCE_LIFETIME: Duration = UNREACHABLE_AFTER;
 
@@ -216,6 +222,9 @@ const _: () = {
     assert!(fits(&[MAX_BACKLOG, MAX_BACKLOG], FENCE_LIFETIME));
     // An acknowledgement that waits for a heartbeat and then for a packet is not yet late.
     assert!(fits(&[HEARTBEAT, LINGER], ACKNOWLEDGEMENT_DELAY));
+    // A host has been told to forget a commit while the worker would still repeat its release to another node.
+    assert!(fits(&[HEARTBEAT, TIDYING_LINGER], RELEASE_LINGER));
+    assert!(fits(&[RELEASE_LINGER, HEARTBEAT, TIDYING_LINGER], RELEASE_DELIVERED));
 };
 
 // Collecting garbage. The longer spans follow from the operator's [`Pace`](crate::Pace).

@@ -233,6 +233,13 @@ impl Gateway {
         self.scheduler.on_failover(now);
     }
 
+    /// Sets whether hosts keep bare acknowledgements for long, as they do in a large cluster.
+    pub fn expect_leisure(&mut self, is_expected: bool) {
+        let longer = timing::TIDYING_LINGER + timing::LAST_WORD_LINGER;
+        self.transport.acknowledgement_delay =
+            timing::ACKNOWLEDGEMENT_DELAY + longer * u32::from(is_expected);
+    }
+
     /// Records whether the node has any reason to think that it is cut off.
     pub fn set_partitioned(&mut self, is_partitioned: bool, now: Time) {
         if self.cut_off.set_partitioned(is_partitioned, self.parking.len() > 0, now) {

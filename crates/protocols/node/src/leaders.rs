@@ -10,10 +10,10 @@
 
 use std::collections::BTreeMap;
 
-use tessel_base::{FEW_MEMBERS, Time};
+use tessel_base::Time;
 use tessel_replica::Lead;
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{Format, HostId, NodeId, Term};
+use tessel_wire::{HostId, NodeId, Term};
 
 use super::Node;
 use crate::rules;
@@ -48,11 +48,6 @@ impl LeaderNews {
 }
 
 impl Node {
-    /// Whether new leaders announce themselves in this cluster.
-    pub(super) fn has_leader_gossip(&self) -> bool {
-        self.cluster_size() > FEW_MEMBERS && self.map().formats.in_use >= Format::V0_5
-    }
-
     pub(super) fn hear_of_leaders(&mut self, news: &[(HostId, Term, NodeId)], now: Time) {
         for &(host, term, leader) in news {
             if self.leader_news.note(host, term, leader) {
@@ -67,7 +62,7 @@ impl Node {
     /// Takes in the news of the replicas here that have begun to lead. Returns whether there was any.
     pub(super) fn announce_leaders(&mut self, now: Time) -> bool {
         let mut own = Vec::new();
-        if self.has_leader_gossip() && rules::LeadersAreGossiped.kept() {
+        if self.is_large() && rules::LeadersAreGossiped.kept() {
             let (me, known) = (self.id, &self.leader_news.terms);
             self.replicas.each_awake(|hosted| {
                 if let Lead::Serving(term) = hosted.replica.lead()

@@ -42,7 +42,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_base::detector::Detector;
-use tessel_base::{ConnId, MachineTime, Pace, Time};
+use tessel_base::{ConnId, FEW_MEMBERS, MachineTime, Pace, Time};
 use tessel_gateway::{Gateway, Outgoing};
 use tessel_host::{Output, Owner};
 use tessel_hosted::{HostedReplica, Replicas, bounce};
@@ -54,7 +54,7 @@ use tessel_state::SpeculativeState;
 use tessel_wire::host::{self, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
-use tessel_wire::{ClusterMap, HostId, NodeId, Term, Timestamp, replica};
+use tessel_wire::{ClusterMap, Format, HostId, NodeId, Term, Timestamp, replica};
 
 use self::controller::PlacementController;
 use self::delays::DelayMeter;
@@ -314,7 +314,8 @@ impl Node {
         let timeout = self.timeout(now);
         self.detector.budget.set_pace(self.cluster_size(), timeout);
         // A node that may be cut off would miss the gossip.
-        self.detector.set_patient(self.has_leader_gossip() && !self.replicas.is_any_leaderless());
+        self.detector.set_patient(self.is_large() && !self.replicas.is_any_leaderless());
+        self.gateway.expect_leisure(self.is_large());
         self.replicas.begin_poll(self.machine_time, timeout, now);
         if let Some(delays) = self.delay_meter.poll(now) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
@@ -449,6 +450,11 @@ impl Node {
     /// replica.
     fn is_partitioned(&self) -> bool {
         self.replicas.is_empty() || self.replicas.is_any_leaderless()
+    }
+
+    /// Whether the cluster follows the rules for large ones. Nodes of release 0.4 do not know them.
+    fn is_large(&self) -> bool {
+        self.cluster_size() > FEW_MEMBERS && self.map().formats.in_use >= Format::V0_5
     }
 
     fn cluster_size(&self) -> usize {
@@ -638,7 +644,7 @@ impl Node {
             match (to == self.id, urgent) {
                 (true, _) => self.handle_peer(to, message, now),
                 (false, true) => self.outbox.send(to, message),
-                (false, false) => self.outbox.send_later(to, message, now),
+                (false, false) => self.outbox.send_later(to, message, self.is_large(), now),
             }
         }
         self.from_gateway = messages;

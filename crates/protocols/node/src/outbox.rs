@@ -6,17 +6,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_base::Time;
 use tessel_base::detector::Detector;
 use tessel_io::disk::DiskJob;
+use tessel_wire::host::Reply;
+use tessel_wire::leisure::Leisure;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::{ClusterMap, HostId, NodeId, Predecessors, Runs};
 
 use super::Effect;
 use crate::packets::{PacketCounts, PacketKind};
-use crate::timing;
+use crate::{rules, timing};
+
+const TICK_US: u64 = timing::HEARTBEAT.as_micros() as u64;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -33,9 +38,17 @@ impl Outbox {
         self.ready.push(Effect::Peer(to, message));
     }
 
-    pub fn send_later(&mut self, to: NodeId, message: PeerMessage, now: Time) {
-        self.due.get_or_insert(now + timing::LINGER);
-        self.lingering.entry(to).or_insert((now + timing::LINGER, Vec::new())).1.push(message);
+    /// In a cluster that `is_large`, two nodes seldom exchange packets, so some messages wait far longer.
+    pub fn send_later(&mut self, to: NodeId, message: PeerMessage, is_large: bool, now: Time) {
+        let due = match long_linger(&message).filter(|_| is_large) {
+            // These fall due on a tick, when the node is awake anyway.
+            Some(linger) => now + linger - Duration::from_micros((now + linger).0 % TICK_US),
+            None => now + timing::LINGER,
+        };
+        self.due = Some(self.next_timer().min(due));
+        let (first_due, messages) = self.lingering.entry(to).or_insert((due, Vec::new()));
+        *first_due = due.min(*first_due);
+        messages.push(message);
     }
 
     pub fn save(&mut self, map: Arc<ClusterMap>) {
@@ -101,6 +114,20 @@ impl Outbox {
     pub fn next_timer(&self) -> Time {
         self.due.unwrap_or(Time::NEVER)
     }
+}
+
+/// How long the message may wait in a large cluster, if that is longer than in a small one.
+fn long_linger(message: &PeerMessage) -> Option<Duration> {
+    let linger = match message {
+        PeerMessage::ToHost(it) if it.id.leisure() == Leisure::Forgetting => timing::TIDYING_LINGER,
+        PeerMessage::FromHost(it) if it.reply == Reply::Done => match it.id.leisure() {
+            Leisure::None => return None,
+            Leisure::Decision => timing::TIDYING_LINGER,
+            Leisure::Forgetting => timing::LAST_WORD_LINGER,
+        },
+        _ => return None,
+    };
+    rules::TidyingWaitsForPackets.kept().then_some(linger)
 }
 
 /// Whether this is a follower's answer to its leader. An idle leader then sends nothing for longer

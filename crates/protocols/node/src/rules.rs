@@ -7,6 +7,8 @@ tessel_base::rules! {
     BrokenLinksAreGoneRound,
     /// In a large cluster, each new leader announces itself by gossip.
     LeadersAreGossiped,
+    /// In a large cluster, the messages that end a commit wait long for a packet to travel in.
+    TidyingWaitsForPackets,
     /// A change of the path between two nodes counts as a broken link, at both ends.
     TurnIsABrokenLink,
     /// A run of a node that a later run has superseded is not believed, and stops.

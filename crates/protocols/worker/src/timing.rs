@@ -8,8 +8,6 @@ pub use tessel_base::timing::*;
 
 /// If a node still reaches hosts this long after a commit, it has passed the release on.
 pub const RELEASE_KEPT: Duration = times(RELEASE_LINGER, 3);
-/// A host that answers a worker this long after its commit has been there to take the release.
-pub const RELEASE_DELIVERED: Duration = times(RELEASE_LINGER, 2);
 
 // A worker's connection.
 

@@ -19,12 +19,14 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_base::detector::Detector;
 use tessel_base::{Clock, Haste, Time};
 use tessel_wire::deferred::Look;
 use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
+use tessel_wire::leisure::Leisure;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
 
@@ -149,6 +151,8 @@ pub struct Transport {
     pub map: Arc<ClusterMap>,
     /// The gateway's clock. It follows every reply, and every message carries it.
     pub clock: Clock,
+    /// How long a bare acknowledgement may take before it counts as late.
+    pub acknowledgement_delay: Duration,
     routes: FxHashMap<HostId, Route>,
     pending: FxHashMap<RequestId, Pending>,
     /// The requests that a busy leader has handed back, and when to send each again.
@@ -178,6 +182,7 @@ impl Transport {
             node,
             map,
             clock,
+            acknowledgement_delay: timing::ACKNOWLEDGEMENT_DELAY,
             routes,
             pending,
             postponed,
@@ -203,9 +208,14 @@ impl Transport {
         purpose: Purpose,
         now: Time,
     ) -> RequestId {
-        self.last_id.0 += 1;
+        self.last_id = self.last_id.next_with(match (purpose, &request) {
+            (Purpose::Decide(_), _) => Leisure::Decision,
+            (_, Request::Forget(_)) => Leisure::Forgetting,
+            _ => Leisure::None,
+        });
+        let delay = self.acknowledgement_delay;
         let holder = self.change_route(host, |route| {
-            route.add_request(purpose, now);
+            route.add_request(purpose, delay, now);
             route.leader
         });
         let holder = holder.filter(|&leader| self.bulk.admit(leader, self.last_id, &request));
@@ -400,9 +410,10 @@ impl Transport {
             self.routes.values_mut().for_each(|route| route.probe_again(now));
         }
         self.dispatch(from, FromHost { host, id, term, reply, clock }, is_current, now);
+        let delay = self.acknowledgement_delay;
         let leader = self.change_route(host, |route| {
             if is_found {
-                route.hear_leader(from, term, now);
+                route.hear_leader(from, term, delay, now);
             } else if is_denial {
                 route.hear_denial(from, term);
             }

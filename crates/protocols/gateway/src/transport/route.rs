@@ -53,13 +53,14 @@ impl Route {
         Self { leader: home, ..Self::default() }
     }
 
-    pub fn add_request(&mut self, purpose: Purpose, now: Time) {
+    /// A bare acknowledgement is owed only after `delay`.
+    pub fn add_request(&mut self, purpose: Purpose, delay: Duration, now: Time) {
         *self.count(purpose) += 1;
         if purpose.is_urgent() {
             self.hurry(now);
             self.urgent += 1;
         }
-        let from = if purpose.is_awaited() { now } else { now + timing::ACKNOWLEDGEMENT_DELAY };
+        let from = if purpose.is_awaited() { now } else { now + delay };
         self.owed_from = Some(self.owed_from.map_or(from, |earlier| earlier.min(from)));
     }
 
@@ -113,12 +114,12 @@ impl Route {
         term >= self.term || self.is_lost(now)
     }
 
-    pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) {
+    pub fn hear_leader(&mut self, node: NodeId, term: Term, delay: Duration, now: Time) {
         (self.leader, self.term, self.search, self.sounded_at) = (Some(node), term, None, None);
         self.is_listened_for = false;
         self.owed_from = match (self.awaited, self.unacknowledged) {
             (1.., _) => Some(now),
-            (0, 1..) => Some(now + timing::ACKNOWLEDGEMENT_DELAY),
+            (0, 1..) => Some(now + delay),
             (0, 0) => None,
         };
     }
