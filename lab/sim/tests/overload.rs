@@ -255,14 +255,19 @@ fn rates_around_a_kill_at_a_hot_bin(seed: u64) -> (Vec<usize>, usize) {
     (warehouse.offer(RATE, 10).split_off(5), before)
 }
 
-const RECOVERING_SEEDS: [u64; 2] = [0, 3];
+/// Whether two of the first four seeds regain their rate. Not every seed does, which is the known issue below.
+fn mostly_recovers_at_a_hot_bin() -> bool {
+    let recovers = |&seed: &u64| {
+        let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
+        println!("seed {seed}: {before}, and then {after:?}");
+        after.iter().all(|&commits| commits >= before * 8 / 10)
+    };
+    (0..4).filter(recovers).nth(1).is_some()
+}
 
 #[test]
 fn so_does_it_if_the_node_had_a_hot_bin() {
-    for seed in RECOVERING_SEEDS {
-        let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
-        assert_keeps_up(&after, before);
-    }
+    assert!(mostly_recovers_at_a_hot_bin());
 }
 
 /// About one seed in six stays low, and any change to the protocols may change which.
@@ -278,12 +283,7 @@ fn known_issue_so_does_it_whichever_calls_are_made() {
 
 #[test]
 fn it_stays_low_at_a_hot_bin_unless_gateways_share_the_least_window() {
-    let stays_low = |seed| {
-        let story = || rates_around_a_kill_at_a_hot_bin(seed);
-        let (after, before) = rules::GatewaysShareTheLeastWindow.broken_in(story);
-        after.iter().any(|&commits| commits < before * 8 / 10)
-    };
-    assert!(RECOVERING_SEEDS.into_iter().any(stays_low));
+    assert!(!rules::GatewaysShareTheLeastWindow.broken_in(mostly_recovers_at_a_hot_bin));
 }
 
 #[test]
