@@ -94,6 +94,18 @@ def decimal(draw):
     return Sample(str(value), value)
 
 
+def lots_of(draw):
+    """A kind of key for a map that is partitioned. Few of its keys differ in their first items."""
+    first = draw.choice(KEYS)
+    firsts = [first(draw) for _ in range(6)]
+
+    def lot(draw):
+        items = [draw.choice(firsts), *(number(draw) for _ in range(draw.randint(1, 2)))]
+        return Sample([it.stored for it in items], [it.rank for it in items])
+
+    return lot
+
+
 KEYS = [number, word, code, octets, pair, instant, time_of_day]
 NIL = Sample(None, None)
 
@@ -105,9 +117,10 @@ def rank(sample):
 class Model:
     """The entries of one map. Its records have the indexed fields `a` and `b`, and a counter."""
 
-    def __init__(self, draw, first):
-        self.draw, self.rows = draw, []
-        self.kinds = {"key": draw.choice(KEYS), "a": first, "b": draw.choice([*KEYS, decimal])}
+    def __init__(self, draw, first, partition_by=0):
+        self.draw, self.rows, self.partition_by = draw, [], partition_by
+        key = lots_of(draw) if partition_by else draw.choice(KEYS)
+        self.kinds = {"key": key, "a": first, "b": draw.choice([*KEYS, decimal])}
         for _ in range(ENTRIES):
             row = {name: self.fresh(name) for name in self.kinds} | {"count": Sample(0, 0)}
             if all(row["key"].rank != other["key"].rank for other in self.rows):
@@ -116,9 +129,11 @@ class Model:
     def fresh(self, name):
         return NIL if name != "key" and self.draw.random() < 0.1 else self.kinds[name](self.draw)
 
-    def creation(self):
+    def creation(self, hosts):
         numbers = [name for name in "ab" if self.kinds[name] is decimal]
         schema = ["schema", *map(to_wire, [{"a": ["a"], "ab": ["a", "b"]}, ["count"], numbers])]
+        if self.partition_by:
+            return ["new.spread_ordered_map", to_wire(hosts * 7), [*schema, self.partition_by]]
         return ["new.ordered_map", schema]
 
     def bound(self, edge, fields):
@@ -135,6 +150,9 @@ class Model:
             count = 1
         elif self.kinds[first] is decimal:
             return self.bound(edge, fields)
+        elif first == "key" and self.partition_by:
+            start = samples[0].rank[: draw.randint(1, 3)]
+            return given[: len(start)], lambda row: row[first].rank[: len(start)] == start
         else:
             given = given[: draw.randint(1, len(given) + 1)]
             return (
@@ -146,7 +164,7 @@ class Model:
 
     def range(self):
         """The options of a range, and its entries."""
-        draw, index = self.draw, self.draw.choice([None, "a", "ab"])
+        draw, index = self.draw, self.draw.choice([None, "a", "ab", *[None] * 3 * self.partition_by])
         fields, options = list(index or ["key"]), {"index": index} if index else {}
         rows = sorted(self.rows, key=lambda row: [rank(row[it]) for it in (*fields, "key")])
         for edge in dict.fromkeys(draw.choices(EDGES, k=draw.choice([0, 1, 1, 2]))):
@@ -197,17 +215,20 @@ def with_own_times(options):
     return ["map", *(part for option in wired.items() for part in option)]
 
 
-@pytest.mark.parametrize("first", [*KEYS, decimal])
+@pytest.mark.parametrize(
+    ("first", "partition_by"),
+    [*((it, 0) for it in (*KEYS, decimal)), (number, 1), (word, 1), (instant, 1), (decimal, 2)],
+)
 @pytest.mark.parametrize("writer", LANGUAGES)
-def test_each_language_finds_what_a_sorted_list_has(writer, first, everyone):  # noqa: F811
-    (_, drivers), name = everyone, f"{SEED} {writer} {first.__name__}"
-    model = Model(random.Random(name), first)
+def test_each_language_finds_what_a_sorted_list_has(writer, first, partition_by, everyone):  # noqa: F811
+    (t, drivers), name = everyone, f"{SEED} {writer} {first.__name__}{'/' * partition_by}"
+    model = Model(random.Random(name), first, partition_by)
 
     def run(language, *expressions):
         body = ["do", ["let", "map", ["name.lookup", name]], ["list", *expressions]]
         return drivers[language].ask("atomically", body)
 
-    drivers[writer].ask("atomically", ["name.register", name, model.creation()])
+    drivers[writer].ask("atomically", ["name.register", name, model.creation(t.hosts())])
     run(writer, ["insert_many", MAP, to_wire(list(map(entry, model.rows)))])
     for language in LANGUAGES:
         run(language, *model.rewrites())

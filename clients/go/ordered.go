@@ -25,6 +25,9 @@ type Schema struct {
 	// Numbers has the indexed fields that hold decimals. A struct's field of a type that is named
 	// Decimal need not be listed.
 	Numbers []string
+	// PartitionBy is how many of a key's first items choose its host in a spread map. A range of keys
+	// that share those items involves only that host. If it is zero, the whole key chooses.
+	PartitionBy int
 }
 
 func numbersOf[V any](schema Schema) []string {
@@ -48,12 +51,12 @@ func pointee(t reflect.Type) reflect.Type {
 
 // NewOrderedMap makes an empty ordered map.
 func NewOrderedMap[K, V any](tx *Tx, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V]())
+	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy)
 }
 
 // NewSpreadOrderedMap is like [NewOrderedMap], but the entries are spread evenly over hosts.
 func NewSpreadOrderedMap[K, V any](tx *Tx, hosts []Host, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V]())
+	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy)
 }
 
 // A Range is some of an [OrderedMap]'s entries, in some order. The zero Range is all of them, in the

@@ -258,11 +258,16 @@ class Variables(ABC):
         indexes: Mapping[str, Sequence[str]] | None = None,
         counters: Sequence[str] = (),
         numbers: Sequence[str] = (),
+        partition_by: int = 0,
         of: tuple[Any, ...] = (),
     ) -> TOrderedMap[Any, Any]:
-        """As `ordered_map`, but spread over `hosts`, or over the cluster if that is `None`."""
+        """As `ordered_map`, but spread over `hosts`, or over the cluster if that is `None`.
+
+        With `partition_by`, each key is a tuple, and that many of its first items choose its host.
+        A range of keys that share those items then involves only that host.
+        """
         arguments = [self._hosts(hosts), dict(indexes or {}), counters, _numbers(numbers, of)]
-        return self._create("spread_ordered_map", None, [*arguments, _fields(of)], *of)
+        return self._create("spread_ordered_map", None, [*arguments, _fields(of), partition_by], *of)
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""

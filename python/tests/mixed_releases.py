@@ -188,3 +188,17 @@ def test_top_shows_calls_once_their_node_is_new_and_until_then_says_why_not(
             assert top()["calls"] == run(NEW, address, "status")[0]["warnings"] == []
         else:
             eventually(lambda: "bump" in [call["name"] for call in top()["calls"]])
+
+
+def test_the_last_release_cannot_misplace_an_entry_of_a_partitioned_map(address: str) -> None:
+    with tessel.connect(address) as t:
+        t.register("lots", lots := t.spread_ordered_map(partition_by=1))
+        t.register("plain", plain := t.spread_ordered_map())
+        for each in (lots, plain):
+            t.load(each, {(sku, 1): sku for sku in range(20)})
+        assert run(OLD, address, "get", "plain")[0]["length"] == 20
+        assert run(NEW, address, "get", "lots")[0]["length"] == 20
+        # Every read or write of an entry begins with the layout, as this does.
+        with pytest.raises(subprocess.CalledProcessError):
+            run(OLD, address, "get", "lots")
+        assert t.atomically(lots.range, prefix=(7,)) == [((7, 1), 7)]

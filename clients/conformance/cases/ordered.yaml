@@ -105,3 +105,27 @@
     - tx: [insert_many, $m, [list, [list, "2031-02-03T12:00:00Z", 1], [list, "2031-02-03T12:00:00.000Z", 2]]]
     - tx: [insert_many, $m, [list, [list, "2031-02-03T13:00:00.000Z", 3], [list, "2031-02-03T13:00:00Z", 4]]]
     - { tx: [ordered-map.range, $m, [range, {}]], gives: [["2031-02-03T12:00:00Z", 2], ["2031-02-03T13:00:00.000Z", 4]] }
+
+- case: every language puts a partitioned map's entries where the others look for them
+  cluster: three nodes
+  steps:
+    - tx: [name.register, ~/m, [let, m, [new.spread_ordered_map, null, [schema, { day: [list, day] }, [list, count], [list], 1]]]]
+    - tx: [repeat, 20, [ordered-map.insert, $m, [list, $i, b], { day: $i, count: 2 }]]
+    - { tx: [let, m, [name.lookup, ~/m]], by: second }
+    - { tx: [repeat, 20, [do, [ordered-map.insert, $m, [list, $i, a], { day: 50, count: 1 }], [ordered-map.take, $m, [list, $i, b], count, 2]]], by: second }
+    - { tx: [ordered-map.range, $m, [range, { prefix: [list, 12] }]], gives: [[[12, a], { day: 50, count: 1 }], [[12, b], { day: 12, count: 0 }]] }
+    - { tx: [ordered-map.range, $m, [range, { after: [list, 9, a], before: [list, 10, b] }]], gives: [[[9, b], { day: 9, count: 0 }], [[10, a], { day: 50, count: 1 }]] }
+    - { tx: [list, [ordered-map.len, $m], [count, [ordered-map.range, $m, [range, { index: day, equal: 50 }]]]], gives: [40, 20] }
+    - { tx: [ordered-map.insert, $m, 12, { day: 1, count: 1 }], fails: Misuse }
+    - { tx: [ordered-map.get, $m, 12], gives: [] }
+    - { tx: [new.spread_ordered_map, null, [schema, {}, [list], [list], -1]], fails: Misuse }
+
+- case: a wait within one partition is woken by a key that comes there
+  cluster: three nodes
+  steps:
+    - tx: [let, m, [new.spread_ordered_map, null, [schema, {}, [list], [list], 1]]]
+    - { tx: [do, [let, found, [ordered-map.range, $m, [range, { prefix: [list, tea] }]]], [check, [equal, [count, $found], 1]], $found], start: waiter }
+    - tx: [repeat, 20, [ordered-map.insert, $m, [list, $i, 1], 0]]
+    - waiting: waiter
+    - tx: [ordered-map.insert, $m, [list, tea, 7], 2]
+    - { finish: waiter, gives: [[[tea, 7], 2]] }

@@ -461,7 +461,10 @@ impl<'a> Place<'a> {
                 ("new", kind) => {
                     if kind.ends_with("ordered_map") {
                         let (schema, hosts) = values.split_last().unwrap();
-                        args = [hosts, schema.as_array().unwrap()].concat().into();
+                        let mut schema = schema.as_array().unwrap().clone();
+                        schema.resize(4, NIL);
+                        schema.insert(3, NIL); // The records have no type.
+                        args = [hosts, &schema].concat().into();
                     }
                     let handle = operations::create(self.tx(), kind, args)?;
                     self.created.borrow_mut().push(handle.clone());

@@ -222,7 +222,7 @@ const functions: Table = {
   },
   "record-map.check_field": ({ tx }, map, key, field, min, max) =>
     map.checkField(tx, key, field, { min, max }),
-  schema: (_, indexes, counters, numbers) => ({ indexes, counters, numbers }),
+  schema: (_, indexes, counters, numbers, partitionBy) => ({ indexes, counters, numbers, partitionBy }),
   range: (_, options) => options,
   "ordered-map.first": ({ tx }, map, range) => found(map.first(tx, range)),
   "ordered-map.last": ({ tx }, map, range) => found(map.last(tx, range)),

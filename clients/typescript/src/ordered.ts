@@ -12,6 +12,11 @@ export interface Schema<V> {
   counters?: CounterOf<V>[];
   /** The indexed fields that hold the text of decimals, and are to sort as numbers. */
   numbers?: (string & keyof V)[];
+  /**
+   * How many of a key's first items choose its host in a spread map. A range of keys that share those
+   * items involves only that host.
+   */
+  partitionBy?: number;
 }
 
 /** Some of an ordered map's entries, in some order. Each bound narrows it, unless it is undefined. */

@@ -227,11 +227,8 @@ export class Tx {
   }
 
   /** Makes a map that is sorted by its keys, and by the indexes in `schema`. */
-  orderedMap<K, V>({ indexes = {}, counters = [], numbers = [] }: Schema<V> = {}): TOrderedMap<
-    K,
-    V
-  > {
-    return this.#create("ordered_map", indexes, counters, numbers);
+  orderedMap<K, V>(schema: Schema<V> = {}): TOrderedMap<K, V> {
+    return this.#create("ordered_map", ...schemaParts(schema));
   }
 
   /** As `orderedMap`, but its entries are spread evenly over `hosts`. */
@@ -239,9 +236,7 @@ export class Tx {
     return this.#create(
       "spread_ordered_map",
       hosts,
-      schema.indexes ?? {},
-      schema.counters ?? [],
-      schema.numbers ?? [],
+      ...schemaParts(schema),
     );
   }
 
@@ -362,4 +357,10 @@ export class Delay {
   wait(tx: Tx): void {
     tx.check(this.isOver(tx));
   }
+}
+
+/** A schema as the native library takes it. */
+function schemaParts<V>(schema: Schema<V>): unknown[] {
+  const { indexes = {}, counters = [], numbers = [], partitionBy = 0 } = schema;
+  return [indexes, counters, numbers, null, partitionBy];
 }

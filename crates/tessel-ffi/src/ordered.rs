@@ -9,7 +9,7 @@ use crate::Arguments;
 pub const VERBS: [&str; 4] = ["range", "range_page", "first", "last"];
 
 /// Makes a map from its indexes, each a name with a list of fields, the names of its counter fields and of its
-/// numbers, and perhaps those of all its records' fields.
+/// numbers, perhaps those of all its records' fields, and perhaps how many items of a key partition it.
 pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHandle> {
     let mut schema = Schema::new();
     for (name, mut fields) in named(args.value())? {
@@ -22,7 +22,8 @@ pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHand
     for field in args.optional(|it| it.list()?.rest(Arguments::text))?.unwrap_or_default() {
         schema = schema.number(&field);
     }
-    check_fields(&schema.fields(), args)?;
+    check_fields(&schema.fields(), vec![args.value()].into())?;
+    let schema = schema.partition_by(args.optional(Arguments::number)?.unwrap_or(0));
     Ok(tx.spread_ordered_map::<Dynamic, Dynamic>(hosts, &schema)?.erase())
 }
 

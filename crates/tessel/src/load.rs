@@ -10,6 +10,7 @@
 use std::borrow::Borrow;
 use std::collections::HashMap;
 use std::num::NonZero;
+use std::sync::Arc;
 use std::{panic, thread};
 
 use parking_lot::Mutex;
@@ -17,9 +18,11 @@ use serde::Serialize;
 use tokio::runtime;
 use tokio::sync::watch;
 
-use crate::binding::Branch;
+use crate::binding::{Branch, RecordLayout};
 use crate::blocking::in_runtime;
 use crate::key::Canonical;
+use crate::key::marking::marked;
+use crate::key::sorting::Collation;
 use crate::kinds::spread::place_of;
 use crate::{Attempt, Error, Failure, Handle, PartlyLoaded, Result, Tessel, Tx};
 
@@ -55,6 +58,12 @@ pub trait AnyMap: Handle {
     /// How many parts divide the keys' hashes evenly.
     #[doc(hidden)]
     fn part_count(&self, tx: &Tx) -> impl Future<Output = Attempt<usize>>;
+
+    /// Its layout, if the prefixes of its keys choose their parts.
+    #[doc(hidden)]
+    fn partitions(&self, _: &Tx) -> impl Future<Output = Attempt<Option<Arc<RecordLayout>>>> {
+        async { Ok(None) }
+    }
 }
 
 impl Tx {
@@ -140,6 +149,7 @@ pub struct Loader<M> {
     tessel: Tessel,
     map: M,
     parts: usize,
+    partitions: Option<Arc<RecordLayout>>,
     may_replace: bool,
 }
 
@@ -152,8 +162,9 @@ where
     /// Finds out how the map is divided.
     pub async fn new(tessel: &Tessel, map: &M) -> Result<Self> {
         let own = map.clone();
-        let parts = tessel.atomically(async move |tx| own.part_count(tx).await).await?;
-        Ok(Self { tessel: tessel.clone(), map: map.clone(), parts, may_replace: true })
+        let divide = async move |tx: &Tx| Ok((own.part_count(tx).await?, own.partitions(tx).await?));
+        let (parts, partitions) = tessel.atomically(divide).await?;
+        Ok(Self { tessel: tessel.clone(), map: map.clone(), parts, partitions, may_replace: true })
     }
 
     /// Stores `chunk` as far as it can without replacing an entry, and returns whether that was all of it. A binding
@@ -190,6 +201,11 @@ where
     /// spelling it was given goes with the first that had any of its spellings, as `firsts` has them.
     fn hash_of(&self, key: &M::Key, firsts: &mut HashMap<u64, u64>) -> Result<u64> {
         let cluster = self.tessel.cluster();
+        // All the spellings of a key have one part.
+        if let Some(layout) = &self.partitions {
+            let place = Canonical::in_cluster(cluster, &Collation::V0_4.spell(&marked(key)?))?.place;
+            return Ok(layout.placed(&place.key, place.index));
+        }
         let Canonical { place, others, .. } = Canonical::in_cluster(cluster, key)?;
         if others.first() != Some(&place.key) {
             return Ok(place.index);

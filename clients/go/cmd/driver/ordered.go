@@ -2,13 +2,16 @@ package main
 
 import (
 	"reflect"
-	"slices"
 
 	tessel "tessel/clients/go"
 )
 
-func makeSchema(indexes map[any]any, counters []string, numbers ...[]string) tessel.Schema {
-	schema := tessel.Schema{Indexes: map[string][]string{}, Counters: counters, Numbers: slices.Concat(numbers...)}
+func makeSchema(indexes map[any]any, counters []string, more ...any) tessel.Schema {
+	schema := tessel.Schema{Indexes: map[string][]string{}, Counters: counters}
+	for nth, given := range more {
+		field := reflect.ValueOf([]any{&schema.Numbers, &schema.PartitionBy}[nth]).Elem()
+		field.Set(convert(given, field.Type()))
+	}
 	for name, fields := range indexes {
 		schema.Indexes[name.(string)] = convert(fields, reflect.TypeOf(counters)).Interface().([]string)
 	}

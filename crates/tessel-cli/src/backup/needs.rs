@@ -3,7 +3,7 @@
 
 use anyhow::{Result, bail};
 use tessel::Kind;
-use tessel::binding::{Collation, OrderedLayout};
+use tessel::binding::{Collation, OrderedLayout, RecordLayout};
 use tessel_wire::jobs::HAS_PRIORITY;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Format, Shape, Value, VarId};
@@ -67,6 +67,9 @@ pub fn trailer_of(item: &Value) -> &[u8] {
 
 fn of_value(value: &Value) -> Option<Need> {
     value.refs().first()?;
+    if RecordLayout::stored_in(value).is_some_and(|it| it.prefix_len > 0) {
+        return Some((Format::V0_5, "the records of a partitioned map"));
+    }
     if OrderedLayout::stored_in(value).is_some_and(|it| it.orders[0].collation == Collation::V0_4) {
         return Some((Format::V0_4, "an ordered map with the order of release 0.4"));
     }

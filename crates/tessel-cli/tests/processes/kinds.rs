@@ -173,3 +173,40 @@ async fn entries_keep_their_expiries_through_a_backup_or_a_dump() {
         in_time(check).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partitioned_map_is_rebuilt_and_restored() {
+    type Lots = TOrderedMap<(u32, u32), Value>;
+    let rig = Rig::new(3);
+    let old = rig.worker(0).await;
+    let schema = Schema::new().index("expiry", &["day"]).counter("count").partition_by(1);
+    let lots: Lots = old.spread_ordered_map(&schema).await.unwrap();
+    old.register("lots", &lots).await.unwrap();
+    let lot = |n: u32| ((n / 3, n), json!({ "count": n, "day": 300 - n }));
+    old.load(&lots, (0..300).map(lot), drop).await.unwrap();
+    let audit = async |t: &Tessel| {
+        let lots: Lots = t.lookup("lots").await.unwrap();
+        let read = async |tx: &tessel::Tx| {
+            for sku in 0..100 {
+                let own = [0, 1, 2].map(|nth| lot(3 * sku + nth));
+                assert_eq!(lots.range(tx, Range::all().prefix((sku,))).await?, own);
+                assert_eq!(lots.wait_for(tx, own[0].0).await?, own[0].1);
+            }
+            lots.range(tx, Range::by("expiry")).await
+        };
+        assert!(in_time(t.atomically(read)).await.unwrap().into_iter().eq((0..300).rev().map(lot)));
+    };
+    rig.tessel(&["rebuild", "lots", "--number", "day"]).ok();
+    audit(&old).await;
+
+    let [backup, dump] = ["backup", "dump"].map(|name| rig.dir.path().join(name));
+    rig.tessel(&["backup", text(&backup)]).ok();
+    let lines = rig.tessel(&["dump"]).ok();
+    assert!(lines.contains(r#"{"needs":"0.5""#), "{lines}");
+    fs::write(&dump, lines).unwrap();
+    for (file, nodes) in [(backup, 1), (dump, 4)] {
+        let dir = tempfile::tempdir().unwrap();
+        let up = Up::with_flags(dir.path(), nodes, &["--restore", text(&file)]);
+        audit(&Tessel::connect(up.addresses()).await.unwrap()).await;
+    }
+}

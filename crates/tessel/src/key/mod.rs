@@ -17,6 +17,7 @@ use serde::Serialize;
 use tessel_wire::{ClusterId, HostId, Shape, Value};
 use twox_hash::XxHash64;
 
+pub(crate) use self::text::{URN, uuid_in};
 use crate::{Dynamic, Id, Result, Tx, readdress, value};
 
 /// A marked part is an array that starts with this extension, whose one byte is a [`Mark`].

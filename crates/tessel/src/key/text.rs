@@ -123,3 +123,15 @@ fn times_and_decimals_have_one_spelling() {
         assert_eq!((time(other), decimal(other)), (None, None));
     }
 }
+
+/// What a UUID may begin with.
+pub(crate) const URN: &[u8] = b"urn:uuid:";
+
+/// A UUID is 32 hexadecimal digits in either case, with any hyphens, and perhaps in braces or as a URN.
+pub(crate) fn uuid_in(text: &str) -> Option<u128> {
+    let text = text.as_bytes();
+    let digits = text.strip_prefix(URN).unwrap_or(text).iter().filter(|it| !b"-{}".contains(it));
+    let digits = digits.map(|&it| char::from(it).to_digit(16)).collect::<Option<Vec<_>>>()?;
+    (digits.len() == 32).then(|| digits.iter().fold(0, |id, &it| id << 4 | u128::from(it)))
+}
+

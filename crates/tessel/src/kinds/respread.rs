@@ -31,6 +31,9 @@ pub async fn respread(
     let create = async |tx: &Tx| {
         let (old, list) =
             (read_layout(tx, collection).await?, tx.core.read(whole.var.head()).await?);
+        if old.prefix_len > 0 {
+            return Err(Error::Invalid(format!("{whole} is part of an ordered map")).into());
+        }
         Ok((create_parts(tx, whole, old.parts[0], hosts).await?, old, list))
     };
     let ((new, fill), old, old_list) = tessel.atomically(create).await?;
@@ -93,7 +96,8 @@ pub(crate) fn layout_in(kind: Kind, stored: &Value) -> Option<RecordLayout> {
     if kind == Kind::RecordMap {
         return RecordLayout::stored_in(stored);
     }
-    Some(RecordLayout { parts: Directory::stored_in(stored)?.parts.to_vec(), counters: Vec::new() })
+    let parts = Directory::stored_in(stored)?.parts.to_vec();
+    Some(RecordLayout { parts, counters: Vec::new(), prefix_len: 0 })
 }
 
 /// Makes the new parts. If they are arrays, it also returns what their elements hold.

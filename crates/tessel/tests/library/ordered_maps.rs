@@ -94,10 +94,61 @@ async fn change(
 
 #[tokio::test]
 async fn a_map_that_grows_and_empties_agrees_with_a_sorted_map() {
+    grow_and_empty(schema()).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_is_partitioned() {
+    grow_and_empty(schema().partition_by(1)).await;
+}
+
+/// Whether a commit of `other` has a call rerun, if it comes between that call's `read` and its commit.
+async fn conflicts(
+    t: &Tessel,
+    read: impl AsyncFn(&Tx) -> Attempt<()>,
+    other: impl AsyncFn(&Tx) -> Attempt<()>,
+) -> bool {
+    let (var, attempts) = (t.var(0).await.unwrap(), AtomicU32::new(0));
+    let (has_read, has_committed) = (tokio::sync::Notify::new(), tokio::sync::Notify::new());
+    let call = t.atomically(async |tx| {
+        read(tx).await?;
+        if attempts.fetch_add(1, Ordering::Relaxed) == 0 {
+            has_read.notify_one();
+            has_committed.notified().await;
+        }
+        var.write(tx, 1)
+    });
+    let between = async {
+        has_read.notified().await;
+        t.atomically(&other).await.unwrap();
+        has_committed.notify_one();
+    };
+    in_time(async { tokio::join!(call, between) }).await.0.unwrap();
+    attempts.into_inner() > 1
+}
+
+#[tokio::test]
+async fn a_range_within_a_partition_reads_no_other_part() {
+    let (t, _folder) = alone().await;
+    let hosts = t.hosts().await.unwrap().repeat(100);
+    for items in [0, 1] {
+        let schema = Schema::new().partition_by(items);
+        let create = async |tx: &Tx| tx.spread_ordered_map::<(u32, u32), u32>(&hosts, &schema);
+        let map = t.atomically(create).await.unwrap();
+        // Each tree is one leaf, so a range conflicts with any key that comes to a part which it has read.
+        for sku in 0..4 {
+            let read = async |tx: &Tx| map.range(tx, Range::all().prefix((0,))).await.map(drop);
+            let insert = async |tx: &Tx| map.insert(tx, (sku, 1), 0).await.map(drop);
+            assert_eq!(conflicts(&t, read, insert).await, items == 0 || sku == 0, "{items} {sku}");
+        }
+    }
+}
+
+async fn grow_and_empty(schema: Schema) {
     let cluster = Cluster::start();
     cluster.settle().await;
     let workers = [cluster.worker(0).await, cluster.worker(1).await];
-    let map = workers[0].spread_ordered_map::<Place, Lot>(&schema()).await.unwrap();
+    let map = workers[0].spread_ordered_map::<Place, Lot>(&schema).await.unwrap();
     let (mut model, rng) = (Model::new(), &mut Rng::with_seed(1));
     for round in 0.. {
         let size = rng.choice([1, 1, 5, 300]).unwrap();

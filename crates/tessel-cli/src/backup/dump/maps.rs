@@ -106,16 +106,18 @@ impl Maps {
         part: &mut Vec<Mutation>,
     ) -> Result<()> {
         // No record map lists a table that is garbage, and so its fields are left as they are.
-        let alone = RecordLayout { parts: vec![id(Kind::Map, var, 0)], counters: Vec::new() };
+        let alone = RecordLayout { parts: vec![id(Kind::Map, var, 0)], counters: Vec::new(), prefix_len: 0 };
         let layout = outline.layout_of(var).unwrap_or(&alone);
         for [given, mut record] in
             pairs_in(list).context("its value is not a list of `[key, value]`")?
         {
             let placing = Placing::of(self.values.0, &given)?;
-            let table = layout.table_for(placing.index);
+            layout.check_key(&placing.key)?;
+            let hash = layout.placed(&placing.key, placing.index);
+            let table = layout.table_for(hash);
             if let Some(orders) = outline.orders_of(var) {
                 ensure!(due.is_none(), "an ordered map's entries cannot expire");
-                for (tree, entry) in orders.entries_for(&placing.key, placing.index, &record)? {
+                for (tree, entry) in orders.entries_for(&placing.key, hash, &record)? {
                     ensure!(
                         matches!(outline.get(tree), Some((_, Room::Tree))),
                         "its index {tree} is not created"
@@ -129,7 +131,7 @@ impl Maps {
             }
             let entry = Dynamic::Array(vec![vec![placing.key, record].into()]);
             let entry = expiring(self.values.encode(&to_json(&entry), &[])?, due)?;
-            cells.push((RecordLayout::record_index(placing.index), entry));
+            cells.push((RecordLayout::record_index(hash), entry));
             let map = self.open(outline, table, Shape::RecordTable, part)?;
             map.entries += 1;
             for (index, content) in cells {

@@ -27,7 +27,7 @@ use super::record_map::fields::check_fields_of;
 use crate::handle::typed_handle;
 use crate::key::listed::Extent;
 use crate::key::marking::marked;
-use crate::key::sorting::Collation;
+use crate::key::sorting::{Collation, SORTED_BYTES};
 use crate::{
     AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result, TRecordMap,
     Tessel, Tx,
@@ -81,13 +81,14 @@ pub struct TOrderedMap<K, V> {
 
 typed_handle!([K, V] TOrderedMap<K, V>, Kind::OrderedMap);
 
-/// The indexes and the counter fields of a [`TOrderedMap`]. They are fixed when the map is created.
+/// The indexes, the counter fields and the partitioning of a [`TOrderedMap`]. They are fixed when the map is created.
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Schema {
     indexes: Vec<(String, Vec<String>)>,
     counters: Vec<String>,
     numbers: Vec<String>,
+    prefix_len: usize,
 }
 
 impl Schema {
@@ -114,6 +115,12 @@ impl Schema {
         self
     }
 
+    /// Has the first `items` of each key choose its part of a spread map, so that a range of keys which share those
+    /// involves one host. Every key must be a tuple of at least that many. A client of release 0.4 cannot use the map.
+    pub fn partition_by(self, items: usize) -> Self {
+        Self { prefix_len: items, ..self }
+    }
+
     /// Every field that it names.
     #[doc(hidden)]
     pub fn fields(&self) -> Vec<&str> {
@@ -129,6 +136,9 @@ impl Schema {
     fn check(&self) -> Result<(), String> {
         if self.indexes.len() > MAX_INDEXES {
             return Err(format!("a map has at most {MAX_INDEXES} indexes"));
+        }
+        if self.prefix_len >= SORTED_BYTES {
+            return Err(format!("no key has the {} items to partition by", self.prefix_len));
         }
         let mut names = BTreeSet::from([""]);
         for (name, fields) in &self.indexes {
@@ -245,7 +255,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
         })
     }
 
-    /// The entries in a range, in its order. It involves every host of the map.
+    /// The entries in a range, in its order. It involves every host of the map, unless it lies within one
+    /// [partition](Schema::partition_by).
     pub fn range(&self, tx: &Tx, range: Range) -> impl Future<Output = Attempt<Vec<(K, V)>>> {
         tx.operation("`TOrderedMap::range`", async move { Ok(self.read(tx, &range).await?.0) })
     }
@@ -340,7 +351,7 @@ impl Tx {
         schema.check().map_err(Error::Invalid)?;
         check_fields_of::<V>(&schema.fields())?;
         let counters = Vec::from_iter(schema.counters.iter().map(String::as_str));
-        let records = self.record_map_on::<K, V>(hosts, &counters)?;
+        let records = self.record_map_on::<K, V>(hosts, &counters, schema.prefix_len)?;
         let orders = [Default::default()].into_iter().chain(schema.indexes.clone());
         let orders = orders.map(|(name, fields)| Ok((name, fields, self.record_tables(hosts)?)));
         let orders = orders.collect::<Attempt<Vec<_>>>()?;

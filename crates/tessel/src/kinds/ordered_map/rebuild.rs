@@ -135,6 +135,7 @@ pub async fn rebuild(
     let list = tessel.atomically(async |tx| Ok(tx.core.read(tx.admit(map)?.key()).await?)).await?;
     let old = OrderedLayout::stored_in(&list).ok_or(Error::Mislabelled(root.head()))?;
     let records = map.part(old.records);
+    let tables = tessel.atomically(async |tx| tx.layout_of(&records).await).await?;
     let mut findings = Findings::default();
     let note = |key: &Dynamic, record: &Dynamic| {
         findings.note(&old, key, record);
@@ -161,7 +162,8 @@ pub async fn rebuild(
         let (mut findings, mut trees) = (Findings::default(), BTreeMap::<VarId, Vec<Entry>>::new());
         let add = |key: &Dynamic, record: &Dynamic| {
             findings.note(&old, key, record);
-            let entries = new.entries_for(key, Placing::of(tessel.cluster(), key)?.index, record);
+            let hash = tables.placed(key, Placing::of(tessel.cluster(), key)?.index);
+            let entries = new.entries_for(key, hash, record);
             let entries =
                 entries.map_err(|why| Error::Invalid(format!("at the key {key}, {why}")))?;
             for (tree, entry) in entries {

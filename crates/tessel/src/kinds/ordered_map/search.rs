@@ -83,12 +83,12 @@ impl<'a> Search<'a> {
     /// The first `most` entries of the range.
     pub async fn run(&self, tx: &Tx, tables: &RecordLayout, most: usize) -> Attempt<Vec<Entry>> {
         let Some(prefix) = self.spelled.first() else {
-            return self.read(tx, &self.spans, most).await;
+            return self.read(tx, tables, &self.spans, most).await;
         };
-        let (mut spans, mut aliased) = (self.spans.clone(), self.aliased(tx, prefix).await?);
+        let (mut spans, mut aliased) = (self.spans.clone(), self.aliased(tx, tables, prefix).await?);
         let (mut kept, mut wanted) = (Vec::new(), most);
         while kept.len() < most {
-            let mut found = self.read(tx, &spans, wanted).await?;
+            let mut found = self.read(tx, tables, &spans, wanted).await?;
             found.extend(aliased.iter().take(wanted).cloned());
             self.sort(&mut found);
             found.truncate(wanted);
@@ -104,12 +104,14 @@ impl<'a> Search<'a> {
         Ok(kept)
     }
 
-    async fn read(&self, tx: &Tx, spans: &[Span], most: usize) -> Attempt<Vec<Entry>> {
+    async fn read(&self, tx: &Tx, tables: &RecordLayout, spans: &[Span], most: usize) -> Attempt<Vec<Entry>> {
         let (trees, is_reverse, mut found) = (&self.order.trees, self.range.is_reverse, Vec::new());
         for span in spans {
+            let place = tables.place_of_span(span).filter(|_| self.order.fields.is_empty());
+            let trees = place.and_then(|it| trees.get(it..=it)).unwrap_or(trees);
             let most = most - found.len();
             found.append(&mut match &self.uuids {
-                Some(uuids) => Box::pin(uuids.read(tx, span, is_reverse, most)).await?,
+                Some(uuids) => Box::pin(uuids.read(tx, trees, span, is_reverse, most)).await?,
                 None => tx.core.range(trees, span.clone(), is_reverse, most).await?,
             });
         }
@@ -121,11 +123,11 @@ impl<'a> Search<'a> {
     }
 
     /// The entries that have an alias with this prefix, and that the other bounds allow.
-    async fn aliased(&self, tx: &Tx, prefix: &str) -> Attempt<Vec<Entry>> {
+    async fn aliased(&self, tx: &Tx, tables: &RecordLayout, prefix: &str) -> Attempt<Vec<Entry>> {
         if self.lacks_aliases {
             let spans =
                 if times::may_begin_a_zoned_one(prefix) { &self.unspelled[..] } else { &[] };
-            let mut entries = self.read(tx, spans, usize::MAX).await?;
+            let mut entries = self.read(tx, tables, spans, usize::MAX).await?;
             let leading = |entry: &Entry| self.order.values_in(entry).swap_remove(0);
             entries.retain(|it| {
                 leading(it).as_str().is_some_and(|it| times::may_be_spelled(it, prefix))

@@ -10,15 +10,16 @@
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
+use tessel_wire::VarId;
 use tessel_worker::tree::{Entry, Span};
 
 use super::layout::Order;
 use crate::key::sorting::{BYTES, END, TEXT, TUPLE, read_form, skip_number, write_run};
+use crate::key::{URN, uuid_in};
 use crate::{Attempt, Dynamic, Tx};
 
 /// How many strays are read at a time, in a search for one UUID.
 const STRIDE: usize = 64;
-const URN: &[u8] = b"urn:uuid:";
 
 /// Where an order's entries have UUIDs. See [`Range::with_uuids`](super::Range::with_uuids) for the patterns.
 pub(super) struct Uuids<'a> {
@@ -47,7 +48,7 @@ impl<'a> Uuids<'a> {
     pub fn settled(&self, form: &[u8]) -> Entry {
         let (mut out, mut done) = (Entry::new(), 0);
         for place in self.places_in(form) {
-            if let Some(id) = read_form(&mut &form[place.clone()]).as_str().and_then(parse) {
+            if let Some(id) = read_form(&mut &form[place.clone()]).as_str().and_then(uuid_in) {
                 out.extend_from_slice(&form[done..place.start]);
                 write_run(BYTES, &id.to_be_bytes(), &mut out);
                 done = place.end;
@@ -57,10 +58,11 @@ impl<'a> Uuids<'a> {
         out
     }
 
-    /// The first `most` settled forms in a span.
+    /// The first `most` settled forms that these trees have in a span.
     pub async fn read(
         &self,
         tx: &Tx,
+        trees: &[VarId],
         span: &Span,
         is_reverse: bool,
         most: usize,
@@ -69,12 +71,12 @@ impl<'a> Uuids<'a> {
         let (mut unread, mut wanted) = (span.clone(), most);
         while wanted > 0 {
             let mut entries =
-                tx.core.range(&self.order.trees, unread.clone(), is_reverse, wanted).await?;
+                tx.core.range(trees, unread.clone(), is_reverse, wanted).await?;
             let last = entries.last().filter(|_| entries.len() == wanted).cloned();
             for end in [&span.start, &span.end].into_iter().chain(&last) {
                 for place in self.places_in(end) {
                     if groups.insert(Entry::from_slice(&end[..place.start])) {
-                        entries.append(&mut self.strays(tx, span, end, place).await?);
+                        entries.append(&mut self.strays(tx, trees, span, end, place).await?);
                     }
                 }
             }
@@ -94,11 +96,12 @@ impl<'a> Uuids<'a> {
     async fn strays(
         &self,
         tx: &Tx,
+        trees: &[VarId],
         span: &Span,
         end: &[u8],
         place: Range<usize>,
     ) -> Attempt<Vec<Entry>> {
-        let (trees, group) = (&self.order.trees, [&end[..place.start], &[TEXT]].concat());
+        let group = [&end[..place.start], &[TEXT]].concat();
         let mut unread = Span::of_prefix(&group);
         let all_but_last = &end[..place.end - 1];
         let only = read_form(&mut &end[place]);
@@ -164,14 +167,6 @@ impl Walk<'_> {
         read_form(&mut self.rest);
         self.places.extend(pattern.is_bool().then_some(start..self.len - self.rest.len()));
     }
-}
-
-/// A UUID is 32 hexadecimal digits in either case, with any hyphens, and perhaps in braces or as a URN.
-fn parse(text: &str) -> Option<u128> {
-    let text = text.as_bytes();
-    let digits = text.strip_prefix(URN).unwrap_or(text).iter().filter(|it| !b"-{}".contains(it));
-    let digits = digits.map(|&it| char::from(it).to_digit(16)).collect::<Option<Vec<_>>>()?;
-    (digits.len() == 32).then(|| digits.iter().fold(0, |id, &it| id << 4 | u128::from(it)))
 }
 
 /// Where to go on looking for the spellings of a UUID's `digits`, unless `text` begins with one.

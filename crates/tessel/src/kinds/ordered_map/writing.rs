@@ -5,6 +5,7 @@
 
 use std::borrow::Borrow;
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,6 +17,7 @@ use super::layout::OrderedLayout;
 use crate::key::marking::marked;
 use crate::key::sorting::Collation;
 use crate::key::wide;
+use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::record_map::slot::Slot;
 use crate::{AnyMap, Attempt, Dynamic, Result, Tx, exact, value};
 
@@ -169,5 +171,10 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TOrderedMap<K, V> {
 
     async fn part_count(&self, tx: &Tx) -> Attempt<usize> {
         self.open::<K>(tx).await?.1.part_count(tx).await
+    }
+
+    async fn partitions(&self, tx: &Tx) -> Attempt<Option<Arc<RecordLayout>>> {
+        let tables = tx.layout_of(&self.open::<K>(tx).await?.1.erase()).await?;
+        Ok(Some(tables).filter(|it| it.prefix_len > 0))
     }
 }

@@ -23,15 +23,21 @@ pub struct RecordLayout {
     pub parts: Vec<Id>,
     /// The names of the counter fields.
     pub counters: Vec<String>,
+    /// How many items of a key choose its [part](super::partition), or zero if the whole key does. It is stored only if
+    /// it is not zero. Release 0.4 takes such a layout for damaged, and so never misplaces a record.
+    pub prefix_len: usize,
 }
 
 impl RecordLayout {
     /// The layout that `value` holds, if it holds one.
     pub fn stored_in(value: &Value) -> Option<Self> {
-        let (parts, counters): (Vec<Dynamic>, _) = crate::value::parse(value).ok()?;
+        #[derive(serde::Deserialize)]
+        struct Layout(Vec<Dynamic>, Vec<String>, #[serde(default)] usize);
+
+        let Layout(parts, counters, prefix_len) = crate::value::parse(value).ok()?;
         let parts = parts.iter().map(|part| Some(binding::unheld(part)?.id()));
         let parts = parts.collect::<Option<Vec<_>>>().filter(|parts| !parts.is_empty())?;
-        Some(Self { parts, counters })
+        Some(Self { parts, counters, prefix_len })
     }
 
     /// The most records that one page may have, with all their counts.
@@ -39,7 +45,7 @@ impl RecordLayout {
         PAGE_KEYS.div_ceil(1 + self.counters.len())
     }
 
-    /// The table for a key that has this hash.
+    /// The table for a record that is [placed](Self::placed) at this hash.
     pub fn table_for(&self, hash: u64) -> VarId {
         self.parts[place_of(hash, self.parts.len())].var
     }

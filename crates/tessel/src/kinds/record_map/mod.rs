@@ -3,6 +3,7 @@
 mod bulk;
 pub(crate) mod fields;
 pub(crate) mod layout;
+mod partition;
 pub(crate) mod slot;
 #[cfg(test)]
 mod spoilt_tests;
@@ -404,16 +405,20 @@ impl Tx {
             return Err(Error::Invalid(why.into()).into());
         }
         fields::check_fields_of::<V>(counters)?;
-        self.record_map_on(hosts, counters)
+        self.record_map_on(hosts, counters, 0)
     }
 
     pub(super) fn record_map_on<K, V>(
         &self,
         hosts: &[HostId],
         counters: &[&str],
+        prefix_len: usize,
     ) -> Attempt<TRecordMap<K, V>> {
-        let layout = self
-            .encode(&(self.record_tables(hosts)?, BTreeSet::from_iter(counters.iter().copied())))?;
+        let (parts, counters) = (self.record_tables(hosts)?, BTreeSet::from_iter(counters.iter().copied()));
+        let layout = match prefix_len {
+            0 => self.encode(&(parts, counters))?,
+            _ => self.encode(&(parts, counters, prefix_len))?,
+        };
         self.create(Kind::RecordMap, 0, Shape::One(Content::Value(layout)))
     }
 

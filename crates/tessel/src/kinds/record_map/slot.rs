@@ -144,7 +144,8 @@ impl<'a> Slot<'a> {
     }
 
     fn new(tx: &'a Tx, map: Id, layout: Arc<RecordLayout>, key: &impl Serialize) -> Result<Self> {
-        let key = Canonical::of(tx, key)?;
+        let mut key = Canonical::of(tx, key)?;
+        key.place.index = layout.placed(&key.place.key, key.place.index);
         let table = layout.table_for(key.place.index);
         let cell = table.at(RecordLayout::record_index(key.place.index));
         Ok(Self { tx, map, layout, key, cell })
@@ -154,7 +155,7 @@ impl<'a> Slot<'a> {
         &self.key
     }
 
-    /// The hash of the key.
+    /// The hash by which the record is stored.
     pub fn hash(&self) -> u64 {
         self.key.place.index
     }
@@ -322,6 +323,7 @@ impl<'a> Slot<'a> {
             false => value::encode(&entries, self.tx.welcome.cluster)?,
         };
         if !was_there {
+            self.layout.check_key(&self.key.place.key)?;
             value::repeats::refuse(self.key.stored.bytes())?;
         }
         self.tx.core.write_record(self.cell, stored, &counts)?;

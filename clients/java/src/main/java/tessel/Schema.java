@@ -16,7 +16,15 @@ import java.util.stream.Stream;
  * as it is stored.
  */
 public record Schema(
-    Map<String, List<String>> indexes, List<String> counters, List<String> numbers) {
+    Map<String, List<String>> indexes,
+    List<String> counters,
+    List<String> numbers,
+    int prefixLength) {
+  /** For a map that is not {@linkplain #partitionBy partitioned}. */
+  public Schema(Map<String, List<String>> indexes, List<String> counters, List<String> numbers) {
+    this(indexes, counters, numbers, 0);
+  }
+
   /** With no field that is declared a {@link #number}. */
   public Schema(Map<String, List<String>> indexes, List<String> counters) {
     this(indexes, counters, List.of());
@@ -33,13 +41,13 @@ public record Schema(
     if (more.put(name, List.of(fields)) != null) {
       throw new TesselException(MISUSE, "the index `" + name + "` needs a name of its own");
     }
-    return new Schema(more, counters, numbers);
+    return new Schema(more, counters, numbers, prefixLength);
   }
 
   /** The same with one more counter field. No index may have it. */
   public Schema counter(String field) {
     return new Schema(
-        indexes, Stream.concat(counters.stream(), Stream.of(field)).toList(), numbers);
+        indexes, Stream.concat(counters.stream(), Stream.of(field)).toList(), numbers, prefixLength);
   }
 
   /**
@@ -48,7 +56,16 @@ public record Schema(
    */
   public Schema number(String field) {
     return new Schema(
-        indexes, counters, Stream.concat(numbers.stream(), Stream.of(field)).toList());
+        indexes, counters, Stream.concat(numbers.stream(), Stream.of(field)).toList(), prefixLength);
+  }
+
+  /**
+   * The same, but the first {@code items} of each key choose its host in a spread map. A range of
+   * keys that share those items involves only that host. Every key must be a list of that many or
+   * more.
+   */
+  public Schema partitionBy(int items) {
+    return new Schema(indexes, counters, numbers, items);
   }
 
   List<String> numbersIn(Class<?> values) {

@@ -234,7 +234,8 @@ public final class Tx {
         schema.indexes(),
         schema.counters(),
         schema.numbersIn(values),
-        Schema.namesIn(values));
+        Schema.namesIn(values),
+        schema.prefixLength());
   }
 
   /** As {@link #orderedMap}, but its entries are spread evenly over {@code hosts}. */
@@ -248,7 +249,8 @@ public final class Tx {
         schema.indexes(),
         schema.counters(),
         schema.numbersIn(values),
-        Schema.namesIn(values));
+        Schema.namesIn(values),
+        schema.prefixLength());
   }
 
   /**

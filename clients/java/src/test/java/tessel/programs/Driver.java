@@ -278,7 +278,8 @@ public final class Driver {
                   ((List<List<?>>) args[1])
                       .stream().map(it -> new SimpleEntry<>(it.get(0), it.get(1))).toList());
       case "schema" ->
-          new Schema((Map) first, (List) args[1], args.length > 2 ? (List) args[2] : List.of());
+          new Schema((Map) first, (List) args[1], args.length > 2 ? (List) args[2] : List.of())
+              .partitionBy(args.length > 3 ? ((Number) args[3]).intValue() : 0);
       case "range" -> range((Map) first);
       case "new.ordered_map" -> tx.orderedMap(Object.class, Object.class, (Schema) first);
       case "new.spread_ordered_map" ->
