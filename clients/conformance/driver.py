@@ -360,8 +360,11 @@ FUNCTIONS = {
     "get_many": get_many,
     "insert_many": lambda tx, map, entries: map.insert_many(tx, entries),
     "load": load,
-    "schema": lambda _, *parts: dict(zip(("indexes", "counters", "numbers", "partition_by"), parts, strict=False)),
+    "schema": lambda _, *parts: dict(
+        zip(("indexes", "counters", "numbers", "partition_by"), parts, strict=False)
+    ),
     "range": lambda _, options: options,
+    "only": lambda _, map, fields: map.only(*fields),
     "new.ordered_map": lambda tx, schema: tx.ordered_map(**schema),
     "new.spread_ordered_map": lambda tx, hosts, schema: tx.spread_ordered_map(hosts, **schema),
     "ordered-map.range": lambda tx, map, range: map.range(tx, **range),

@@ -164,7 +164,10 @@ class Model:
 
     def range(self):
         """The options of a range, and its entries."""
-        draw, index = self.draw, self.draw.choice([None, "a", "ab", *[None] * 3 * self.partition_by])
+        draw, index = (
+            self.draw,
+            self.draw.choice([None, "a", "ab", *[None] * 3 * self.partition_by]),
+        )
         fields, options = list(index or ["key"]), {"index": index} if index else {}
         rows = sorted(self.rows, key=lambda row: [rank(row[it]) for it in (*fields, "key")])
         for edge in dict.fromkeys(draw.choices(EDGES, k=draw.choice([0, 1, 1, 2]))):
@@ -238,7 +241,12 @@ def test_each_language_finds_what_a_sorted_list_has(writer, first, partition_by,
         for options, entries in (model.range() for _ in range(RANGES)):
             is_typed = language != "typescript" and model.draw.random() < 0.5  # It has only text.
             given = with_own_times(options) if is_typed else to_wire(options)
-            [found] = run(language, ["ordered-map.range", MAP, ["range", given]])
+            source = MAP
+            if model.draw.random() < 0.3:
+                fields = [it for it in ("a", "b", "count") if model.draw.random() < 0.5]
+                source = ["only", MAP, to_wire(fields)]
+                entries = [[key, {name: it[name] for name in fields}] for key, it in entries]
+            [found] = run(language, ["ordered-map.range", source, ["range", given]])
             assert exact(found) == exact(entries), f"{options} in {language}"
 
 

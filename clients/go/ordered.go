@@ -77,6 +77,9 @@ type Range struct {
 	Limit int
 	// Resume goes on from where a page of this range ended.
 	Resume Bookmark
+
+	// only has the fields to give, and all of the record's.
+	only []any
 }
 
 // A Bookmark is where a page of a [Range] has ended.
@@ -97,6 +100,9 @@ func (r Range) options() mapKey {
 	}
 	if len(r.Resume) > 0 {
 		options["resume"] = []byte(r.Resume)
+	}
+	if r.only != nil {
+		options["only"] = r.only
 	}
 	if r.Index != "" {
 		options["index"] = r.Index
@@ -127,4 +133,41 @@ func (m OrderedMap[K, V]) RangePage(tx *Tx, r Range) (entries []Entry[K, V], nex
 		next = *end
 	}
 	return entries, next, err
+}
+
+// Fields are some fields of an [OrderedMap]'s records. They come from [Only].
+type Fields[K, T any] struct {
+	m     OrderedMap[K, T]
+	names []any
+}
+
+// Only is for ranges that give only the named fields of each record, as a T. Such a range does not
+// conflict with changes to any other counter field. A field that a record lacks is left out.
+func Only[T, K, V any](m OrderedMap[K, V], names ...string) Fields[K, T] {
+	var as OrderedMap[K, T]
+	as.Handle = m.Handle
+	return Fields[K, T]{as, []any{append([]string{}, names...), namesOf[V]()}}
+}
+
+func (f Fields[K, T]) of(r Range) Range {
+	r.only = f.names
+	return r
+}
+
+// Range is like [OrderedMap.Range].
+func (f Fields[K, T]) Range(tx *Tx, r Range) ([]Entry[K, T], error) { return f.m.Range(tx, f.of(r)) }
+
+// First is like [OrderedMap.First].
+func (f Fields[K, T]) First(tx *Tx, r Range) (Entry[K, T], bool, error) {
+	return f.m.First(tx, f.of(r))
+}
+
+// Last is like [OrderedMap.Last].
+func (f Fields[K, T]) Last(tx *Tx, r Range) (Entry[K, T], bool, error) {
+	return f.m.Last(tx, f.of(r))
+}
+
+// RangePage is like [OrderedMap.RangePage].
+func (f Fields[K, T]) RangePage(tx *Tx, r Range) (entries []Entry[K, T], next Bookmark, err error) {
+	return f.m.RangePage(tx, f.of(r))
 }

@@ -66,7 +66,7 @@ from ._kinds import (
     TVar,
 )
 from ._later import Later
-from ._ordered import TOrderedMap
+from ._ordered import Only, TOrderedMap
 from ._tracing import use_tracer
 from ._values.codecs import register_codec
 
@@ -109,6 +109,7 @@ __all__ = [
     "TMVar",
     "TMap",
     "TOrderedMap",
+    "Only",
     "TQueue",
     "TRecordMap",
     "TSem",

@@ -221,13 +221,16 @@ class Attempt(Variables):
             self._inexact[place] = copied(stored)
         return value
 
-    def _list(self, map: Handle, verb: str, *args: Any) -> Any:
-        """Lists some entries of a map, and has their keys checked."""
+    def _list(self, map: Handle, verb: str, *args: Any, read: Then = None) -> Any:
+        """Lists some entries of a map, and has their keys checked. `read` revives some fields."""
 
         def revived(reply: Any) -> tuple[Any, tuple[Any, ...]]:
             pairs, *rest = reply if verb.endswith("page") else [reply]
             keys, check = listed_keys([key for key, _ in pairs], map._type(0))
-            entries = self._revive_entries(map, keys, pairs)
+            if read is None:
+                entries = self._revive_entries(map, keys, pairs)
+            else:
+                entries = [(key, read(it)) for key, (_, it) in zip(keys, pairs, strict=True)]
             if verb in ("first", "last"):
                 return entries[0] if entries else None, check
             return (entries, *rest) if rest else entries, check and (*check, verb == "entries")

@@ -5,17 +5,21 @@ from __future__ import annotations
 from ._maps import TRecordMap
 from ._native import Key
 from ._signatures import operation
-from ._typing import TYPE_CHECKING, Any, TypeVar, overload
+from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values.keys import (
     bound_on_keys,
     conversions,
     converted,
     is_prefix_as_given,
+    stored_fields,
     uuids_in,
     uuids_in_fields,
 )
+from ._values.reading import reader_of
 
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from typing_extensions import TypedDict, Unpack
 
     from ._attempt import Attempt
@@ -96,7 +100,15 @@ class TOrderedMap(TRecordMap[K, T]):
         """
         return tx._list(self, "range_page", self._given(range))
 
-    def _given(self, range: Range) -> Key:
+    def only(self, *fields: str, of: Any = None) -> Only[K]:
+        """For ranges that give only these fields of each record, in a dict or as the type `of`.
+
+        Such a range does not conflict with changes to any other counter field. A field that a
+        record lacks is left out.
+        """
+        return Only(self, [fields, stored_fields(self._type(1))], reader_of(of).read)
+
+    def _given(self, range: Range, **more: Any) -> Key:
         given = {
             name: it for name, it in range.items() if it is not None or name in ("equal", "after")
         }
@@ -109,7 +121,7 @@ class TOrderedMap(TRecordMap[K, T]):
             given[name] = bound_on_keys(given[name], None if "index" in given else self._type(0))
         in_fields = uuids_in_fields(self._type(1)) if "index" in given else None
         uuids = [uuids_in(self._type(0)), in_fields]
-        return Key(given | {"conversions": on_fields, "uuids": uuids})
+        return Key(given | {"conversions": on_fields, "uuids": uuids} | more)
 
     # An index sorts by what is stored, so plain data must be stored as its declared type is.
     def _checked(self, values: list[T]) -> list[Any]:
@@ -117,3 +129,40 @@ class TOrderedMap(TRecordMap[K, T]):
 
     def _prepared(self, tx: Attempt, key: K, value: T) -> Any:
         return super()._prepared(tx, key, *self._checked([value]))
+
+
+class Only(Generic[K]):
+    """Some fields of an ordered map's records. It comes from `TOrderedMap.only`."""
+
+    __slots__ = ("_fields", "_map", "_read")
+
+    def __init__(
+        self, map: TOrderedMap[K, Any], fields: list[Any], read: Callable[[Any], Any]
+    ) -> None:
+        self._map, self._fields, self._read = map, fields, read
+
+    @operation
+    def range(self, tx: Attempt, **range: Unpack[Range]) -> list[tuple[K, Any]]:
+        """See `TOrderedMap.range`."""
+        return self._list(tx, "range", range)
+
+    @operation
+    def first(self, tx: Attempt, **range: Unpack[Range]) -> tuple[K, Any] | None:
+        """See `TOrderedMap.first`."""
+        return self._list(tx, "first", range)
+
+    @operation
+    def last(self, tx: Attempt, **range: Unpack[Range]) -> tuple[K, Any] | None:
+        """See `TOrderedMap.last`."""
+        return self._list(tx, "last", range)
+
+    @operation
+    def range_page(
+        self, tx: Attempt, **range: Unpack[Range]
+    ) -> tuple[list[tuple[K, Any]], bytes | None]:
+        """See `TOrderedMap.range_page`."""
+        return self._list(tx, "range_page", range)
+
+    def _list(self, tx: Attempt, verb: str, range: Range) -> Any:
+        given = self._map._given(range, only=self._fields)
+        return tx._list(self._map, verb, given, read=self._read)

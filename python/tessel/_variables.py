@@ -267,7 +267,9 @@ class Variables(ABC):
         A range of keys that share those items then involves only that host.
         """
         arguments = [self._hosts(hosts), dict(indexes or {}), counters, _numbers(numbers, of)]
-        return self._create("spread_ordered_map", None, [*arguments, _fields(of), partition_by], *of)
+        return self._create(
+            "spread_ordered_map", None, [*arguments, _fields(of), partition_by], *of
+        )
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""

@@ -196,9 +196,9 @@ def test_the_last_release_cannot_misplace_an_entry_of_a_partitioned_map(address:
         t.register("plain", plain := t.spread_ordered_map())
         for each in (lots, plain):
             t.load(each, {(sku, 1): sku for sku in range(20)})
-        assert run(OLD, address, "get", "plain")[0]["length"] == 20
-        assert run(NEW, address, "get", "lots")[0]["length"] == 20
+        assert run(OLD, address, "get", "plain") == run(NEW, address, "get", "plain")
         # Every read or write of an entry begins with the layout, as this does.
-        with pytest.raises(subprocess.CalledProcessError):
-            run(OLD, address, "get", "lots")
+        command = [OLD, "get", "lots", "--address", address, "--timeout", str(PATIENCE)]
+        refused = subprocess.run(command, capture_output=True, text=True)
+        assert refused.returncode and "of another kind" in refused.stderr, refused
         assert t.atomically(lots.range, prefix=(7,)) == [((7, 1), 7)]

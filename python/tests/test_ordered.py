@@ -4,6 +4,7 @@ import itertools
 from concurrent import futures
 from dataclasses import dataclass
 from datetime import date, datetime, timedelta, timezone
+from uuid import UUID
 
 import pytest
 
@@ -94,3 +95,30 @@ def test_a_length_is_not_woken_by_a_key_that_comes_and_goes_in_one_commit(t):
     expect_no_wakeup(
         t, events.len, lambda tx, key: (events.insert(tx, key, 0), events.remove(tx, key))
     )
+
+
+def test_some_fields_are_read_as_their_own_type_and_bounded_as_the_records(t):
+    @dataclass
+    class Batch:
+        expires: date
+        count: int
+
+    @dataclass
+    class Expiry:
+        expires: date
+
+    lots = t.spread_ordered_map(
+        indexes={"expiry": ["expires"]},
+        counters=["count"],
+        partition_by=1,
+        of=(tuple[UUID, int], Batch),
+    )
+    sku, days = UUID(int=7), [date(2031, 5, day) for day in (9, 2)]
+    t.load(lots, {(sku, nth): Batch(day, 5) for nth, day in enumerate(days)})
+    expiries = lots.only("expires", of=Expiry)
+    found = t.atomically(expiries.range, prefix=(str(sku),))
+    assert found == [((sku, nth), Expiry(day)) for nth, day in enumerate(days)]
+    first = t.atomically(lots.only("count").first, index="expiry", after=days[1])
+    assert first == ((sku, 0), {"count": 5})
+    with pytest.raises(tessel.Misuse, match="no field `expiry`"):
+        t.atomically(lots.only("expiry").range)

@@ -117,7 +117,7 @@
     - { tx: [ordered-map.range, $m, [range, { after: [list, 9, a], before: [list, 10, b] }]], gives: [[[9, b], { day: 9, count: 0 }], [[10, a], { day: 50, count: 1 }]] }
     - { tx: [list, [ordered-map.len, $m], [count, [ordered-map.range, $m, [range, { index: day, equal: 50 }]]]], gives: [40, 20] }
     - { tx: [ordered-map.insert, $m, 12, { day: 1, count: 1 }], fails: Misuse }
-    - { tx: [ordered-map.get, $m, 12], gives: [] }
+    - { tx: [get_many, $m, 12], gives: [[]] }
     - { tx: [new.spread_ordered_map, null, [schema, {}, [list], [list], -1]], fails: Misuse }
 
 - case: a wait within one partition is woken by a key that comes there
@@ -129,3 +129,27 @@
     - waiting: waiter
     - tx: [ordered-map.insert, $m, [list, tea, 7], 2]
     - { finish: waiter, gives: [[[tea, 7], 2]] }
+
+- case: a range gives only the fields that it asks for
+  cluster: three nodes
+  steps:
+    - tx: [let, m, [new.spread_ordered_map, null, [schema, { day: [list, day] }, [list, count, held], [list], 1]]]
+    - tx: [do, [ordered-map.insert, $m, [list, tea, 1], { day: 3, count: 5, held: 1 }], [ordered-map.insert, $m, [list, tea, 2], { count: 6, held: 0 }]]
+    - { tx: [ordered-map.range, [only, $m, [list, day]], [range, { prefix: [list, tea] }]], gives: [[[tea, 1], { day: 3 }], [[tea, 2], {}]] }
+    - { tx: [do, [ordered-map.take, $m, [list, tea, 2], count, 2], [ordered-map.first, [only, $m, [list, count]], [range, { index: day }]]], gives: [[[tea, 2], { count: 4 }]] }
+    - { tx: [ordered-map.last, [only, $m, [list]], [range, {}]], gives: [[[tea, 2], {}]] }
+    - { tx: [item, [let, page, [ordered-map.range_page, [only, $m, [list, held]], [range, { limit: 1 }]]], 0], gives: [[[tea, 1], { held: 1 }]] }
+    - { do: [snapshot, [ordered-map.range, [only, $m, [list, held]], [range, { resume: [item, $page, 1] }]]], gives: [[[tea, 2], { held: 0 }]] }
+    - tx: [ordered-map.insert, [let, plain, [new.ordered_map, [schema, {}, [list]]]], 1, text]
+    - { tx: [ordered-map.range, [only, $plain, [list, day]], [range, {}]], fails: Misuse }
+
+- case: a wait on some fields is not rerun for another count
+  steps:
+    - tx: [ordered-map.insert, [let, m, [new.ordered_map, [schema, {}, [list, count, held]]]], a, { count: 5, held: 0 }]
+    - { tx: [do, [let, found, [ordered-map.range, [only, $m, [list, held]], [range, {}]]], [note, ran], [check, [equal, [item, [item, $found, 0], 1], { held: 1 }]], $found], start: waiter }
+    - { until: [notes], gives: [ran] }
+    - tx: [ordered-map.take, $m, a, count, 1]
+    - waiting: waiter
+    - tx: [ordered-map.add, $m, a, held, 1]
+    - { finish: waiter, gives: [[a, { held: 1 }]] }
+    - { do: [notes], gives: [ran, ran] }

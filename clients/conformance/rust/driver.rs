@@ -247,7 +247,7 @@ impl<'a> Place<'a> {
         let mut args = Arguments::from(values.clone());
         Ok(match name {
             "do" => values.last().cloned().unwrap_or(NIL),
-            "list" | "schema" => values.into(),
+            "list" | "schema" | "only" => values.into(),
             "map" => {
                 Dynamic::Map(values.chunks(2).map(|it| (it[0].clone(), it[1].clone())).collect())
             }
@@ -473,6 +473,12 @@ impl<'a> Place<'a> {
                 ("name", verb) => {
                     let (name, target) = (args.text()?, args.optional(Arguments::handle)?);
                     operations::name(self.tx(), verb, &name, target).await?
+                }
+                ("ordered-map", verb) if values[0].is_array() => {
+                    let mut options = values[1].as_map().unwrap().clone();
+                    options.push(("only".into(), vec![values[0][1].clone()].into()));
+                    args = vec![values[0][0].clone(), Dynamic::Map(options)].into();
+                    operations::apply(self.tx(), &args.handle()?, verb, args).await?
                 }
                 (_, verb) => operations::apply(self.tx(), &args.handle()?, verb, args).await?,
             },

@@ -222,8 +222,14 @@ const functions: Table = {
   },
   "record-map.check_field": ({ tx }, map, key, field, min, max) =>
     map.checkField(tx, key, field, { min, max }),
-  schema: (_, indexes, counters, numbers, partitionBy) => ({ indexes, counters, numbers, partitionBy }),
+  schema: (_, indexes, counters, numbers, partitionBy) => ({
+    indexes,
+    counters,
+    numbers,
+    partitionBy,
+  }),
   range: (_, options) => options,
+  only: (_, map, fields) => map.only(...fields),
   "ordered-map.first": ({ tx }, map, range) => found(map.first(tx, range)),
   "ordered-map.last": ({ tx }, map, range) => found(map.last(tx, range)),
   "map.expires": ({ tx }, map, key) => found(map.expires(tx, key)),

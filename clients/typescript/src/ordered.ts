@@ -74,7 +74,24 @@ export class TOrderedMap<K, V> extends TRecordMap<K, V> {
   rangePage(tx: Tx, range: Range = {}): Promise<[entries: [K, V][], bookmark: Uint8Array | null]> {
     return scopeOf(tx).ask("map.range_page", [this, given(range)]);
   }
+
+  /**
+   * For ranges that give only these fields of each record. Such a range does not conflict with changes
+   * to any other counter field. A field that a record lacks is left out.
+   */
+  only<F extends string & keyof V>(...fields: F[]): Only<K, Pick<V, F>> {
+    const narrowed = (range: Range = {}) => ({ ...range, only: [fields] });
+    return {
+      range: (tx, range) => this.range(tx, narrowed(range)),
+      first: (tx, range) => this.first(tx, narrowed(range)),
+      last: (tx, range) => this.last(tx, narrowed(range)),
+      rangePage: (tx, range) => this.rangePage(tx, narrowed(range)),
+    };
+  }
 }
+
+/** Some fields of an ordered map's records. It comes from `TOrderedMap.only`. */
+export type Only<K, T> = Pick<TOrderedMap<K, T>, "range" | "first" | "last" | "rangePage">;
 
 function given(range: Range): Range {
   return Object.fromEntries(Object.entries(range).filter(([, value]) => value !== undefined));

@@ -233,11 +233,7 @@ export class Tx {
 
   /** As `orderedMap`, but its entries are spread evenly over `hosts`. */
   spreadOrderedMap<K, V>(hosts: number[] | null, schema: Schema<V> = {}): TOrderedMap<K, V> {
-    return this.#create(
-      "spread_ordered_map",
-      hosts,
-      ...schemaParts(schema),
-    );
+    return this.#create("spread_ordered_map", hosts, ...schemaParts(schema));
   }
 
   /**

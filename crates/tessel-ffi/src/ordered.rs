@@ -27,33 +27,45 @@ pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHand
     Ok(tx.spread_ordered_map::<Dynamic, Dynamic>(hosts, &schema)?.erase())
 }
 
-/// Checks the fields that a new map `declares` against the next argument, unless that is nil.
+/// Checks the fields that a call `declares` against the next argument, unless that is nil.
 pub(crate) fn check_fields(declares: &[&str], mut args: Arguments) -> Result<(), Error> {
     let Some(has) = args.optional(|it| it.list()?.rest(Arguments::text))? else { return Ok(()) };
     tessel::binding::check_fields(declares, &Vec::from_iter(has.iter().map(String::as_str)))
 }
 
-/// Gives a list of `[key, value]`. For a page it gives that list and a bookmark.
+/// Gives a list of `[key, value]`. For a page it gives that list and a bookmark. The option `only` has a list of the
+/// fields to give, and perhaps then a list of all the records' fields.
 pub async fn read(
     tx: &Tx,
     map: TOrderedMap<Dynamic, Dynamic>,
     verb: &str,
     mut args: Arguments,
 ) -> Attempt<Dynamic> {
-    let range = range(args.value())?;
-    Ok(match verb {
-        "range" => pairs(map.range(tx, range).await?),
-        "first" => pairs(map.first(tx, range).await?),
-        "last" => pairs(map.last(tx, range).await?),
-        _ => {
-            let (entries, bookmark) = map.range_page(tx, range).await?;
-            Dynamic::Array(vec![pairs(entries), to_value(bookmark)?])
-        }
-    })
+    let mut options = named(args.value())?;
+    let only = options.extract_if(.., |(name, _)| name == "only").last();
+    let range = range(options)?;
+    macro_rules! read_from {
+        ($source:expr) => {
+            Ok(match verb {
+                "range" => pairs($source.range(tx, range).await?),
+                "first" => pairs($source.first(tx, range).await?),
+                "last" => pairs($source.last(tx, range).await?),
+                _ => {
+                    let (entries, bookmark) = $source.range_page(tx, range).await?;
+                    Dynamic::Array(vec![pairs(entries), to_value(bookmark)?])
+                }
+            })
+        };
+    }
+    let Some((_, mut only)) = only else { return read_from!(map) };
+    let mut only = only.list()?;
+    let fields = only.list()?.rest(Arguments::text)?;
+    let fields = Vec::from_iter(fields.iter().map(String::as_str));
+    check_fields(&fields, only)?;
+    read_from!(map.only::<Dynamic>(&fields))
 }
 
-fn range(options: Dynamic) -> Result<Range, Error> {
-    let mut options = named(options)?;
+fn range(mut options: Vec<(String, Arguments)>) -> Result<Range, Error> {
     let index = options.extract_if(.., |(name, _)| name == "index").last();
     let mut range =
         index.map_or(Ok(Range::all()), |(_, mut name)| name.text().map(|it| Range::by(&it)))?;

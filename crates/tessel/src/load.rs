@@ -162,7 +162,8 @@ where
     /// Finds out how the map is divided.
     pub async fn new(tessel: &Tessel, map: &M) -> Result<Self> {
         let own = map.clone();
-        let divide = async move |tx: &Tx| Ok((own.part_count(tx).await?, own.partitions(tx).await?));
+        let divide =
+            async move |tx: &Tx| Ok((own.part_count(tx).await?, own.partitions(tx).await?));
         let (parts, partitions) = tessel.atomically(divide).await?;
         Ok(Self { tessel: tessel.clone(), map: map.clone(), parts, partitions, may_replace: true })
     }
@@ -203,7 +204,8 @@ where
         let cluster = self.tessel.cluster();
         // All the spellings of a key have one part.
         if let Some(layout) = &self.partitions {
-            let place = Canonical::in_cluster(cluster, &Collation::V0_4.spell(&marked(key)?))?.place;
+            let place =
+                Canonical::in_cluster(cluster, &Collation::V0_4.spell(&marked(key)?))?.place;
             return Ok(layout.placed(&place.key, place.index));
         }
         let Canonical { place, others, .. } = Canonical::in_cluster(cluster, key)?;

@@ -34,6 +34,7 @@ class Shop:
     lots: tessel.TOrderedMap[tuple[int, int], Json]
     orders: tessel.TMap[str, Json]
     jobs: tessel.TWorkQueue[Json]
+    only: bool
 
     async def place(self, tx: tessel.aio.Tx, request: Request) -> tuple[list[Json], bool]:
         """Returns the order's lines, and whether it is new."""
@@ -44,7 +45,8 @@ class Shop:
         lines = []
         for sku, units in request.wanted:
             tx.check(units <= max_units)
-            lots = await self.lots.range(tx, prefix=(sku,))
+            source = self.lots.only("expires") if self.only else self.lots
+            lots = await source.range(tx, prefix=(sku,))
             (_, lot), _ = min(lots, key=lambda entry: entry[1]["expires"])
             await self.lots.take(tx, (sku, lot), "count", units)
             lines.append({"sku": sku, "lot": lot, "units": units})
@@ -180,7 +182,8 @@ async def main() -> None:
         worker.records.append("Quiet")
 
     async with await tessel.aio.connect(plan["address"]) as t:
-        worker = Worker(t, Shop(*[await t.import_(text) for text in plan["shop"]]), plan["worker"])
+        shop = Shop(*[await t.import_(text) for text in plan["shop"]], only=plan["only"])
+        worker = Worker(t, shop, plan["worker"])
         tasks = [start(worker.report_often(link))]
         if is_picker:
             tasks += [start(worker.pick_all()) for _ in range(in_flight)]

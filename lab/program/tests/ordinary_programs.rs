@@ -24,6 +24,7 @@ fn joined() {
 #[test]
 fn orders() {
     passes("orders --skus 500 --in-flight 4", "orders_per_s");
+    passes("orders --skus 500 --in-flight 4 --partition --only", "orders_per_s");
 }
 
 #[test]

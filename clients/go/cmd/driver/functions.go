@@ -83,6 +83,7 @@ func (p place) functions() map[string]any {
 
 		"schema":          makeSchema,
 		"range":           makeRange,
+		"only":            only,
 		"seconds":         seconds,
 		"after":           func(span any) tessel.Due { return tessel.After(seconds(span)) },
 		"at_time":         func(since any) tessel.Due { return tessel.At(time.Unix(0, 0).Add(seconds(since))) },

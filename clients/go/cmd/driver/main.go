@@ -158,7 +158,12 @@ func (p place) function(name string, args []any) (any, error) {
 
 func untyped(v any) tessel.Handle { return v.(tessel.Variable).Untyped() }
 
-func typed(kind string, v any) (any, error) { return call(reflect.ValueOf(casts[kind]), []any{v}) }
+func typed(kind string, v any) (any, error) {
+	if _, ok := v.(tessel.Fields[any, any]); ok {
+		return v, nil
+	}
+	return call(reflect.ValueOf(casts[kind]), []any{v})
+}
 
 func property(v any, method string, args ...any) (any, error) {
 	target, _ := typed(untyped(v).Kind(), v)

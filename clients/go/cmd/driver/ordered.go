@@ -25,3 +25,8 @@ func makeRange(options map[any]any) (r tessel.Range) {
 	}
 	return r
 }
+
+func only(v any, fields []string) (any, error) {
+	m, err := tessel.As[tessel.OrderedMap[any, any]](untyped(v))
+	return tessel.Only[any](m, fields...), err
+}

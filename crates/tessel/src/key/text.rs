@@ -134,4 +134,3 @@ pub(crate) fn uuid_in(text: &str) -> Option<u128> {
     let digits = digits.map(|&it| char::from(it).to_digit(16)).collect::<Option<Vec<_>>>()?;
     (digits.len() == 32).then(|| digits.iter().fold(0, |id, &it| id << 4 | u128::from(it)))
 }
-

@@ -144,6 +144,27 @@ async fn a_range_within_a_partition_reads_no_other_part() {
     }
 }
 
+#[tokio::test]
+async fn a_range_of_some_fields_conflicts_only_with_the_counts_that_it_has() {
+    let (t, _folder) = alone().await;
+    let map = t.ordered_map::<u32, Lot>(&schema()).await.unwrap();
+    t.load(&map, [(1, Lot { sku: 1, expires: None, count: 9 })], drop).await.unwrap();
+    for field in ["sku", "count"] {
+        let read =
+            async |tx: &Tx| map.only::<Dynamic>(&[field]).range(tx, Range::all()).await.map(drop);
+        let take = async |tx: &Tx| map.take(tx, 1, "count", 1).await;
+        assert_eq!(conflicts(&t, read, take).await, field == "count");
+        let rewrite = async |tx: &Tx| {
+            let lot = map.wait_for(tx, 1).await?;
+            map.insert(tx, 1, Lot { sku: lot.sku + 1, count: lot.count + 1, ..lot }).await.map(drop)
+        };
+        assert!(conflicts(&t, read, rewrite).await);
+    }
+    let misspelt = async |tx: &Tx| map.only::<Dynamic>(&["expiry"]).first(tx, Range::all()).await;
+    let why = t.atomically(misspelt).await.unwrap_err().to_string();
+    assert!(why.contains("has no field `expiry`"), "{why}");
+}
+
 async fn grow_and_empty(schema: Schema) {
     let cluster = Cluster::start();
     cluster.settle().await;

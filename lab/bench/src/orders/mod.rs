@@ -39,6 +39,12 @@ pub struct Options {
     /// The calls that each worker keeps open on its one connection. With --rate, only each picker
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub in_flight: u32,
+    /// Partition the lots by SKU, so that a SKU's range involves one host
+    #[arg(long)]
+    pub partition: bool,
+    /// Have each range ask only for the day on which a lot expires, and not for its count
+    #[arg(long)]
+    pub only: bool,
     /// The language that makes the calls
     #[arg(long, value_enum, default_value_t = Client::Rust)]
     pub client: Client,
@@ -62,17 +68,18 @@ pub enum Client {
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
-    let &Options { skus, in_flight, client, ref python, ref common } = options;
+    let &Options { skus, in_flight, partition, only, client, ref python, ref common } = options;
     ensure!(skus >= MAX_LINES, "--skus must be at least {MAX_LINES}");
     ensure!(common.workers >= 2, "--workers must be at least 2, since half of them pick");
     let testbed = Testbed::open(common, observer).await?;
     let catalogue = Catalogue { skus, seed: testbed.seed };
     observer(crate::Event::Stage(format!("loading the lots of {skus} SKUs")));
-    let shop = Shop::create(&testbed.tessel, catalogue).await?;
+    let shop = Shop::create(&testbed.tessel, catalogue, partition).await?;
     let work = Work {
         shop: shop.export(&testbed).await?,
         catalogue,
         in_flight,
+        only,
         python: (client == Client::Python).then(|| python.clone()),
         addresses: testbed.addresses(),
     };
@@ -86,6 +93,8 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     report.set("client", client);
     report.set("skus", skus);
     report.set("in_flight", in_flight);
+    report.set("partition", partition);
+    report.set("only", only);
     let figures = |kind| report.kinds.get(&kind).map_or((0.0, f64::NAN), |it| (it.tps, it.p99_ms));
     let [order, claim, pick] = [Kind::Submit, Kind::Claim, Kind::Pick].map(figures);
     // Orders that the pickers cannot keep up with do not count.

@@ -43,6 +43,7 @@ pub async fn run(interpreter: &str, work: &Work, worker: &Worker) -> Result<()> 
         "skus": work.catalogue.skus,
         "seed": work.catalogue.seed,
         "in_flight": work.in_flight,
+        "only": work.only,
         "worker": worker.number,
         "workers": configuration.workers,
     });

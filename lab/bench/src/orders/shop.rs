@@ -25,6 +25,11 @@ pub struct Lot {
     pub count: i64,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Expiry {
+    expires: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
     pub lines: Vec<Line>,
@@ -56,7 +61,12 @@ pub struct Shop {
 impl Shop {
     /// Stores the order and takes its stock, unless its key is taken. Returns the order's lines, and
     /// whether it is new.
-    pub async fn place(&self, tx: &Tx, request: &Request) -> Attempt<(Vec<Line>, bool)> {
+    pub async fn place(
+        &self,
+        tx: &Tx,
+        request: &Request,
+        only: bool,
+    ) -> Attempt<(Vec<Line>, bool)> {
         let max_units = self.max_units.read(tx).await?;
         let key = key_of(request.id);
         if let Some(order) = self.orders.get(tx, &key).await? {
@@ -65,9 +75,15 @@ impl Shop {
         let mut lines = Vec::new();
         for &(sku, units) in &request.wanted {
             tx.check(units <= max_units)?;
-            let lots = self.lots.range(tx, Range::all().prefix((sku,))).await?;
-            let first = lots.iter().min_by_key(|(_, lot)| lot.expires);
-            let &((_, lot), _) = first.ok_or_else(|| anyhow::anyhow!("SKU {sku} has no lots"))?;
+            let range = Range::all().prefix((sku,));
+            let first = if only {
+                let lots = self.lots.only::<Expiry>(&["expires"]).range(tx, range).await?;
+                lots.iter().min_by_key(|(_, lot)| lot.expires).map(|it| it.0)
+            } else {
+                let lots = self.lots.range(tx, range).await?;
+                lots.iter().min_by_key(|(_, lot)| lot.expires).map(|it| it.0)
+            };
+            let (_, lot) = first.ok_or_else(|| anyhow::anyhow!("SKU {sku} has no lots"))?;
             self.lots.take(tx, (sku, lot), "count", units).await?;
             lines.push(Line { sku, lot, units });
         }
@@ -90,8 +106,13 @@ impl Shop {
         Ok(())
     }
 
-    pub async fn create(tessel: &Tessel, catalogue: Catalogue) -> anyhow::Result<Self> {
-        let lots = tessel.spread_ordered_map(&Schema::new().counter("count")).await?;
+    pub async fn create(
+        tessel: &Tessel,
+        catalogue: Catalogue,
+        partition: bool,
+    ) -> anyhow::Result<Self> {
+        let schema = Schema::new().counter("count").partition_by(partition.into());
+        let lots = tessel.spread_ordered_map(&schema).await?;
         let entries = catalogue.lots().map(|(key, expires)| (key, Lot { expires, count: START }));
         tessel.load(&lots, entries, |_| {}).await?;
         Ok(Self {

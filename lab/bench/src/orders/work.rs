@@ -25,6 +25,8 @@ pub struct Work {
     pub shop: [String; 4],
     pub catalogue: Catalogue,
     pub in_flight: u32,
+    /// Whether a range asks only for the days on which its lots expire.
+    pub only: bool,
     /// The interpreter that makes the calls, if Rust does not.
     pub python: Option<String>,
     /// The address of each host's home.
@@ -44,7 +46,9 @@ impl Work {
         let workers = worker.configuration().workers;
         let share = f64::from(workers) / f64::from(workers.div_ceil(2));
         let last = RefCell::new(None);
-        let order = |due| place(worker, &shop, self.request(worker, &mut last.borrow_mut()), due);
+        let order = |due| {
+            place(worker, (&shop, self.only), self.request(worker, &mut last.borrow_mut()), due)
+        };
         worker
             .rounds(async |round| worker.offer_many(round, share, self.in_flight, order).await)
             .await
@@ -68,8 +72,14 @@ impl Work {
     }
 }
 
-async fn place(worker: &Worker, shop: &Shop, request: Request, due: Micros) -> Result<()> {
-    let (answer, timing) = worker.call(due, async |tx| shop.place(tx, &request).await).await?;
+async fn place(
+    worker: &Worker,
+    (shop, only): (&Shop, bool),
+    request: Request,
+    due: Micros,
+) -> Result<()> {
+    let (answer, timing) =
+        worker.call(due, async |tx| shop.place(tx, &request, only).await).await?;
     let outcome = answer.is_some().then_some(Outcome::Done);
     let operation = match answer {
         Some((lines, true)) => Operation::Order(request.id, lines),

@@ -106,7 +106,11 @@ impl Maps {
         part: &mut Vec<Mutation>,
     ) -> Result<()> {
         // No record map lists a table that is garbage, and so its fields are left as they are.
-        let alone = RecordLayout { parts: vec![id(Kind::Map, var, 0)], counters: Vec::new(), prefix_len: 0 };
+        let alone = RecordLayout {
+            parts: vec![id(Kind::Map, var, 0)],
+            counters: Vec::new(),
+            prefix_len: 0,
+        };
         let layout = outline.layout_of(var).unwrap_or(&alone);
         for [given, mut record] in
             pairs_in(list).context("its value is not a list of `[key, value]`")?

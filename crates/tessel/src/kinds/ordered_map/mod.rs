@@ -2,6 +2,7 @@
 
 pub(crate) mod layout;
 pub(super) mod old_order;
+mod only;
 mod range;
 pub(crate) mod rebuild;
 mod search;
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::{Content, HostId, Shape, Value};
 
 use self::layout::OrderedLayout;
+pub use self::only::Only;
 pub use self::range::{Bookmark, Range};
 use self::search::{Search, cells_of};
 use super::map::{Cursor, Page};
@@ -258,13 +260,16 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
     /// The entries in a range, in its order. It involves every host of the map, unless it lies within one
     /// [partition](Schema::partition_by).
     pub fn range(&self, tx: &Tx, range: Range) -> impl Future<Output = Attempt<Vec<(K, V)>>> {
-        tx.operation("`TOrderedMap::range`", async move { Ok(self.read(tx, &range).await?.0) })
+        tx.operation(
+            "`TOrderedMap::range`",
+            async move { Ok(self.read(tx, &range, None).await?.0) },
+        )
     }
 
     /// The entry at which a range begins, unless it is empty.
     pub fn first(&self, tx: &Tx, range: Range) -> impl Future<Output = Attempt<Option<(K, V)>>> {
         tx.operation("`TOrderedMap::first`", async move {
-            Ok(self.read(tx, &range.limit(1)).await?.0.pop())
+            Ok(self.read(tx, &range.limit(1), None).await?.0.pop())
         })
     }
 
@@ -286,17 +291,27 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
         range: Range,
     ) -> impl Future<Output = Attempt<RangePage<K, V>>> {
         tx.operation("`TOrderedMap::range_page`", async move {
-            let tables = tx.layout_of(&self.open::<K>(tx).await?.1.erase()).await?;
-            let most = range.limit.unwrap_or(PAGE_ENTRIES.min(tables.page_len()));
-            // It would have no bookmark, and so would pass for the end of the range.
-            if most == 0 {
-                return Err(Error::Invalid("a page's limit must be at least 1".into()).into());
-            }
-            self.read(tx, &range.limit(most)).await
+            self.read(tx, &self.one_page(tx, range).await?, None).await
         })
     }
 
-    async fn read(&self, tx: &Tx, range: &Range) -> Attempt<RangePage<K, V>> {
+    /// The same range, with the limit of a page.
+    async fn one_page(&self, tx: &Tx, range: Range) -> Attempt<Range> {
+        let tables = tx.layout_of(&self.open::<K>(tx).await?.1.erase()).await?;
+        match range.limit.unwrap_or(PAGE_ENTRIES.min(tables.page_len())) {
+            // It would have no bookmark, and so would pass for the end of the range.
+            0 => Err(Error::Invalid("a page's limit must be at least 1".into()).into()),
+            most => Ok(range.limit(most)),
+        }
+    }
+
+    /// Reads a range's records as a `T`, or `only` some of their fields.
+    async fn read<T: Serialize + DeserializeOwned>(
+        &self,
+        tx: &Tx,
+        range: &Range,
+        only: Option<&[&str]>,
+    ) -> Attempt<RangePage<K, T>> {
         let (layout, records) = self.open::<K>(tx).await?;
         let most = range.limit.unwrap_or(usize::MAX);
         let tables = tx.layout_of(&records.erase()).await?;
@@ -310,7 +325,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
             };
             let cells = cells_of(&tables, &found);
             let last = found.last().filter(|_| found.len() == most);
-            let entries = records.entries_at(tx, &cells).await?;
+            let entries =
+                records.erase().cast::<TRecordMap<K, T>>()?.entries_at(tx, &cells, only).await?;
             let entries = tx.typed_keys(&self.any, entries, Extent::Part).await?;
             let order = range.order(&layout)?;
             Ok((entries, last.map(|it| range.bookmark_at(it, order))))

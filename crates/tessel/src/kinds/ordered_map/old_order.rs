@@ -64,7 +64,7 @@ impl Sixteens {
         if samples.is_empty() {
             return Ok(());
         }
-        let samples = records.entries_at(tx, &cells_of(tables, &samples)).await?;
+        let samples = records.entries_at(tx, &cells_of(tables, &samples), None).await?;
         for (key, record) in tx.typed_keys::<K, V>(&records.erase(), samples, Extent::Part).await? {
             let record = if order.fields.is_empty() { Dynamic::Nil } else { marked(&record)? };
             let fields = order.fields.iter().map(|name| record[&name[..]].clone());

@@ -85,7 +85,8 @@ impl<'a> Search<'a> {
         let Some(prefix) = self.spelled.first() else {
             return self.read(tx, tables, &self.spans, most).await;
         };
-        let (mut spans, mut aliased) = (self.spans.clone(), self.aliased(tx, tables, prefix).await?);
+        let (mut spans, mut aliased) =
+            (self.spans.clone(), self.aliased(tx, tables, prefix).await?);
         let (mut kept, mut wanted) = (Vec::new(), most);
         while kept.len() < most {
             let mut found = self.read(tx, tables, &spans, wanted).await?;
@@ -104,7 +105,13 @@ impl<'a> Search<'a> {
         Ok(kept)
     }
 
-    async fn read(&self, tx: &Tx, tables: &RecordLayout, spans: &[Span], most: usize) -> Attempt<Vec<Entry>> {
+    async fn read(
+        &self,
+        tx: &Tx,
+        tables: &RecordLayout,
+        spans: &[Span],
+        most: usize,
+    ) -> Attempt<Vec<Entry>> {
         let (trees, is_reverse, mut found) = (&self.order.trees, self.range.is_reverse, Vec::new());
         for span in spans {
             let place = tables.place_of_span(span).filter(|_| self.order.fields.is_empty());

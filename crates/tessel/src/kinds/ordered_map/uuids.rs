@@ -70,8 +70,7 @@ impl<'a> Uuids<'a> {
         let (mut found, mut groups) = (BTreeSet::new(), HashSet::new());
         let (mut unread, mut wanted) = (span.clone(), most);
         while wanted > 0 {
-            let mut entries =
-                tx.core.range(trees, unread.clone(), is_reverse, wanted).await?;
+            let mut entries = tx.core.range(trees, unread.clone(), is_reverse, wanted).await?;
             let last = entries.last().filter(|_| entries.len() == wanted).cloned();
             for end in [&span.start, &span.end].into_iter().chain(&last) {
                 for place in self.places_in(end) {

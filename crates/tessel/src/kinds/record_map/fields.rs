@@ -1,4 +1,4 @@
-//! Refusing an index or a counter on a field that the records' type lacks.
+//! Naming some of a record's fields, and refusing a name that its type lacks.
 
 use std::cell::Cell;
 
@@ -6,14 +6,23 @@ use serde::de::value::Error as Stopped;
 use serde::de::{self, DeserializeOwned, Deserializer, Visitor};
 use serde::forward_to_deserialize_any;
 
-use crate::{Error, Result};
+use crate::{Dynamic, Error, Result};
+
+/// Drops all but these fields from the record at `key`.
+pub(super) fn keep(names: &[&str], key: &Dynamic, record: &mut Dynamic) -> Result<()> {
+    let Dynamic::Map(fields) = record else {
+        return Err(Error::Invalid(format!("the value at {key} has no named fields")));
+    };
+    fields.retain(|(name, _)| name.as_str().is_some_and(|it| names.contains(&it)));
+    Ok(())
+}
 
 /// Fails unless each field that a map `declares` is one of those that its records' type `has`.
 pub fn check_fields(declares: &[&str], has: &[&str]) -> Result<()> {
     match declares.iter().find(|field| !has.contains(field)) {
         None => Ok(()),
         Some(field) => Err(Error::Invalid(format!(
-            "the records' type has no field `{field}`; an index or a counter takes the stored name of one of \
+            "the records' type has no field `{field}`; give the stored name of one of \
              the record's own fields, which are `{}`",
             has.join("`, `")
         ))),

@@ -19,7 +19,7 @@ use std::time::SystemTime;
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Content, Due, HostId, Key, Shape, Value, VarId};
+use tessel_wire::{Content, Due, HostId, Key, Shape, Value};
 use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
@@ -326,7 +326,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
             let listing = tx.core.list(table, RecordLayout::record_index(from.0)).await?;
             let cells =
                 Vec::from_iter(listing.indexes.iter().take(most).map(|&index| table.at(index)));
-            let entries = self.entries_at(tx, &cells).await?;
+            let entries = self.entries_at(tx, &cells, None).await?;
             let next = listing
                 .indexes
                 .get(most)
@@ -338,32 +338,29 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
         })
     }
 
-    /// Reads the entries in these cells, with their counts.
-    pub(super) async fn entries_at(&self, tx: &Tx, cells: &[Key]) -> Attempt<Vec<(Dynamic, V)>> {
+    /// Reads the entries in these cells, with their counts. If it gives `only` some fields, it reads no other count.
+    pub(super) async fn entries_at(
+        &self,
+        tx: &Tx,
+        cells: &[Key],
+        only: Option<&[&str]>,
+    ) -> Attempt<Vec<(Dynamic, V)>> {
         let (layout, values) = (tx.layout_of(&self.any).await?, tx.core.read_many(cells).await?);
-        let mut entries = Vec::new();
-        if layout.counters.is_empty() {
+        if layout.counters.is_empty() && only.is_none() {
             // With no counts to fill in, each record is decoded only once.
+            let mut entries = Vec::new();
             for stored in values.iter().filter(|stored| !stored.bytes().is_empty()) {
                 entries.append(&mut decode_cell(tx, stored, self.id())?);
             }
-        } else {
-            entries = self.whole_entries(tx, |nth| cells[nth].var, &values).await?;
+            return Ok(entries);
         }
-        Ok(entries)
-    }
-
-    /// The entries in the cells that hold these values, with their counts. `table` gives each cell's table.
-    async fn whole_entries(
-        &self,
-        tx: &Tx,
-        table: impl Fn(usize) -> VarId,
-        cells: &[Value],
-    ) -> Attempt<Vec<(Dynamic, V)>> {
         let (mut entries, mut tables) = (Vec::with_capacity(cells.len()), Vec::new());
-        for (nth, stored) in cells.iter().enumerate() {
+        for (cell, stored) in cells.iter().zip(&values) {
             entries.append(&mut entries_in(stored, self.id())?);
-            tables.resize(entries.len(), table(nth));
+            tables.resize(entries.len(), cell.var);
+        }
+        if let Some(names) = only {
+            entries.iter_mut().try_for_each(|(key, record)| fields::keep(names, key, record))?;
         }
         fill_counts(tx, &tables, &mut entries).await?;
         let typed = |(key, record)| {
@@ -414,7 +411,8 @@ impl Tx {
         counters: &[&str],
         prefix_len: usize,
     ) -> Attempt<TRecordMap<K, V>> {
-        let (parts, counters) = (self.record_tables(hosts)?, BTreeSet::from_iter(counters.iter().copied()));
+        let (parts, counters) =
+            (self.record_tables(hosts)?, BTreeSet::from_iter(counters.iter().copied()));
         let layout = match prefix_len {
             0 => self.encode(&(parts, counters))?,
             _ => self.encode(&(parts, counters, prefix_len))?,

@@ -105,7 +105,7 @@ mod tests {
         let uuids = [uuid.into(), Dynamic::Binary(0xab_u128.to_be_bytes().into())];
         let alike = [[12.into(), 12.0.into()], times, uuids];
         let place = |item| layout.place_of_key(&Dynamic::Array(vec![item, 1.into()])).unwrap();
-        assert_eq!(alike.map(|items| items.map(place)), [[0; 2], [0; 2], [0; 2]]);
+        assert_eq!(alike.map(|items| items.map(place)), [[64; 2], [124; 2], [465; 2]]);
     }
 
     proptest! {

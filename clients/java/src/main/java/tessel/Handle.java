@@ -88,10 +88,14 @@ public abstract sealed class Handle implements AutoCloseable
   }
 
   /** Another handle on the same variable, which reads its values as {@code type} says. */
-  @SuppressWarnings("unchecked")
   public <H extends Handle> H as(TypeOf<H> type) {
+    return retyped(type.type);
+  }
+
+  @SuppressWarnings("unchecked")
+  <H extends Handle> H retyped(Type type) {
     try {
-      return (H) of(packed().bytes(), type.type);
+      return (H) of(packed().bytes(), type);
     } finally {
       Reference.reachabilityFence(this); // This keeps the variable until the other handle does.
     }

@@ -81,7 +81,7 @@ public final class Range {
     return new Encoder.Key(options);
   }
 
-  private Range with(String name, Object value) {
+  Range with(String name, Object value) {
     Map<String, Object> changed = new HashMap<>(options);
     changed.put(name, value);
     return new Range(changed);

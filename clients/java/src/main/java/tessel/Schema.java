@@ -47,7 +47,10 @@ public record Schema(
   /** The same with one more counter field. No index may have it. */
   public Schema counter(String field) {
     return new Schema(
-        indexes, Stream.concat(counters.stream(), Stream.of(field)).toList(), numbers, prefixLength);
+        indexes,
+        Stream.concat(counters.stream(), Stream.of(field)).toList(),
+        numbers,
+        prefixLength);
   }
 
   /**
@@ -56,7 +59,10 @@ public record Schema(
    */
   public Schema number(String field) {
     return new Schema(
-        indexes, counters, Stream.concat(numbers.stream(), Stream.of(field)).toList(), prefixLength);
+        indexes,
+        counters,
+        Stream.concat(numbers.stream(), Stream.of(field)).toList(),
+        prefixLength);
   }
 
   /**

@@ -1,6 +1,7 @@
 package tessel;
 
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,15 @@ public final class TOrderedMap<K, V> extends TRecordMap<K, V> {
         tx.ask(pair, "map.range_page", this, range.options());
     return new RangePage<>(
         ListedKey.checked(tx, this, page.getKey(), false), (byte[]) page.getValue());
+  }
+
+  /**
+   * For ranges that give only these fields of each record, as a {@code type}. Such a range does not
+   * conflict with changes to any other counter field. A field that a record lacks is left out.
+   */
+  public <T> Only<K, T> only(Class<T> type, String... fields) {
+    TOrderedMap<K, T> map = retyped(TypeOf.generic(TOrderedMap.class, content(0), type));
+    return new Only<>(map, Arrays.asList(List.of(fields), Schema.namesIn(Decoder.raw(content(1)))));
   }
 
   private List<Map.Entry<K, V>> read(Tx tx, String verb, Range range) {
