@@ -2,7 +2,8 @@
 
 A lot is the one entry whose key begins with its number, or none at first. Each write removes that
 entry, and inserts one whose key ends with the writer's token. So only a range can read a lot, and a
-phantom or a stale range shows as a read of the wrong version.
+phantom or a stale range shows as a read of the wrong version. The map is partitioned, so a range
+of one lot's keys uses one host, and any other range uses them all.
 """
 
 import random
@@ -15,7 +16,8 @@ APART = 60
 
 
 def create(t: Any, hosts: list[int]) -> Any:
-    table = t.spread_ordered_map(hosts[:3], indexes={"lot": ["lot"], "age": ["written_at"]})
+    indexes = {"lot": ["lot"], "age": ["written_at"]}
+    table = t.spread_ordered_map(hosts[:3], indexes=indexes, partition_by=1)
     fillers = [n for n in range(LOTS * APART) if n % APART]
     t.atomically(lambda tx: [table.insert(tx, (n,), {}) for n in fillers])
     return table
@@ -35,7 +37,8 @@ class Lot:
             {"prefix": (self.number * APART,)},
             {"index": "lot", "equal": self.number},
         )
-        return [version_of(self.table.range(tx, **random.choice([by_key, by_index]))), None]
+        source = random.choice([self.table, self.table.only("lot")])
+        return [version_of(source.range(tx, **random.choice([by_key, by_index]))), None]
 
     def write(self, tx: Any, value: list[Any]) -> None:
         if old := self.table.last(tx, prefix=(self.number * APART,)):
