@@ -117,6 +117,15 @@
     - { do: [equal, [list, [item, $hosts, 1], [item, $hosts, 2]], [list, [host_of, $a], [host_of, $b]]], gives: true }
     - { tx: [together, [var.read, $a], [counter.get, $b]], gives: [a, 2] }
 
+- case: reads that are started together each get their own answer, however often that is done
+  steps:
+    - do: [let, hosts, [hosts]]
+    - tx: [do, [let, a, ["on", [item, $hosts, 2], [new.var, a]]], [let, b, ["on", [item, $hosts, 0], [new.var, b]]], [let, c, ["on", [item, $hosts, 2], [new.var, c]]]]
+    - tx: [do, [let, n, ["on", [item, $hosts, 1], [new.counter, 4]]], [let, m, ["on", [item, $hosts, 0], [new.map]]], [map.insert, $m, k, 5]]
+    - tx: [together, [var.read, $a], [var.read, $b], [counter.get, $n], [var.read, $c], [map.get, $m, k], [var.read, $a]]
+      copies: 100
+      gives: [a, b, 4, c, 5, a]
+
 - case: thousands of parked calls need no thread each
   steps:
     - tx: [do, [let, jobs, [new.bag]], [let, done, [new.counter, 0]]]

@@ -1,6 +1,6 @@
 //! Getting answers from hosts into an attempt's view.
 //!
-//! Concurrent operations fetch at the same time. Each admits its answers to the view only once it
+//! Concurrent operations fetch at the same time, and may [share a request](crate::session::Sharing). Each admits its answers to the view only once it
 //! has checked, in one critical section, that all validity intervals overlap.
 
 use std::collections::BTreeSet;
@@ -13,6 +13,7 @@ use super::aside::rarely;
 use super::pending::Running;
 use super::prefetch::{Pattern, Prefetch};
 use super::reader::inapt;
+use super::session::Sharing;
 use super::snapshot::Source;
 use super::tx::State;
 use super::view::Sighting;
@@ -52,6 +53,12 @@ impl Asks {
             false => Query::Read { asks, at },
         };
         self.by_host().map(|asks| (asks[0].key.host(), query(asks.into()))).collect()
+    }
+
+    fn may_be_shared(&self) -> bool {
+        let is_plain =
+            |ask: &Ask| ask.lock == Lock::None && matches!(ask.want, Want::Exact | Want::Within(_));
+        !self.is_confirmed && self.all.iter().all(is_plain)
     }
 
     /// Adapts an attempt's first round to what the attempt is expected to do after it. Returns the
@@ -223,15 +230,24 @@ impl Tx {
             return Ok(Fetched::default());
         }
         let mut asks = Asks::new(asks);
-        let (at, rounds_before) = self.with(|state| {
+        let (at, rounds_before, mut sharing) = self.with(|state| {
             if let Some(expected) = state.expected.take().filter(|_| state.attempt.view.is_empty())
             {
                 state.first_pop = asks.adapt(expected, state.wants_queue);
             }
-            Ok((state.attempt.view.start(), state.rounds_done))
+            let sharing = match state.expects_joins || state.rounds_open > 0 {
+                _ if !asks.may_be_shared() => Sharing::Never,
+                true => Sharing::Expected,
+                false => Sharing::IfInTime,
+            };
+            Ok((state.attempt.view.start(), state.rounds_done, sharing))
         })?;
-        let answers = self.round(asks.queries(at)).await?;
-        self.receive(asks, answers, rounds_before)
+        loop {
+            match self.shared_round(asks.queries(at), sharing).await? {
+                Some(answers) => return self.receive(asks, answers, rounds_before),
+                None => sharing = Sharing::Never,
+            }
+        }
     }
 
     /// `rounds_before` is how many rounds had come when this one was asked for.
@@ -274,6 +290,15 @@ impl Tx {
     }
 
     pub(super) async fn round(&self, queries: Vec<(HostId, Query)>) -> Result<Vec<Answer>, Stop> {
+        let answers = self.shared_round(queries, Sharing::Never).await?;
+        Ok(answers.expect("only a shared request is to be made again"))
+    }
+
+    async fn shared_round(
+        &self,
+        queries: Vec<(HostId, Query)>,
+        sharing: Sharing,
+    ) -> Result<Option<Vec<Answer>>, Stop> {
         let call = self.with(|state| {
             if state.rounds_open == 0 {
                 state.stopwatch.waiting_since = self.worker().0.driver.now();
@@ -283,9 +308,9 @@ impl Tx {
             Ok((state.locks.priority, state.locks.attempt, state.locks.was_answered))
         })?;
         let _waiting = Waiting(self);
-        let answers = self.worker().read(call, queries).await?;
+        let answers = self.worker().read(call, queries, sharing).await?;
         self.with(|state| {
-            state.is_in_batch |= answers.iter().any(is_speculative);
+            state.is_in_batch |= answers.iter().flatten().any(is_speculative);
             Ok(answers)
         })
     }

@@ -92,6 +92,12 @@ pub trait Driver: Send + Sync + 'static {
     /// Asks for a call to [`Worker::poll`]. It is asked at most once between two polls.
     fn wake(&self);
 
+    /// Asks for a poll once the work that is ready has run, since that may add to what is sent. Returns
+    /// false if [`Self::wake`] is no sooner, and is to be used instead.
+    fn poll_soon(&self) -> bool {
+        false
+    }
+
     /// Asks for calls to [`Worker::keep_alive`], from a thread that no body can block.
     fn wake_keeper(&self);
 

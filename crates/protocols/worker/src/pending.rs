@@ -3,13 +3,14 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tessel_base::Time;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Priority, Query, RequestId};
 
-use super::session::{Kind, Need, Owner, Place};
+use super::session::{Kind, Need, Owner, Place, Seat, Sharing};
 use super::{Error, InDoubt, Worker};
 
 /// A request, and the future of its response.
@@ -26,7 +27,7 @@ impl Worker {
         request: Request,
         enrolled_at: Vec<HostId>,
     ) -> Result<Pending, Error> {
-        self.enqueue(request, enrolled_at, false)
+        self.enqueue(request, enrolled_at, false, Sharing::Never)
     }
 
     fn enqueue(
@@ -34,10 +35,25 @@ impl Worker {
         request: Request,
         enrolled_at: Vec<HostId>,
         has_locks: bool,
+        sharing: Sharing,
     ) -> Result<Pending, Error> {
         let need = Need::of(&request, has_locks)?;
-        let id = self.update(|session, _| session.submit(request, enrolled_at, need))?;
+        let (mut session, now) = self.enter();
+        let id = session.submit(request, enrolled_at, need, sharing != Sharing::Never)?;
+        if sharing == Sharing::Expected {
+            drop(session);
+            self.leave_time_for_riders();
+        } else {
+            self.leave(session, now);
+        }
         Ok(Pending { worker: self.clone(), id: Some(id) })
+    }
+
+    #[inline(never)]
+    fn leave_time_for_riders(&self) {
+        if !self.0.driver.poll_soon() {
+            self.update(|_, _| ());
+        }
     }
 
     /// Waits until a new call of this kind may start. If it has waited, the result has its credit reserved.
@@ -70,31 +86,71 @@ impl Worker {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        self.submit(Request::Query { priority, attempt, queries }, enrolled_at)?.answers().await
+        let response = self.submit(Request::Query { priority, attempt, queries }, enrolled_at)?;
+        Ok(answers_in(response.await?).expect("only a shared request is to be made again"))
     }
 
-    /// A round that may ask for locks. `has_locks` is whether its call may hold some already.
+    /// A round that may ask for locks. `has_locks` is whether its call may hold some already. It gives
+    /// `None` if it has shared a request, and is to be made again without.
     pub(super) async fn read(
         &self,
         (priority, attempt, has_locks): (Priority, u32, bool),
         queries: Vec<(HostId, Query)>,
-    ) -> Result<Vec<Answer>, Error> {
+        sharing: Sharing,
+    ) -> Result<Option<Vec<Answer>>, Error> {
         if queries.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Some(Vec::new()));
         }
-        let request = Request::Query { priority, attempt, queries };
-        self.enqueue(request, Vec::new(), has_locks)?.answers().await
+        let mut request = Request::Query { priority, attempt, queries };
+        if sharing == Sharing::Expected {
+            let ridden = self.session().ride(request);
+            match ridden {
+                Ok((id, seat)) => {
+                    self.0.driver.poll_soon();
+                    return Ok(answers_in(Ride { worker: self, id: Some(id), seat }.await));
+                }
+                Err(read) => request = read,
+            }
+        }
+        self.enqueue(request, Vec::new(), has_locks, sharing)?.await.map(answers_in)
+    }
+}
+
+fn answers_in(response: Response) -> Option<Vec<Answer>> {
+    match response {
+        Response::Answers(answers) => Some(answers),
+        Response::Again => None,
+        _ => unreachable!("the session passes on only a response that suits"),
+    }
+}
+
+/// A read that shares another's request, and the future of its response.
+struct Ride<'a> {
+    worker: &'a Worker,
+    /// None once it has its response.
+    id: Option<RequestId>,
+    seat: Arc<Seat>,
+}
+
+impl Future for Ride<'_> {
+    type Output = Response;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Response> {
+        let response = ready!(self.seat.poll(cx.waker()));
+        self.id = None;
+        Poll::Ready(response)
+    }
+}
+
+impl Drop for Ride<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.worker.update(|session, _| session.disband(id));
+        }
     }
 }
 
 impl Pending {
-    async fn answers(self) -> Result<Vec<Answer>, Error> {
-        match self.await? {
-            Response::Answers(answers) => Ok(answers),
-            _ => unreachable!("the session passes on only a response that suits"),
-        }
-    }
-
     /// Stops waiting for a commit. Unless this returns an `InDoubt`, the commit is never applied.
     pub fn give_up(mut self) -> Option<InDoubt> {
         let id = self.id.take()?;

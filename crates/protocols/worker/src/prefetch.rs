@@ -119,6 +119,8 @@ pub struct Pattern {
     /// The last of its calls that began by popping an item could not have been a member of a batch,
     /// usually because it went on to read more.
     pub pops_alone: bool,
+    /// Its last call had several reads under way at once.
+    pub joins_reads: bool,
 }
 
 /// The pattern of each kind of transaction that the session has run.

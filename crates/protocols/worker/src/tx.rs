@@ -82,6 +82,8 @@ pub(super) struct State {
     pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
     /// What the attempt is expected to do. Only its first round of reads depends on this.
     pub expected: Option<Pattern>,
+    /// Whether the last call of its kind had several reads under way at once.
+    pub expects_joins: bool,
     /// The queue that this first round popped from, if it did.
     pub first_pop: Option<Key>,
     /// Whether the body has asked a queue for an item.
@@ -344,6 +346,7 @@ impl Tx {
             prefetched: FxHashMap::default(),
             deferred: None,
             expected,
+            expects_joins: expected.is_some_and(|it| it.joins_reads),
             wants_queue: false,
             rounds_done: 0,
             rounds_open: 0,

@@ -5,7 +5,8 @@
 //! - Any thread may write, through [`Link::flush`]. So a round trip needs no handoff between
 //!   threads, and the [`keeper`] can send for a worker whose runtime is busy.
 //! - A call writes to [shared memory](shm) itself. A write to a socket is expensive, so it is left
-//!   to the task, and the calls that are ready together share one write.
+//!   to the task, and the calls that are ready together share one write. So is a read that others are
+//!   expected to join.
 //!
 //! The worker is polled, and told of a connection's start and end, only under the outbox's lock.
 //! What it sends on one connection therefore goes out in order, and never on another.
@@ -56,6 +57,8 @@ const KEPT_BYTES: usize = 64 << 10;
 thread_local! {
     /// The link that this thread is about to flush, and whose task it need not wake.
     static FLUSHING: Cell<*const Link> = const { Cell::new(ptr::null()) };
+    /// Whether that flush has since been left to the task after all, so that reads can share a request.
+    static IS_LEFT_TO_TASK: Cell<bool> = const { Cell::new(false) };
 }
 
 /// A worker, and its current connection.
@@ -141,10 +144,12 @@ impl Link {
 
     /// Runs `work`, and then sends from this thread the messages that it produced.
     pub(crate) fn then_flush<T>(&self, work: impl FnOnce() -> T) -> T {
-        let outer = FLUSHING.replace(self);
+        let outer = (FLUSHING.replace(self), IS_LEFT_TO_TASK.replace(false));
         scopeguard::defer! {
-            FLUSHING.set(outer);
-            self.flush();
+            FLUSHING.set(outer.0);
+            if !IS_LEFT_TO_TASK.replace(outer.1) {
+                self.flush();
+            }
         }
         work()
     }
@@ -322,6 +327,13 @@ impl Driver for Hooks {
         {
             link.flush_soon();
         }
+    }
+
+    fn poll_soon(&self) -> bool {
+        if FLUSHING.get() == self.link.as_ptr() {
+            IS_LEFT_TO_TASK.set(true);
+        }
+        self.link.upgrade().inspect(|link| link.has_work.notify_one()).is_some()
     }
 
     fn wake_keeper(&self) {

@@ -469,6 +469,9 @@ impl Call {
         pattern.reads_afresh = ran_to_end && attempt.changes.is_empty();
         pattern.is_read_only =
             pattern.reads_afresh && view.is_one_answer() && !attempt.is_holding();
+        if self.attempts == 1 {
+            pattern.joins_reads = view.last_joined_round > 0;
+        }
         // A consumer that has found nothing to take has not shown what it does with an item.
         let has_popped =
             first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item));

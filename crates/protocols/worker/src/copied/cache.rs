@@ -239,7 +239,7 @@ impl Tx {
         scopeguard::defer!(worker.notify(Request::Leave(priority)));
         let asks = keys.iter().map(|&key| Ask { key, want: Want::Exact, lock: Lock::Shared });
         let query = (keys[0].host(), Query::ConfirmedRead(asks.collect()));
-        Ok(worker.read((priority, 2, false), vec![query]).await?)
+        Ok(worker.query(priority, 2, vec![query], Vec::new()).await?)
     }
 
     /// Reads keys of one host, and gives the end of the answers' validity. An attempt that takes

@@ -20,6 +20,7 @@ mod releases;
 mod room;
 mod sending;
 mod tally;
+mod sharing;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
@@ -50,6 +51,7 @@ pub use self::room::Need;
 use self::room::Room;
 pub use self::tally::Sample;
 use self::tally::Tally;
+pub use self::sharing::{Seat, Sharing};
 use super::guess::Guesses;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
@@ -203,6 +205,7 @@ impl Session {
         request: Request,
         enrolled_at: Vec<HostId>,
         need: Option<Need>,
+        may_be_shared: bool,
     ) -> Result<RequestId, Error> {
         if self.refuses_calls {
             return Err(Error::Closed);
@@ -211,7 +214,9 @@ impl Session {
             self.credits.end_reservation(Owner::Running(call));
         }
         self.last_id.0 += 1;
-        self.open.insert(self.last_id, Open::new(request, enrolled_at, need, &self.urgent));
+        let mut open = Open::new(request, enrolled_at, need, &self.urgent);
+        open.may_be_shared = may_be_shared;
+        self.open.insert(self.last_id, open);
         self.unsent.push_back(self.last_id);
         Ok(self.last_id)
     }
@@ -296,12 +301,14 @@ impl Session {
     pub fn end_calls(&mut self) {
         self.refuses_calls = true;
         self.woken.extend(self.credits.start_all());
+        Vec::from_iter(self.open.keys().copied()).into_iter().for_each(|id| self.disband(id));
         self.woken.extend(self.open.iter_mut().filter_map(|(_, open)| open.waker.take()));
     }
 
     #[cold]
     fn cancel(&mut self, id: RequestId) -> Option<Open> {
-        let open = self.open.remove(&id)?;
+        let mut open = self.open.remove(&id)?;
+        open.dismiss_riders(&mut self.woken);
         self.deferred.cancel(id);
         match open.stage {
             Stage::Unsent => {
@@ -467,12 +474,15 @@ impl Session {
         open.need.inspect(|&need| self.room.give_back(need));
         let (park, is_commit) = (open.is_park(), open.was_sent_as_commit());
         let is_resolve = !is_commit && matches!(open.request, Request::Resolve { .. });
+        let is_shared = !open.riders.is_empty();
+        let response = if is_shared { open.deal(response, &mut self.woken) } else { response };
         *self.tally(park) -= 1;
         if let Some(timestamp) = response.committed_at() {
             self.names.clock.observe(timestamp, now);
         }
         self.deferred.note_back(id);
         let stage = match response {
+            response if is_shared => Stage::Ended(Ok(response)),
             Response::Later => {
                 self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
                 self.deferred.put(id);
@@ -506,7 +516,12 @@ impl Session {
                 open.unsend();
                 self.unsent.push_back(id)
             }
-            _ if open.wanted => self.woken.extend(open.waker.take()),
+            _ if open.wanted => {
+                self.woken.extend(open.waker.take());
+                if !open.riders.is_empty() {
+                    open.dismiss_riders(&mut self.woken);
+                }
+            }
             _ => drop(self.retire(id, now)),
         }
     }

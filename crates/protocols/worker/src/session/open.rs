@@ -9,6 +9,7 @@ use tessel_wire::{Answer, HostId, Part, Priority, Query, Refusal, RequestId, TxI
 
 use super::holds::Holds;
 use super::room::Need;
+use super::sharing::Rider;
 use super::{Hosts, Use};
 use crate::Error;
 use crate::{rules, timing};
@@ -39,6 +40,9 @@ pub struct Open {
     /// Whether a call still wants the response. Only a commit outlives its call.
     pub wanted: bool,
     pub waker: Option<Waker>,
+    /// Whether other reads may [share](super::sharing) it, and those that do and have no response yet.
+    pub may_be_shared: bool,
+    pub riders: Vec<Rider>,
 }
 
 pub enum Stage {
@@ -86,6 +90,8 @@ impl Open {
             resolving: false,
             wanted: true,
             waker: None,
+            may_be_shared: false,
+            riders: Vec::new(),
         }
     }
 

@@ -141,24 +141,11 @@ fn a_call_that_parks_passes_its_credit_on_at_once() {
 fn a_call_whose_joined_reads_are_answered_apart_leaves_no_reservation_behind() {
     let mut calls = Calls::new();
     let worker = calls.script.worker.clone();
-    let go = Arc::new(Flag::default());
-    let may_go = go.clone();
     let body = async move |tx: &Tx| {
-        // The second read starts only once the first has left, so they cannot share a request.
-        let is_told = |_: &mut Context| match may_go.0.load(Relaxed) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        };
-        let later = async {
-            poll_fn(is_told).await;
-            tx.read(Y).await
-        };
-        futures_util::future::try_join(tx.read(X), later).await?;
+        futures_util::future::try_join(tx.read(X), apart(tx, tx.read(Y))).await?;
         tx.write(X, value("new"))
     };
     calls.start(async move { worker.atomically(body, pending()).await });
-    go.wake_by_ref();
-    calls.tasks[0].as_ref().unwrap().woken.wake_by_ref();
     calls.set::<0>(Z);
     for _ in [X, Y] {
         assert_eq!(calls.script.asks().len(), 1);

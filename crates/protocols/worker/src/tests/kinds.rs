@@ -36,7 +36,7 @@ fn takes_ask_only_for_what_own_adds_and_known_bounds_do_not_cover() {
 
 #[test]
 fn joined_takes_do_not_count_the_same_stock_twice() {
-    let mut s = start!(async |tx| try_join(tx.take(X, 3), tx.take(X, 3)).await);
+    let mut s = start!(async |tx| try_join(tx.take(X, 3), apart(tx, tx.take(X, 3))).await);
     for _ in 0..2 {
         s.serve(X, Want::Within(at_least(3)), found([(Found::Within, 5)], 10));
     }

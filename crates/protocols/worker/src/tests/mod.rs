@@ -7,6 +7,7 @@ mod presuming;
 mod reading;
 mod reports;
 mod reruns;
+mod sharing;
 
 use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
@@ -62,6 +63,12 @@ fn text(text: &str, version: u64, clock: u64) -> Answer {
 
 fn holds(clock: u64) -> Answer {
     Answer::Holds { clock: Timestamp(clock), term: TERM }
+}
+
+/// Runs a joined operation whose read comes too late to share the request of the one before it.
+async fn apart<T>(tx: &Tx, operation: impl Future<Output = T>) -> T {
+    tx.worker().session().share_no_more();
+    operation.await
 }
 
 #[derive(Default)]

@@ -76,7 +76,7 @@ fn an_extension_does_not_cover_a_joined_read_that_came_meanwhile() {
     const W: Key = key(A, 4);
     let mut s = start!(async |tx| {
         tx.read(X).await?;
-        try_join(try_join(tx.read(Y), tx.read(Z)), tx.read(W)).await
+        try_join(try_join(tx.read(Y), apart(tx, tx.read(Z))), apart(tx, tx.read(W))).await
     });
     s.serve(X, Want::Exact, text("x", 5, 10));
     let [y, z, _] = [(); 3].map(|()| s.sent.pop_front().unwrap().id);
@@ -141,7 +141,7 @@ fn a_kind_that_has_only_read_gets_its_next_answer_confirmed_in_the_same_round() 
 
 #[test]
 fn answers_that_were_awaited_together_must_all_still_be_true() {
-    let mut s = start!(async |tx| futures_util::future::try_join(tx.read(X), tx.read(Y)).await);
+    let mut s = start!(async |tx| try_join(tx.read(X), apart(tx, tx.read(Y))).await);
     s.serve(X, Want::Exact, text("x", 5, 10));
     s.serve(Y, Want::Exact, text("y", 6, 10));
     let confirms = [(A, confirm(&[version(X, 5)], 6)), (B, confirm(&[version(Y, 6)], 6))];
