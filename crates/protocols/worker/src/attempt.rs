@@ -14,10 +14,11 @@ use tessel_wire::fields::Expected;
 use tessel_wire::jobs::{JobKey, TALLY};
 use tessel_wire::{Bounds, Content, Key, Listing, Shape, Value, VarId, Want, limits};
 
+use super::aside::rarely;
 use super::changes::{Change, Changes};
 use super::error::check_size;
 use super::operations::Operations;
-use super::small_map::{SmallMap, emptied};
+use super::small_map::{SmallMap, clear};
 use super::view::View;
 use super::work_queue::JobUse;
 use super::{Error, Hold, Items, Later, Stop};
@@ -76,18 +77,40 @@ impl Attempt {
         self.trees.as_ref().is_some_and(|notes| notes.has_removed)
     }
 
-    /// A new attempt that has this one's buffers.
-    pub fn emptied(&mut self) -> Self {
-        Self {
-            view: self.view.emptied(),
-            changes: self.changes.emptied(),
-            operations: self.operations.emptied(),
-            holds: emptied(&mut self.holds),
-            presumed: self.presumed.emptied(),
-            presumed_fields: self.presumed_fields.emptied(),
-            presumed_records: self.presumed_records.emptied(),
-            results: emptied(&mut self.results),
-            ..Self::default()
+    /// Makes it as new, but for its buffers.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self {
+            view,
+            changes,
+            operations,
+            holds,
+            may_presume,
+            presumed,
+            presumed_fields,
+            presumed_records,
+            may_defer,
+            results,
+            layouts,
+            forwards,
+            trees,
+            is_frugal,
+            job_use,
+            bags,
+        } = self;
+        view.clear();
+        changes.clear();
+        operations.clear();
+        job_use.clear();
+        clear(holds);
+        clear(results);
+        presumed.clear();
+        presumed_fields.clear();
+        presumed_records.clear();
+        bags.clear();
+        (*may_presume, *may_defer, *layouts, *is_frugal) = Default::default();
+        if trees.is_some() | !forwards.is_empty() {
+            rarely(|| (*trees, *forwards) = Default::default());
         }
     }
 

@@ -10,9 +10,10 @@ use tessel_wire::jobs::{Job, JobKey, TALLY, bag_of, dead_letters_of};
 use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Timestamp, Value, VarId, Write};
 
 use super::Items;
+use super::aside::rarely;
 use super::deferred::{Deferred, Later, Step};
 use super::size::WRITE_BYTES;
-use super::small_map::{SmallMap, emptied};
+use super::small_map::{SmallMap, clear};
 use super::view::View;
 
 #[derive(Clone)]
@@ -90,15 +91,33 @@ pub struct Changes {
 }
 
 impl Changes {
-    pub fn emptied(&mut self) -> Self {
-        Self {
-            created: self.created.emptied(),
-            cells: self.cells.emptied(),
-            traffic: self.traffic.emptied(),
-            undo: emptied(&mut self.undo),
-            latest_looks: self.latest_looks.get_mut().emptied().into(),
-            ..Self::default()
-        }
+    /// Makes it as new, but for its buffers.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self {
+            created,
+            cells,
+            traffic,
+            work_queues,
+            job_order,
+            claims,
+            deferred,
+            undo,
+            mutations,
+            written_bytes,
+            looks,
+            latest_looks,
+        } = self;
+        created.clear();
+        cells.clear();
+        traffic.clear();
+        work_queues.clear();
+        job_order.clear();
+        claims.clear();
+        deferred.clear();
+        clear(undo);
+        latest_looks.get_mut().clear();
+        (*mutations, *written_bytes, *looks) = Default::default();
     }
 
     pub fn created(&self, var: VarId) -> Option<&Shape> {
@@ -395,6 +414,38 @@ impl Changes {
     /// Each host's creates and writes. None at all if the attempt is read-only.
     pub fn parts(&self, view: &View) -> SmallMap<HostId, Part> {
         let mut parts = SmallMap::<HostId, Part>::default();
+        if !self.created.is_empty() {
+            rarely(|| self.add_creates(&mut parts));
+        }
+        let mut write =
+            |write: Write| parts.entry(write.cell().host()).or_default().writes.push(write);
+        let mut queued = None::<Box<QueuedWrites>>;
+        for (&key, change) in &self.cells {
+            match change {
+                _ if !self.created.is_empty() && rarely(|| self.is_in_shape(key, change)) => {}
+                Change::Set(value) if self.work_queues.contains_key(&key.var) => rarely(|| {
+                    self.add_job_write(key, value, queued.get_or_insert_default(), &mut write)
+                }),
+                Change::Set(value) => write(Write::Set(key, value.clone())),
+                Change::Add(amount) => write(Write::Add(key, *amount)),
+            }
+        }
+        if !self.work_queues.is_empty() {
+            rarely(|| self.add_claims(queued.get_or_insert_default(), &mut write));
+        }
+        if !self.traffic.is_empty() {
+            rarely(|| self.add_traffic(view, &mut queued, &mut write));
+        }
+        if let Some(mut queued) = queued {
+            rarely(move || {
+                queued.ordered.sort_by_key(|it| it.0);
+                queued.ordered.into_iter().for_each(|(_, it)| write(it));
+            });
+        }
+        parts
+    }
+
+    fn add_creates(&self, parts: &mut SmallMap<HostId, Part>) {
         for (&var, shape) in &self.created {
             let shape = match (shape, self.cell(var.head())) {
                 (Shape::One(_), Some(change)) if self.may_close_cycle(change) => {
@@ -406,54 +457,77 @@ impl Changes {
             };
             parts.entry(var.host).or_default().creates.push((var, shape));
         }
-        let mut write = |host, write| parts.entry(host).or_default().writes.push(write);
-        let (mut claimed, mut ordered) = (Vec::new(), Vec::new());
-        for (&key, change) in &self.cells {
-            let is_in_shape = match self.created(key.var) {
-                Some(Shape::One(_)) => !self.may_close_cycle(change),
-                shape => matches!(shape, Some(Shape::Timer(_))),
-            };
-            match change {
-                _ if is_in_shape => {}
-                Change::Set(value) if self.work_queues.contains_key(&key.var) => {
-                    match self.moment_of(key) {
-                        _ if value.weight() == 0 && JobKey::of(key.index) == JobKey::Lease => {}
-                        0 if let Some(claim) = self.claims.get(&key) => {
-                            claimed.push((claim.moment, Write::Job(key, value.clone())))
-                        }
-                        0 => write(key.host(), Write::Job(key, value.clone())),
-                        moment => ordered.push((moment, Write::Job(key, value.clone()))),
-                    }
-                }
-                Change::Set(value) => write(key.host(), Write::Set(key, value.clone())),
-                Change::Add(amount) => write(key.host(), Write::Add(key, *amount)),
-            }
+    }
+
+    /// Whether a change is sent as the first content of a new variable.
+    fn is_in_shape(&self, key: Key, change: &Change) -> bool {
+        match self.created(key.var) {
+            Some(Shape::One(_)) => !self.may_close_cycle(change),
+            shape => matches!(shape, Some(Shape::Timer(_))),
         }
+    }
+
+    fn add_job_write(
+        &self,
+        key: Key,
+        value: &Value,
+        queued: &mut QueuedWrites,
+        mut write: impl FnMut(Write),
+    ) {
+        let job = || Write::Job(key, value.clone());
+        match self.moment_of(key) {
+            _ if value.weight() == 0 && JobKey::of(key.index) == JobKey::Lease => {}
+            0 if let Some(claim) = self.claims.get(&key) => {
+                queued.claimed.push((claim.moment, job()))
+            }
+            0 => write(job()),
+            moment => queued.ordered.push((moment, job())),
+        }
+    }
+
+    fn add_claims(&self, queued: &mut QueuedWrites, mut write: impl FnMut(Write)) {
         for sign in self.work_queues.keys().filter_map(|&it| Some(it.at(self.sign_of_claims(it)?)))
         {
-            write(sign.host(), Write::Job(sign, Value::default()));
+            write(Write::Job(sign, Value::default()));
         }
-        claimed.sort_by_key(|it| it.0);
-        claimed.into_iter().for_each(|(_, it)| write(it.cell().host(), it));
+        queued.claimed.sort_by_key(|it| it.0);
+        queued.claimed.drain(..).for_each(|(_, it)| write(it));
+    }
+
+    fn add_traffic(
+        &self,
+        view: &View,
+        queued: &mut Option<Box<QueuedWrites>>,
+        mut write: impl FnMut(Write),
+    ) {
         for (items, traffic) in &self.traffic {
             let var = items.var();
             let stored = view.known(var.head()).map_or(&[][..], |known| &known.items);
             // Takes go first, to make room in a bounded queue.
             for &(index, _) in &stored[..traffic.stored_taken] {
                 if !self.cells.contains_key(&var.at(index)) {
-                    write(var.host, Write::Take(var.at(index)));
+                    write(Write::Take(var.at(index)));
                 }
             }
             let puts = traffic.kept().iter().map(|value| Write::Put(var, value.clone()));
             match self.work_queues.contains_key(&bag_of(var)) {
-                true => ordered.extend(self.moments_of_puts(*items).zip(puts)),
-                false => puts.for_each(|put| write(var.host, put)),
+                true => rarely(|| {
+                    queued
+                        .get_or_insert_default()
+                        .ordered
+                        .extend(self.moments_of_puts(*items).zip(puts))
+                }),
+                false => puts.for_each(&mut write),
             }
         }
-        ordered.sort_by_key(|it| it.0);
-        ordered.into_iter().for_each(|(_, it)| write(it.cell().host(), it));
-        parts
     }
+}
+
+/// The writes to work queues that are sent in the order of their [moments](Changes::moment).
+#[derive(Default)]
+struct QueuedWrites {
+    claimed: Vec<(u32, Write)>,
+    ordered: Vec<(u32, Write)>,
 }
 
 impl Change {

@@ -39,6 +39,10 @@ pub struct Known {
 }
 
 impl Forwards {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
     fn get(&self, part: VarId) -> Option<&PartOf> {
         self.0.as_ref()?.get(&part)
     }

@@ -96,7 +96,19 @@ impl Worker {
     }
 
     /// Remembers what an attempt read first and what it wrote, once it has committed at `timestamp`.
+    #[inline(always)]
     pub(crate) fn remember(&self, attempt: &Attempt, timestamp: Timestamp, met_conflict: bool) {
+        let Attempt { view, changes, .. } = attempt;
+        if !(view.opening.is_empty()
+            && changes.deferred.steps.is_empty()
+            && changes.sets().next().is_none())
+        {
+            self.remember_values(attempt, timestamp, met_conflict);
+        }
+    }
+
+    #[inline(never)]
+    fn remember_values(&self, attempt: &Attempt, timestamp: Timestamp, met_conflict: bool) {
         let Attempt { view, changes, .. } = attempt;
         let read = |key| match view.known(key).map(|known| (known.version, &known.exact))? {
             (version, Some(Some(Content::Value(value)))) => Some((version, value)),
@@ -132,7 +144,7 @@ impl Worker {
 impl State {
     /// Answers these questions with a guess, if it may.
     pub(crate) fn guess(&mut self, wants: &[(Key, Want)], worker: &Worker) -> bool {
-        let (attempt, &[(key, Want::Exact)]) = (&mut *self.attempt, wants) else { return false };
+        let (attempt, &[(key, Want::Exact)]) = (&mut self.attempt, wants) else { return false };
         let has_assumed_nothing = self.copied.is_empty()
             && attempt.presumed.is_empty()
             && attempt.presumed_records.is_empty()

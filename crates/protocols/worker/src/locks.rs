@@ -40,45 +40,59 @@ pub struct Locks {
     pub may_hold: bool,
     /// Whether a round has been answered since the call first asked for one of those.
     pub was_answered: bool,
+    pops_lost: u32,
+    interruptions: u32,
+    /// Most calls never ask for a lock, and so have none of this.
+    history: Option<Box<History>>,
+}
+
+#[derive(Default)]
+struct History {
     /// What earlier attempts changed.
     changed: FxHashSet<Key>,
     /// Whether an earlier attempt ran to its end, so that `changed` is a good prediction.
     saw_the_end: bool,
     /// Until then, the last version of each key that it has read with a lock, and how many it has seen.
     versions: FxHashMap<Key, (Timestamp, u32)>,
-    pops_lost: u32,
-    interruptions: u32,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
     /// The keys that the body has read in this attempt, in order, if it takes locks.
     reads: Vec<Key>,
 }
 
+impl Default for Locks {
+    fn default() -> Self {
+        Self::new(Priority::default())
+    }
+}
+
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (changed, versions, pops_lost, interruptions, held, reads) = Default::default();
-        Self {
-            priority,
-            attempt: 1,
-            may_hold: false,
-            was_answered: false,
-            changed,
-            saw_the_end: false,
-            versions,
-            pops_lost,
-            interruptions,
-            held,
-            reads,
-        }
+        let (may_hold, was_answered, pops_lost, interruptions, history) = Default::default();
+        Self { priority, attempt: 1, may_hold, was_answered, pops_lost, interruptions, history }
+    }
+
+    pub fn has_history(&self) -> bool {
+        self.history.is_some()
+    }
+
+    #[inline(never)]
+    fn history(&mut self) -> &mut History {
+        self.history.get_or_insert_default()
+    }
+
+    fn held(&self, key: Key) -> Option<&Access> {
+        self.history.as_ref()?.held.get(&key)
     }
 
     /// Moves on to the next attempt, after a conflict.
     pub fn advance(&mut self, changes: &[(Key, Access)], saw_the_end: bool) {
         self.attempt += 1;
-        self.changed.extend(changes.iter().map(|&(key, _)| key));
-        self.saw_the_end |= saw_the_end;
-        self.held.clear();
-        self.reads.clear();
+        let history = self.history();
+        history.changed.extend(changes.iter().map(|&(key, _)| key));
+        history.saw_the_end |= saw_the_end;
+        history.held.clear();
+        history.reads.clear();
     }
 
     /// Whether a consumer that has lost a conflict may run as a first attempt once more, so that a
@@ -103,23 +117,23 @@ impl Locks {
     /// Notes that the body has turned to `key`.
     pub fn note_read(&mut self, key: Key) {
         if self.attempt > 1 {
-            self.reads.push(key);
+            self.history().reads.push(key);
         }
     }
 
     /// The keys that earlier attempts changed.
     pub fn changed(&self) -> impl Iterator<Item = Key> {
-        self.changed.iter().copied()
+        self.history.iter().flat_map(|it| it.changed.iter().copied())
     }
 
     /// Whether an earlier attempt changed `key`.
     pub fn has_changed(&self, key: Key) -> bool {
-        self.changed.contains(&key)
+        self.history.as_ref().is_some_and(|it| it.changed.contains(&key))
     }
 
     /// How many reads have been noted in this attempt.
     pub fn read_count(&self) -> usize {
-        self.reads.len()
+        self.history.as_ref().map_or(0, |it| it.reads.len())
     }
 
     /// A branch that began after `earlier` reads has retried, so the call will not write what the
@@ -127,7 +141,8 @@ impl Locks {
     /// calls that lost the last job of an urgent queue would each keep it locked while they took
     /// another.
     pub fn give_up_branch(&mut self, earlier: usize) -> Vec<Key> {
-        let mut keys = self.reads.split_off(earlier.min(self.reads.len()));
+        let Some(History { reads, .. }) = self.history.as_deref_mut() else { return Vec::new() };
+        let mut keys = reads.split_off(earlier.min(reads.len()));
         keys.retain(|&key| self.give_up(key));
         keys
     }
@@ -135,10 +150,10 @@ impl Locks {
     /// Gives up an exclusive lock on a key that the call will not write after all. Returns whether it has.
     pub fn give_up(&mut self, key: Key) -> bool {
         let may = self.attempt < ALONE_FROM
-            && self.held.get(&key).is_some_and(|held| held.contains(Access::WRITE));
+            && self.held(key).is_some_and(|held| held.contains(Access::WRITE));
         if may {
-            self.held.remove(&key);
-            self.changed.remove(&key);
+            self.history().held.remove(&key);
+            self.history().changed.remove(&key);
         }
         may
     }
@@ -186,14 +201,16 @@ impl Locks {
     /// far, so then it is enough that others keep changing the key under the call's locks.
     fn may_write(&self, key: Key) -> bool {
         let is_contested = |&(_, seen): &(_, u32)| seen >= VERSIONS_OF_A_RIVALRY;
-        self.changed.contains(&key)
-            || (!self.saw_the_end && self.versions.get(&key).is_some_and(is_contested))
+        self.history.as_ref().is_some_and(|it| {
+            it.changed.contains(&key)
+                || (!it.saw_the_end && it.versions.get(&key).is_some_and(is_contested))
+        })
     }
 
     /// Notes that `ask` was answered.
     pub fn granted(&mut self, ask: &Ask, Seen { found, version, .. }: &Seen) {
-        if !self.saw_the_end && (&ask.want, ask.lock) == (&Want::Exact, Lock::Shared) {
-            let (last, seen) = self.versions.entry(ask.key).or_insert((*version, 1));
+        if (&ask.want, ask.lock) == (&Want::Exact, Lock::Shared) && !self.history().saw_the_end {
+            let (last, seen) = self.history().versions.entry(ask.key).or_insert((*version, 1));
             *seen += u32::from(std::mem::replace(last, *version) != *version);
         }
         let access = match (ask.lock, found) {
@@ -203,7 +220,7 @@ impl Locks {
             (Lock::Shared, Found::Count(_)) => Access::READ,
             _ => access_of(ask),
         };
-        *self.held.entry(ask.key).or_default() |= access;
+        *self.history().held.entry(ask.key).or_default() |= access;
     }
 
     /// Adds to `asks` a lock for each change that neither they nor an earlier grant would cover.
@@ -215,7 +232,7 @@ impl Locks {
         for &(key, access) in changes {
             let sole_from = if access == Access::CHANGE { SOLE_CHANGES_FROM } else { SOLE_FROM };
             let needed = if self.attempt >= sole_from { Access::WRITE } else { access };
-            let had = [self.held.get(&key), asked.get(&key)].into_iter().flatten();
+            let had = [self.held(key), asked.get(&key)].into_iter().flatten();
             let had: Access = had.copied().collect();
             if !had.contains(needed) && !had.contains(Access::WRITE) {
                 asks.push(self.ask(key, Want::Lock(needed)));

@@ -49,8 +49,13 @@ impl Operations {
         }
     }
 
-    pub fn emptied(&mut self) -> Self {
-        Self { unfinished: self.unfinished.emptied(), ..Self::default() }
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self { next, unfinished, tasks } = self;
+        *next = OperationId::default();
+        if !(unfinished.is_empty() & tasks.is_empty()) {
+            rarely(|| *self = Self::default());
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Ask, Key, Want};
 
 use super::locks::Locks;
-use super::small_map::SmallMap;
+use super::small_map::{SmallMap, clear};
 use super::view::View;
 use super::{Kind, rules};
 
@@ -30,6 +30,16 @@ pub struct Prefetch {
 }
 
 impl Prefetch {
+    /// Makes it as new, but for its buffers.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self { asks, takes, changes, may_batch } = self;
+        asks.clear();
+        clear(takes);
+        clear(changes);
+        *may_batch = false;
+    }
+
     pub fn note(&mut self, key: Key, want: &Want) {
         // A rerun draws other ids, and no job is reserved for a call until its body asks for one.
         if want.is_claim() || matches!(want, Want::Jobs(question) if !question.own.is_empty()) {

@@ -3,23 +3,24 @@
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 
-use super::attempt::Attempt;
+use super::tx::State;
 
-/// How many empty attempts a thread keeps. One is usually taken soon after another is left.
-const MAX_SPARES: usize = 4;
+/// How many empty attempts a thread keeps. Its calls begin and end in bursts, if it serves many.
+const MAX_SPARES: usize = 64;
 
 thread_local! {
     #[expect(clippy::vec_box, reason = "it is the boxes that are reused")]
-    static SPARES: RefCell<Vec<Box<Attempt>>> = const { RefCell::new(Vec::new()) };
+    static SPARES: RefCell<Vec<Box<State>>> = const { RefCell::new(Vec::new()) };
 }
 
-/// An attempt that leaves its emptied buffers to a later one when it is dropped.
-pub struct Reused(Option<Box<Attempt>>);
+/// The state of an attempt. It leaves its emptied buffers to a later one when it is dropped.
+pub(super) struct Reused(Option<Box<State>>);
 
 impl Default for Reused {
+    #[inline(always)]
     fn default() -> Self {
         let spare = SPARES.try_with(|spares| spares.borrow_mut().pop());
-        Self(Some(spare.ok().flatten().unwrap_or_default()))
+        Self(Some(spare.ok().flatten().unwrap_or_else(|| crate::rarely(Box::default))))
     }
 }
 
@@ -27,7 +28,7 @@ impl Drop for Reused {
     #[inline(never)]
     fn drop(&mut self) {
         let Some(mut attempt) = self.0.take() else { return };
-        *attempt = attempt.emptied();
+        attempt.clear();
         _ = SPARES.try_with(|spares| {
             let mut spares = spares.borrow_mut();
             if spares.len() < MAX_SPARES {
@@ -38,15 +39,17 @@ impl Drop for Reused {
 }
 
 impl Deref for Reused {
-    type Target = Attempt;
+    type Target = State;
 
-    fn deref(&self) -> &Attempt {
+    #[inline(always)]
+    fn deref(&self) -> &State {
         self.0.as_ref().expect("it is there until the drop")
     }
 }
 
 impl DerefMut for Reused {
-    fn deref_mut(&mut self) -> &mut Attempt {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut State {
         self.0.as_mut().expect("it is there until the drop")
     }
 }

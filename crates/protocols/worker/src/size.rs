@@ -15,11 +15,14 @@ impl State {
     }
 
     /// Writes may replace each other, so they are measured only once they could be over a limit.
+    #[inline(always)]
     pub(super) fn check_writes_fit(&mut self) -> Result<(), Stop> {
         let written = self.attempt.changes.written_bytes;
-        if written <= self.measure_after {
-            return Ok(());
-        }
+        if written <= self.measure_after { Ok(()) } else { self.measure_writes(written) }
+    }
+
+    #[cold]
+    fn measure_writes(&mut self, written: usize) -> Result<(), Stop> {
         let parts = self.attempt.changes.parts(&self.attempt.view);
         let bytes: usize = parts.values().map(frame::encoded_len).sum();
         let keys: usize = parts.values().map(|it| it.creates.len() + it.writes.len()).sum();

@@ -21,10 +21,12 @@ pub struct SmallMap<K, V> {
     many: Option<Box<BTreeMap<K, V>>>,
 }
 
-/// An empty vector that has the buffer of `used`, unless that is large.
-pub fn emptied<T>(used: &mut Vec<T>) -> Vec<T> {
-    used.clear();
-    if used.capacity() <= FEW { std::mem::take(used) } else { Vec::new() }
+/// Empties a vector, which keeps its buffer unless that is large.
+#[inline(always)]
+pub fn clear<T>(used: &mut Vec<T>) {
+    if !used.is_empty() || used.capacity() > FEW {
+        rarely(|| if used.capacity() > FEW { *used = Vec::new() } else { used.clear() });
+    }
 }
 
 impl<K, V> Default for SmallMap<K, V> {
@@ -38,8 +40,9 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
         self.many.as_ref().map_or(self.few.len(), |many| many.len())
     }
 
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.few.is_empty() && self.many.is_none()
+        self.few.is_empty() & self.many.is_none()
     }
 
     pub fn contains_key(&self, key: &K) -> bool {
@@ -94,9 +97,15 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
         });
     }
 
-    /// An empty map that has this one's buffer.
-    pub fn emptied(&mut self) -> Self {
-        Self { few: emptied(&mut self.few), many: None }
+    /// It keeps the vector's buffer. Most maps of an attempt are never used, and cost only this test.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        if !self.is_empty() {
+            rarely(|| {
+                self.few.clear();
+                self.many = None;
+            });
+        }
     }
 
     pub fn iter(&self) -> Iter<'_, K, V> {
@@ -216,7 +225,10 @@ fn it_agrees_with_a_tree_as_it_grows_and_shrinks() {
     for step in 0..50_000 {
         let (key, was_tree) = (dice.usize(..2 * FEW), map.many.is_some());
         match dice.u8(..4) {
-            _ if step % 1700 == 0 => (map, model) = (map.emptied(), BTreeMap::new()),
+            _ if step % 1700 == 0 => {
+                map.clear();
+                model.clear();
+            }
             _ if step % 330 == 0 => {
                 map.retain(|&it, _| it < key);
                 model.retain(|&it, _| it < key);

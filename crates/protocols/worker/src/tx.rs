@@ -22,7 +22,7 @@ use super::locks::Locks;
 use super::pending::Running;
 use super::prefetch::{Pattern, Prefetch};
 use super::reuse::Reused;
-use super::small_map::SmallMap;
+use super::small_map::{SmallMap, clear};
 use super::snapshot::Source;
 use super::view::Sighting;
 use super::{Error, Items, Stop, Worker, lock};
@@ -45,11 +45,12 @@ struct Shared {
     /// How many branches have begun and not ended.
     branches: AtomicUsize,
     /// None once the attempt has ended.
-    state: Mutex<Option<State>>,
+    state: Mutex<Option<Reused>>,
 }
 
+#[derive(Default)]
 pub(super) struct State {
-    pub attempt: Reused,
+    pub attempt: Attempt,
     pub locks: Locks,
     pub noted: Option<Stop>,
     pub source: Source,
@@ -100,6 +101,67 @@ pub(super) struct State {
 }
 
 impl State {
+    /// Makes it as new, but for its buffers.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self {
+            attempt,
+            locks,
+            noted,
+            source,
+            remembered_bytes,
+            stopwatch,
+            measure_after,
+            retries,
+            actions,
+            thread,
+            thread_changes,
+            runs,
+            asked,
+            copied,
+            last_stamps,
+            copy_chores,
+            may_assume,
+            prefetched,
+            deferred,
+            expected,
+            expects_joins,
+            first_pop,
+            wants_queue,
+            rounds_done,
+            rounds_open,
+            running,
+            is_in_batch,
+            consumers,
+        } = self;
+        attempt.clear();
+        asked.clear();
+        clear(copied);
+        consumers.clear();
+        let is_rerun = locks.has_history()
+            | !last_stamps.is_empty()
+            | (prefetched.capacity() > 0)
+            | deferred.is_some();
+        if is_rerun | noted.is_some() | running.is_some() | !matches!(source, Source::Leaders) {
+            rarely(|| {
+                (*locks, *last_stamps, *prefetched, *deferred, *noted, *running, *source) =
+                    Default::default()
+            });
+        }
+        (*remembered_bytes, *stopwatch, *measure_after, *retries, *actions, *thread) =
+            Default::default();
+        (*thread_changes, *runs, *copy_chores, *may_assume, *expected, *expects_joins) =
+            Default::default();
+        (*first_pop, *wants_queue, *rounds_done, *rounds_open, *is_in_batch) = Default::default();
+    }
+
+    /// Takes the call's locks from an attempt that has ended.
+    #[inline(always)]
+    pub fn take_locks(&mut self) -> Locks {
+        let stand_in = Locks::new(self.locks.priority);
+        std::mem::replace(&mut self.locks, stand_in)
+    }
+
     /// Any other reason to stop replaces a retry, since `or_else` may clear a retry.
     pub fn note(&mut self, stop: Stop) {
         self.retries += u64::from(stop == Stop::Retry);
@@ -321,46 +383,22 @@ impl Tx {
         may_defer: bool,
     ) -> Self {
         let priority = locks.priority;
-        let mut attempt = Reused::default();
-        (attempt.may_presume, attempt.may_defer) = (reason == Reason::First, may_defer);
-        attempt.forwards = worker.forwards();
-        let state = State {
-            attempt,
-            locks,
-            noted: None,
-            source: Source::Leaders,
-            remembered_bytes: 0,
-            stopwatch: Stopwatch { began: Some(worker.0.driver.now()), ..Stopwatch::default() },
-            measure_after: tessel_wire::limits::TRANSACTION_BYTES,
-            retries: 0,
-            actions: 0,
-            thread: this_thread(),
-            thread_changes: 0,
-            runs: 0,
-            asked: Prefetch::default(),
-            copied: Vec::new(),
-            copy_chores: Default::default(),
-            last_stamps: SmallVec::new(),
-            // A body that panics at an old value must be able to run again.
-            may_assume: cfg!(panic = "unwind"),
-            prefetched: FxHashMap::default(),
-            deferred: None,
-            expected,
-            expects_joins: expected.is_some_and(|it| it.joins_reads),
-            wants_queue: false,
-            rounds_done: 0,
-            rounds_open: 0,
-            first_pop: None,
-            running: None,
-            is_in_batch: false,
-            consumers: SmallMap::default(),
-        };
-        let (turn, state) = (ReentrantMutex::new(()), Mutex::new(Some(state)));
+        let mut reused = Reused::default();
+        let state = &mut *reused;
+        (state.attempt.may_presume, state.attempt.may_defer) = (reason == Reason::First, may_defer);
+        state.attempt.forwards = worker.forwards();
+        (state.locks, state.thread, state.expected) = (locks, this_thread(), expected);
+        state.expects_joins = expected.is_some_and(|it| it.joins_reads);
+        state.stopwatch.began = Some(worker.0.driver.now());
+        state.measure_after = tessel_wire::limits::TRANSACTION_BYTES;
+        // A body that panics at an old value must be able to run again.
+        state.may_assume = cfg!(panic = "unwind");
+        let (turn, state) = (ReentrantMutex::new(()), Mutex::new(Some(reused)));
         Self(Arc::new(Shared { worker, reason, priority, home, turn, branches: 0.into(), state }))
     }
 
     /// A new handle on an attempt that has been [ended](Self::end). The body has no clone of it.
-    pub(super) fn reopen(&self, state: State) -> Self {
+    pub(super) fn reopen(&self, state: Reused) -> Self {
         let (turn, state) = (ReentrantMutex::new(()), Mutex::new(Some(state)));
         let worker = self.worker().clone();
         Self(Arc::new(Shared { worker, turn, branches: 0.into(), state, ..*self.0 }))
@@ -400,7 +438,7 @@ impl Tx {
     }
 
     /// Takes the attempt away from the body, and from any clone of this handle that it leaked.
-    pub(super) fn end(self) -> State {
+    pub(super) fn end(self) -> Reused {
         let mut state = lock(&self.0.state).take().expect("only its call ends an attempt, once");
         state.running = None;
         state
@@ -419,7 +457,7 @@ impl Tx {
 
     /// Looks at the attempt, even if it cannot continue. It gives the default once that has ended.
     pub(super) fn inspect<T: Default>(&self, look: impl FnOnce(&State) -> T) -> T {
-        lock(&self.0.state).as_ref().map(look).unwrap_or_default()
+        lock(&self.0.state).as_deref().map(look).unwrap_or_default()
     }
 
     /// Locks the attempt, if it can still continue.
@@ -482,7 +520,7 @@ impl Tx {
 
 /// The locks of one [`Tx::with`]. Taking and leaving them is not inlined, so that all uses share the code.
 struct Entered<'a> {
-    state: MutexGuard<'a, Option<State>>,
+    state: MutexGuard<'a, Option<Reused>>,
     _turn: ReentrantMutexGuard<'a, ()>,
     activity: u64,
 }
@@ -491,7 +529,7 @@ impl Entered<'_> {
     /// Records how an act has ended. An error from here replaces the act's result.
     #[inline(never)]
     fn leave(mut self, stop: Option<&Stop>) -> Result<(), Stop> {
-        let state = self.state.as_mut().expect("it has been entered");
+        let state = self.state.as_deref_mut().expect("it has been entered");
         let is_overtaken = state.attempt.changes.deferred.is_overtaken();
         let stop = if is_overtaken { Some(&Stop::Conflict) } else { stop };
         if let Some(stop @ (Stop::Retry | Stop::Conflict)) = stop {
@@ -499,7 +537,9 @@ impl Entered<'_> {
         }
         if state.activity() != self.activity {
             state.note_thread();
-            state.refuse_writes_to_cut()?;
+            if !matches!(state.source, Source::Leaders) {
+                rarely(|| state.refuse_writes_to_cut())?;
+            }
             state.check_writes_fit()?;
         }
         if is_overtaken { Err(Stop::Conflict) } else { Ok(()) }

@@ -21,7 +21,8 @@ use tessel_wire::{
 };
 
 use super::Stop;
-use super::small_map::{SmallMap, emptied};
+use super::aside::rarely;
+use super::small_map::{SmallMap, clear};
 use super::taken::TakenIndexes;
 use crate::rules;
 
@@ -131,15 +132,34 @@ pub struct View {
 }
 
 impl View {
-    pub fn emptied(&mut self) -> Self {
-        let (hosts, opening) = (self.hosts.emptied(), emptied(&mut self.opening));
-        let mut emptied = Self { hosts, opening, ..Self::default() };
+    /// Makes it as new, but for its buffers.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self {
+            keys,
+            hosts,
+            start,
+            first_round,
+            many_rounds,
+            last_joined_round,
+            extended_from,
+            has_speculative_value,
+            has_unconfirmed,
+            opening,
+            guesses,
+            guessed_span,
+        } = self;
         // Only a table of the least size is kept, since the order of the keys depends on the size.
-        if self.keys.capacity() <= 3 {
-            self.keys.clear();
-            std::mem::swap(&mut emptied.keys, &mut self.keys);
+        if !keys.is_empty() | (keys.capacity() > 3) {
+            rarely(
+                || if keys.capacity() > 3 { *keys = FxHashMap::default() } else { keys.clear() },
+            );
         }
-        emptied
+        hosts.clear();
+        extended_from.clear();
+        clear(opening);
+        (*start, *first_round, *many_rounds, *last_joined_round) = Default::default();
+        (*has_speculative_value, *has_unconfirmed, *guesses, *guessed_span) = Default::default();
     }
 
     pub fn start(&self) -> Timestamp {

@@ -54,8 +54,7 @@ impl Call {
     pub(super) async fn finish_deferred(&mut self) -> Result<Option<Finish>, Error> {
         let tx = self.tx.take().expect("an attempt has begun");
         let mut state = tx.clone().end();
-        let stand_in = crate::locks::Locks::new(state.locks.priority);
-        self.locks = Some(mem::replace(&mut state.locks, stand_in));
+        self.locks = Some(state.take_locks());
         self.laps.explain_loss(&state.attempt);
         if let Some(finish) = self.offer(&mut state).await? {
             return Ok(Some(finish));
@@ -75,7 +74,7 @@ impl Call {
                 }
                 // The body may have a use for the error.
                 Ok(false) | Err(Stop::Error(_)) => {
-                    self.locks = self.tx.take().map(|tx| tx.end().locks);
+                    self.locks = self.tx.take().map(|tx| tx.end().take_locks());
                     return Ok(Some(self.rerun_in_place()));
                 }
             }

@@ -313,7 +313,7 @@ impl Call {
         if succeeded {
             tx.require_finished_operations();
         }
-        let has_guess = !self.unchecked.guessed.is_empty();
+        let has_guess = !self.unchecked.guessed().is_empty();
         if has_guess
             && !(succeeded && tx.will_commit())
             && let Err(Stop::Error(error)) = boxed(|| tx.learn(Vec::new())).await
@@ -325,8 +325,9 @@ impl Call {
             boxed(|| tx.finish_copied(succeeded)).await?;
         }
         if succeeded
+            && self.attempts > 1
             && tx.stopped().is_none()
-            && let Err(Stop::Error(error)) = tx.take_locks().await
+            && let Err(Stop::Error(error)) = boxed(|| tx.take_locks()).await
         {
             return Err(error);
         }
@@ -337,19 +338,28 @@ impl Call {
         {
             return Ok(finish);
         }
-        let State { mut attempt, locks, noted, asked, first_pop, source, stopwatch, .. } =
-            self.tx.take().expect("as above").end();
-        self.locks = Some(locks);
-        self.laps.explain_loss(&attempt);
-        if let Source::Rerun(reader) = &source {
-            return Box::pin(self.finish_on_cut(reader, &attempt, noted)).await;
+        let mut state = self.tx.take().expect("as above").end();
+        self.locks = Some(state.take_locks());
+        let State {
+            ref mut attempt,
+            ref noted,
+            ref mut asked,
+            first_pop,
+            ref source,
+            stopwatch,
+            ..
+        } = *state;
+        self.laps.explain_loss(attempt);
+        if let Source::Rerun(reader) = source {
+            return Box::pin(self.finish_on_cut(reader, attempt, noted.clone())).await;
         }
-        (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
+        mem::swap(&mut self.prefetch, asked);
+        self.retried = matches!(noted, Some(Stop::Retry));
         self.reads_layouts |= attempt.layouts == LayoutUse::Misled;
-        let may_pop_again = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
+        let may_pop_again = self.learn_from(attempt, first_pop, succeeded && noted.is_none());
         let presumed = attempt.has_presumed();
-        let was_slow_reader = self.was_slow_reader(&attempt, stopwatch);
-        let finish = match &noted {
+        let was_slow_reader = self.was_slow_reader(attempt, stopwatch);
+        let finish = match noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
             _ if !attempt.changes.deferred.steps.is_empty() => return Ok(self.rerun_in_place()),
             // Only a commit checks a presumed deduction. An attempt that would end in any other way
@@ -358,11 +368,11 @@ impl Call {
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 (self.cuts, self.reads_layouts) = (Cuts::Possible, false);
                 self.laps.enter(Phase::Parked, self.worker.0.driver.now());
-                return boxed(|| self.await_rerun(&mut attempt)).await;
+                return boxed(|| self.await_rerun(attempt)).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
-            None if succeeded => self.commit(&attempt).await?,
-            None if rules::ErrorIsConfirmed.kept() => Box::pin(self.confirm(&attempt)).await?,
+            None if succeeded => self.commit(attempt).await?,
+            None if rules::ErrorIsConfirmed.kept() => Box::pin(self.confirm(attempt)).await?,
             None => Finish::Done,
         };
         if finish == Finish::Rerun && self.worker.has_learnt_since(&attempt.forwards) {
@@ -370,13 +380,15 @@ impl Call {
             (self.reason, self.prefetch) = (Reason::Conflict, Prefetch::default());
         } else if finish == Finish::Rerun {
             if !self.was_interrupted {
-                self.laps.note_loss(&attempt, &self.worker);
+                self.laps.note_loss(attempt, &self.worker);
             }
-            self.consider_cut(&attempt, was_slow_reader);
-            self.plan_rerun(&attempt, noted.is_none(), may_pop_again);
+            self.consider_cut(attempt, was_slow_reader);
+            self.plan_rerun(attempt, noted.is_none(), may_pop_again);
             self.runs_in_place = !attempt.may_defer || self.urgent.is_some();
         } else if finish == Finish::Done {
-            self.on_done(&attempt, succeeded);
+            self.on_done(attempt, succeeded);
+            // The next attempt on this thread gets the buffers.
+            mem::swap(&mut self.prefetch, asked);
         }
         Ok(finish)
     }
@@ -497,18 +509,27 @@ impl Call {
 }
 
 impl Drop for Call {
+    #[inline]
     fn drop(&mut self) {
+        // A commit that has succeeded leaves nothing behind, not even a reserved credit.
+        let is_under_way = self.tx.is_some() | self.commit.is_some() | !self.unchecked.is_empty();
+        let may_hold = self.locks.is_some() | self.next.is_some() | self.urgent.is_some();
+        if self.timestamp.is_none() | is_under_way | may_hold {
+            self.clean_up();
+        }
+    }
+}
+
+impl Call {
+    #[cold]
+    fn clean_up(&mut self) {
         self.commit = None;
-        // The answer to a commit that has succeeded reserves nothing.
-        if let Some(owner) = self.owner.filter(|_| self.timestamp.is_none()) {
+        if let Some(owner) = self.owner {
             self.worker.update(|session, _| session.credits.end_reservation(owner));
         }
         self.end_urgency();
         self.forget_unchecked();
-        if self.tx.is_none() && self.locks.is_none() && self.next.is_none() {
-            return;
-        }
-        let locks = self.tx.take().map(|tx| tx.end().locks).or(self.locks.take());
+        let locks = self.tx.take().map(|tx| tx.end().take_locks()).or(self.locks.take());
         for locks in locks.iter().chain(&self.next).filter(|locks| locks.may_hold) {
             self.worker.notify(Request::Leave(locks.priority));
         }

@@ -11,32 +11,56 @@ use smallvec::SmallVec;
 use tessel_wire::Key;
 
 use super::{Call, Finish};
+use crate::aside::rarely;
+use crate::attempt::Attempt;
+use crate::tx::State;
 use crate::{Copied, Error, Tx};
 
 /// What an attempt has gone on from, with no host's word for it.
 #[derive(Default)]
 pub(super) struct Unchecked {
-    pub guessed: SmallVec<[Key; 2]>,
-    copied: SmallVec<[Copied; 1]>,
+    /// Most attempts are shown no value from memory.
+    remembered: Option<Box<Remembered>>,
     /// Whether there is anything else, of which the session remembers nothing.
     has_more: bool,
 }
 
+struct Remembered {
+    guessed: SmallVec<[Key; 2]>,
+    copied: SmallVec<[Copied; 1]>,
+}
+
 impl Unchecked {
     pub fn is_empty(&self) -> bool {
-        self.guessed.is_empty() && self.copied.is_empty() && !self.has_more
+        self.remembered.is_none() && !self.has_more
+    }
+
+    pub fn guessed(&self) -> &[Key] {
+        self.remembered.as_ref().map_or(&[], |it| &it.guessed)
     }
 }
 
 impl Tx {
     pub(super) fn unchecked(&self) -> Unchecked {
-        self.inspect(|state| Unchecked {
-            guessed: state.attempt.view.guessed().into(),
-            copied: state.stamp_checks(&[], self.home()).iter().map(|it| it.var).collect(),
-            has_more: state.attempt.has_presumed()
-                || !state.attempt.changes.deferred.steps.is_empty()
-                || state.attempt.view.has_speculative_value(),
+        self.inspect(|state| {
+            let Attempt { view, changes, .. } = &state.attempt;
+            let may_remember = view.has_guess() || !state.copied.is_empty();
+            Unchecked {
+                remembered: if may_remember { rarely(|| self.remembered(state)) } else { None },
+                has_more: state.attempt.has_presumed()
+                    || !changes.deferred.steps.is_empty()
+                    || view.has_speculative_value(),
+            }
         })
+    }
+
+    fn remembered(&self, state: &State) -> Option<Box<Remembered>> {
+        let guessed = SmallVec::from_slice(state.attempt.view.guessed());
+        let mut copied = SmallVec::new();
+        if !state.copied.is_empty() {
+            copied.extend(state.stamp_checks(&[], self.home()).iter().map(|it| it.var));
+        }
+        (!guessed.is_empty() || !copied.is_empty()).then(|| Remembered { guessed, copied }.into())
     }
 }
 
@@ -50,11 +74,11 @@ impl Call {
         match finish {
             Ok(Finish::Done) => {}
             _ if self.unchecked.is_empty() => {}
-            Ok(_) => self.worker.session().guesses.withdraw(&self.unchecked.guessed),
+            Ok(_) => self.worker.session().guesses.withdraw(self.unchecked.guessed()),
             Err(Error::Timeout | Error::Closed) => self.forget_unchecked(),
             Err(_) => {
                 self.forget_unchecked();
-                self.locks = self.tx.take().map(|tx| tx.end().locks).or(self.locks.take());
+                self.locks = self.tx.take().map(|tx| tx.end().take_locks()).or(self.locks.take());
                 self.assumes_nothing = true;
                 finish = Ok(self.rerun_in_place());
             }
@@ -64,11 +88,12 @@ impl Call {
     }
 
     /// Has the session forget the values that the present attempt was shown from memory.
+    #[cold]
     pub(super) fn forget_unchecked(&self) {
         let running = self.tx.as_ref().map(Tx::unchecked);
-        for unchecked in running.iter().chain([&self.unchecked]).filter(|it| !it.is_empty()) {
-            self.worker.session().guesses.withdraw(&unchecked.guessed);
-            unchecked.copied.iter().for_each(|&var| self.worker.copied().forget_value(var));
+        for remembered in running.iter().chain([&self.unchecked]).flat_map(|it| &it.remembered) {
+            self.worker.session().guesses.withdraw(&remembered.guessed);
+            remembered.copied.iter().for_each(|&var| self.worker.copied().forget_value(var));
         }
     }
 }

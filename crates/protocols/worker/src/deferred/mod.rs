@@ -122,6 +122,13 @@ pub(crate) struct Deferred {
 }
 
 impl Deferred {
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self { steps, patience, is_overtaken } = self;
+        crate::small_map::clear(steps);
+        (*patience, *is_overtaken) = Default::default();
+    }
+
     /// Notes that an ordinary operation uses `key`.
     #[inline]
     pub fn note_use(&self, key: Key) {

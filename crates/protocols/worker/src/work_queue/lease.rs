@@ -101,7 +101,7 @@ impl Lease {
 impl State {
     fn presume_ending(&mut self, lease: Key, ending: Ending) -> bool {
         let is_untold = self.rounds_open == 0;
-        let attempt = &mut *self.attempt;
+        let attempt = &mut self.attempt;
         let may_presume = attempt.may_presume && is_untold && attempt.view.is_empty();
         if !may_presume || !attempt.can_leave_to_host(lease) {
             return false;

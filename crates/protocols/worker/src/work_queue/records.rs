@@ -41,6 +41,15 @@ pub struct JobUse {
 }
 
 impl JobUse {
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self { seen, listed_at, granted, runs, presumed, rooms } = self;
+        let are_maps_empty = seen.is_empty() & granted.is_empty() & runs.is_empty();
+        if !(are_maps_empty & listed_at.is_none() & presumed.is_empty() & rooms.is_empty()) {
+            crate::rarely(|| *self = Self::default());
+        }
+    }
+
     /// Whether the body has learnt anything of a job, or has gone on as if it had.
     pub fn has_asked(&self) -> bool {
         !self.seen.is_empty() || !self.presumed.is_empty()
