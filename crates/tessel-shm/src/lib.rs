@@ -194,6 +194,7 @@ impl WorkerEnd {
 
 impl Caller {
     /// Has the node look at this shared-memory channel.
+    #[inline(always)]
     pub fn call(&self) {
         if self.board.mark(self.seat) {
             self.bell.ring();

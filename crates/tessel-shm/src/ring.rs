@@ -139,6 +139,7 @@ impl Reader {
     }
 
     /// Fills as much of `buffer` as it can.
+    #[inline(always)]
     pub fn read(&mut self, buffer: &mut [u8]) -> Moved {
         self.prefetch();
         let Counts { written, read, origin, alerted, wants_room } = self.ring.counts();
@@ -166,6 +167,7 @@ impl Writer {
     }
 
     /// Takes as much of `input` as there is room for.
+    #[inline(always)]
     pub fn write(&mut self, input: &[u8]) -> Moved {
         self.prefetch();
         let Counts { written, origin, alerted, wants_room, .. } = self.ring.counts();

@@ -87,14 +87,23 @@ enum State {
 
 impl Alarm {
     /// Sets the alarm if the attempt, whose body has ended, is about to park with a delay running.
+    #[inline(always)]
     pub(crate) fn set_by(&self, tx: &Tx) {
         let alarm = tx.notes.lock().alarm;
-        if let Some(at) = alarm.filter(|_| tx.core.stopped() == Some(Stop::Retry)) {
+        if let Some(at) = alarm {
+            self.set_if_retried(tx, at);
+        }
+    }
+
+    #[cold]
+    fn set_if_retried(&self, tx: &Tx, at: Instant) {
+        if tx.core.stopped() == Some(Stop::Retry) {
             *self.0.lock() = State::Set(Box::pin(in_runtime(|| sleep_until(at.into()))));
         }
     }
 
     /// Turns it off, and returns whether it had rung.
+    #[inline(always)]
     pub(crate) fn reset(&self) -> bool {
         matches!(std::mem::take(&mut *self.0.lock()), State::Rung)
     }

@@ -1,7 +1,9 @@
 //! Keeping code and state out of the path that every transaction takes.
 //!
 //! A worker that has just been woken finds nothing of its own in the processor's caches. So its time goes
-//! by how much code and memory it touches, more than by how many instructions it runs. See
+//! by how much code and memory it touches, more than by how many instructions it runs. Each jump that it
+//! takes for the first time is mispredicted, too. So the usual path is laid out by hand: its steps that have
+//! one caller are `#[inline(always)]`, and what it seldom does is `cold_path` or [`rarely`]. See
 //! `journal/short-path-in-the-worker.md`.
 
 use std::pin::Pin;

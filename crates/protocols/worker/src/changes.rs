@@ -124,6 +124,10 @@ impl Changes {
         self.created.get(&var)
     }
 
+    pub fn has_created(&self) -> bool {
+        !self.created.is_empty()
+    }
+
     pub fn created_vars(&self) -> impl Iterator<Item = VarId> {
         self.created.keys().copied()
     }

@@ -86,9 +86,10 @@ impl Worker {
         self.forwards().locate(key).unwrap_or(key)
     }
 
+    #[inline(always)]
     pub(super) fn forwards(&self) -> Forwards {
         match self.0.forwards.is_needed.load(Ordering::Acquire) {
-            true => lock(&self.0.forwards.forwards).clone(),
+            true => crate::rarely(|| lock(&self.0.forwards.forwards).clone()),
             false => Forwards::default(),
         }
     }
@@ -139,7 +140,9 @@ impl Tx {
     #[inline]
     pub fn locate(&self, key: Key) -> Key {
         match self.worker().0.forwards.is_needed.load(Ordering::Acquire) {
-            true => self.inspect(|state| state.attempt.forwards.locate(key)).unwrap_or(key),
+            true => crate::rarely(|| {
+                self.inspect(|state| state.attempt.forwards.locate(key)).unwrap_or(key)
+            }),
             false => key,
         }
     }

@@ -193,10 +193,12 @@ impl Worker {
     }
 
     /// Marks or unmarks the variables that `changes` creates.
+    #[inline(always)]
     pub(super) fn set_uncommitted(&self, changes: &Changes, uncommitted: bool) {
-        changes
-            .created_vars()
-            .for_each(|var| self.session().holds.set_uncommitted(var, uncommitted));
+        if changes.has_created() {
+            let mark = |var| self.session().holds.set_uncommitted(var, uncommitted);
+            crate::rarely(|| changes.created_vars().for_each(mark));
+        }
     }
 
     /// Enrols this connection for each of these uses, unless it is. The attempt needs those hosts anyway.

@@ -54,6 +54,7 @@ mod undo;
 mod view;
 mod work_queue;
 
+use std::hint::cold_path;
 use std::sync::{Arc, PoisonError};
 use std::task::Waker;
 
@@ -182,6 +183,7 @@ impl Worker {
     }
 
     /// The welcome from the most recent node.
+    #[inline(always)]
     pub fn welcome(&self) -> Option<Arc<Welcome>> {
         self.session().welcome.clone()
     }
@@ -191,6 +193,7 @@ impl Worker {
         if let Some(welcome) = self.welcome() {
             return Ok(welcome);
         }
+        cold_path();
         Box::pin(self.request(Request::Ping)).await?;
         Ok(self.welcome().expect("no request is sent before a welcome"))
     }

@@ -38,6 +38,7 @@ pub struct Meter<'a> {
 
 impl Worker {
     /// Starts to measure a call.
+    #[inline(always)]
     pub fn meter(&self, name: &'static str) -> Meter<'_> {
         Meter { worker: Some(self), name, began: self.0.driver.now(), laps: None }
     }
@@ -45,6 +46,7 @@ impl Worker {
 
 impl Meter<'_> {
     /// The keys that the call has conflicted on.
+    #[inline(always)]
     pub fn conflicts(&self) -> &[Key] {
         self.laps.as_ref().and_then(|it| it.losses.as_ref()).map_or(&[], |it| &it.blamed)
     }
@@ -57,11 +59,13 @@ impl Meter<'_> {
     }
 
     /// What a run of the retry loop starts with.
+    #[inline(always)]
     pub(crate) fn begin_run(&mut self) -> Laps {
         let new = || Laps { name: self.name, since: self.began, ..Laps::default() };
         self.laps.take().map_or_else(new, |it| *it)
     }
 
+    #[inline(always)]
     pub(crate) fn end_run(&mut self, laps: &mut Laps, has_succeeded: bool) {
         if let Some(worker) = self.worker.take_if(|_| has_succeeded) {
             laps.count(worker, false);
@@ -114,6 +118,7 @@ impl Losses {
 }
 
 impl Laps {
+    #[inline(always)]
     pub fn enter(&mut self, phase: Phase, now: Time) {
         let began = mem::replace(&mut self.since, now);
         self.spent.add(mem::replace(&mut self.phase, phase), now.0.saturating_sub(began.0));
@@ -139,6 +144,7 @@ impl Laps {
     }
 
     /// Ends a body that has `waited` for answers in this phase.
+    #[inline(always)]
     pub fn end_body(&mut self, waited: Duration, phase: Phase, now: Time) {
         self.enter(phase, now);
         self.spent.shift(waited.as_micros() as u64, Phase::Body, phase);
@@ -165,6 +171,7 @@ impl Laps {
     }
 
     /// Finds what the last attempt was lost to, if it was, by what this one has read.
+    #[inline(always)]
     pub fn explain_loss(&mut self, rerun: &Attempt) {
         if let Some(losses) = &mut self.losses {
             crate::rarely(|| {
@@ -181,6 +188,7 @@ impl Laps {
     }
 
     /// Notes what an attempt has committed, if it is in the sample.
+    #[inline(always)]
     pub fn note_commit(&self, attempt: &Attempt, worker: &Worker) {
         if self.losses.is_some() || worker.session().tally.wants_writes(self.name) {
             self.note_writes(attempt, worker);

@@ -10,6 +10,7 @@
 //! branch.
 
 use std::collections::BTreeSet;
+use std::hint::cold_path;
 use std::ops::Range;
 
 use super::aside::rarely;
@@ -91,11 +92,13 @@ impl Tx {
     }
 
     /// Fails an attempt whose body has succeeded, if it would commit with an operation unfinished.
+    #[inline(always)]
     pub(super) fn require_finished_operations(&self) {
         _ = self.with(|state| {
             if state.noted.is_none()
                 && let Some((_, &name)) = state.attempt.operations.unfinished.iter().next()
             {
+                cold_path();
                 state.note(Error::Unawaited(name).into());
             }
             Ok(())

@@ -2,6 +2,7 @@
 //! runs. Dropping a guard cleans up, so it makes no difference how a call ends.
 
 use std::future::poll_fn;
+use std::hint::cold_path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -10,6 +11,7 @@ use tessel_base::Time;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Priority, Query, RequestId};
 
+use super::aside::rarely;
 use super::session::{Kind, Need, Owner, Place, Seat, Sharing};
 use super::{Error, InDoubt, Worker};
 
@@ -62,6 +64,7 @@ impl Worker {
         impl Drop for Waiting<'_> {
             fn drop(&mut self) {
                 if let Some(place) = self.1 {
+                    cold_path();
                     self.0.update(|session, _| session.stop_waiting_for_credit(place));
                 }
             }
@@ -152,9 +155,10 @@ impl Drop for Ride<'_> {
 
 impl Pending {
     /// Stops waiting for a commit. Unless this returns an `InDoubt`, the commit is never applied.
+    #[inline(always)]
     pub fn give_up(mut self) -> Option<InDoubt> {
         let id = self.id.take()?;
-        self.worker.update(|session, _| session.give_up(id))
+        rarely(|| self.worker.update(|session, _| session.give_up(id)))
     }
 }
 
@@ -165,6 +169,7 @@ impl Future for Pending {
         let id = self.id.expect("a response is yielded once");
         let mut session = self.worker.session();
         if let Err(closed) = ready!(session.poll_ended(id, cx.waker())) {
+            cold_path();
             return Poll::Ready(Err(closed));
         }
         let now = self.worker.0.driver.now();
@@ -176,9 +181,10 @@ impl Future for Pending {
 }
 
 impl Drop for Pending {
+    #[inline(always)]
     fn drop(&mut self) {
         if let Some(id) = self.id {
-            self.worker.update(|session, now| session.abandon(id, now));
+            rarely(|| self.worker.update(|session, now| session.abandon(id, now)));
         }
     }
 }

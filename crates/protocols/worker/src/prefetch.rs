@@ -3,6 +3,8 @@
 //!
 //! A wrong prediction costs only time, because nothing counts as read until the body asks for it.
 
+use std::hint::cold_path;
+
 use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Ask, Key, Want};
 
@@ -109,6 +111,7 @@ impl TakeHistory {
         self.0.get(&first).map_or(&[], Vec::as_slice)
     }
 
+    #[inline(always)]
     pub fn learn(&mut self, first: Key, rest: &[Key]) {
         if self.after(first) != rest {
             if self.0.len() == MAX_SEQUENCES {
@@ -138,12 +141,14 @@ pub struct Pattern {
 pub struct Patterns(FxHashMap<Kind, Pattern>);
 
 impl Patterns {
+    #[inline(always)]
     pub fn of(&self, kind: Kind) -> Pattern {
         self.0.get(&kind).copied().unwrap_or_default()
     }
 
     pub fn learn(&mut self, kind: Kind, pattern: Pattern) {
         if self.of(kind) != pattern {
+            cold_path();
             if self.0.len() == MAX_KINDS {
                 self.0.clear();
             }

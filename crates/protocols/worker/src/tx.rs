@@ -4,6 +4,7 @@
 //! attempt ends. So a body that swallows one still cannot commit.
 
 use std::future::poll_fn;
+use std::hint::cold_path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
@@ -486,6 +487,7 @@ impl Tx {
             Ok(state.runs)
         })?;
         if runs % OPERATIONS_PER_YIELD == 0 {
+            cold_path();
             yield_now().await;
         }
         loop {

@@ -39,6 +39,7 @@ impl Tessel {
 
     /// Gives a new attempt the hosts that the `last` one had. If that one lacked them, returns the future
     /// that fetches them.
+    #[cold]
     pub(crate) fn pass_on_spread_hosts(
         &self,
         last: &Mutex<Notes>,

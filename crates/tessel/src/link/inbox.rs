@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::hint::cold_path;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -62,15 +63,18 @@ pub(super) async fn listen(
 
 impl Inbox {
     /// Reads once. Either `waker` is woken by the next input, or else the task is woken now.
+    #[inline(always)]
     fn read(&self, connection: &mut Connection, waker: &Waker) -> io::Result<()> {
         let cx = &mut Context::from_waker(waker);
         let is_mid_message = connection.undecoded() > 0;
         if connection.poll_read(cx)?.is_ready() {
             if is_mid_message {
+                cold_path();
                 self.link.worker.receiving();
             }
             deliver(self, connection)?;
             if connection.poll_input(cx)?.is_ready() {
+                cold_path();
                 self.task.wake();
             }
         }
@@ -93,6 +97,7 @@ impl Wake for Inbox {
 }
 
 /// Hands the worker each whole message that has been read.
+#[inline(always)]
 fn deliver(Inbox { link, routes, .. }: &Inbox, connection: &mut Connection) -> io::Result<()> {
     link.then_flush(|| {
         while let Some(message) = connection.take::<ToWorker>()? {
@@ -112,6 +117,7 @@ fn deliver(Inbox { link, routes, .. }: &Inbox, connection: &mut Connection) -> i
     })
 }
 
+#[inline(always)]
 fn hand_over(link: &Link, routes: &Routes, message: ToWorker) -> io::Result<()> {
     #[cfg(next_format)]
     let message = unpack(message).map_err(io::Error::other)?;

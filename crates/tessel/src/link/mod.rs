@@ -24,6 +24,7 @@ mod spread;
 pub(crate) mod task;
 
 use std::cell::Cell;
+use std::hint::cold_path;
 use std::io::{ErrorKind, Write};
 use std::mem::{self, MaybeUninit};
 use std::net::Shutdown;
@@ -183,6 +184,7 @@ impl Link {
 
     /// Flushes now, or has the task do so. This thread may hold the lock already, if a flush has
     /// dropped something of the worker's.
+    #[inline(always)]
     fn flush_soon(&self) {
         match self.outbox.try_lock().filter(|outbox| outbox.shm.is_some()) {
             Some(mut outbox) => drop(self.flush_locked(&mut outbox)),
@@ -199,17 +201,21 @@ impl Link {
         // While a body blocks the runtime, the node's answers lie unread. That does not mean that
         // the node has stalled.
         if next.hang_up && !outbox.has_unread() {
+            cold_path();
             outbox.stalled = true;
             outbox.shut_down(Shutdown::Both);
         } else if !outbox.write() {
+            cold_path();
             // A shared-memory channel's bell rings when there is room, and the task then flushes.
             if outbox.shm.is_none() {
                 self.is_backed_up.notify_one();
             }
         } else if outbox.closing {
+            cold_path();
             outbox.shut_down(Shutdown::Write);
         }
         if next.timer != outbox.alarm {
+            cold_path();
             outbox.alarm = next.timer;
             self.has_work.notify_one();
         }
@@ -250,6 +256,7 @@ fn encrypt(session: &SharedSession, bytes: &mut Vec<u8>, start: usize) {
 impl Outbox {
     /// Writes the outbox. Returns false if the socket is full. If the socket has failed, the task
     /// finds that out when it reads.
+    #[inline(always)]
     fn write(&mut self) -> bool {
         while let Some(socket) = self.socket.as_deref()
             && self.written < self.bytes.len()
@@ -262,10 +269,12 @@ impl Outbox {
             {
                 Ok(count) => self.written += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    cold_path();
                     self.drop_written();
                     return false;
                 }
                 Err(_) => {
+                    cold_path();
                     self.shut_down(Shutdown::Both);
                     break;
                 }
@@ -294,9 +303,13 @@ impl Outbox {
             || self.socket.as_ref().is_some_and(has_news)
     }
 
+    #[inline(always)]
     fn clear(&mut self) {
         self.bytes.clear();
-        self.bytes.shrink_to(KEPT_BYTES);
+        if self.bytes.capacity() > KEPT_BYTES {
+            cold_path();
+            self.bytes.shrink_to(KEPT_BYTES);
+        }
         self.written = 0;
     }
 

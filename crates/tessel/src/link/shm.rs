@@ -51,11 +51,13 @@ impl ShmChannel {
     }
 
     /// Ready if a read may find something, or if there is room to write again.
+    #[inline(always)]
     pub(super) fn poll_input(&self, cx: &mut Context) -> Poll<io::Result<()>> {
         if self.has_more { Poll::Ready(Ok(())) } else { self.bell.poll_read_ready(cx).map_ok(drop) }
     }
 
     /// Returns how many bytes were read.
+    #[inline(always)]
     pub(super) fn poll_read(
         &mut self,
         cx: &mut Context,
@@ -109,6 +111,7 @@ fn has_ended(socket: &AsyncFd<Arc<Socket>>, cx: &mut Context) -> io::Result<bool
 
 /// When it would block, the shared-memory channel's bell rings once there is room.
 impl Write for &Outlet {
+    #[inline(always)]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let moved = self.requests.lock().write(bytes);
         if moved.alert {

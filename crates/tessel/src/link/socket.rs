@@ -1,6 +1,7 @@
 //! One connection to a node: making it, greeting the node, and reading its frames.
 
 use std::future::poll_fn;
+use std::hint::cold_path;
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -180,6 +181,7 @@ impl Connection {
     }
 
     /// The next message, if all of it has been read.
+    #[inline(always)]
     pub(super) fn take<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         self.decode(frame::take)
     }
@@ -199,6 +201,7 @@ impl Connection {
     }
 
     /// Ready if [`Self::poll_read`] may be.
+    #[inline(always)]
     pub(super) fn poll_input(&self, cx: &mut Context) -> Poll<io::Result<()>> {
         match &self.shm {
             Some(shm) => shm.poll_input(cx),
@@ -207,6 +210,7 @@ impl Connection {
     }
 
     /// Reads some bytes. There may be none, if the wakeup was only for room to write.
+    #[inline(always)]
     pub(super) fn poll_read(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         self.make_room();
         let Some(shm) = &mut self.shm else { return self.poll_socket(cx, &mut Vec::new()) };
@@ -223,6 +227,7 @@ impl Connection {
         poll_fn(|cx| self.poll_socket(cx, enclosed)).await
     }
 
+    #[inline(never)]
     fn poll_socket(
         &mut self,
         cx: &mut Context,
@@ -260,6 +265,7 @@ impl Connection {
         Ok(())
     }
 
+    #[inline(always)]
     fn decode<T>(
         &mut self,
         take: impl FnOnce(&mut &[u8], usize) -> Result<Option<T>, FrameError>,
@@ -270,17 +276,21 @@ impl Connection {
         Ok(message)
     }
 
+    #[inline(always)]
     fn make_room(&mut self) {
         if self.taken == self.filled {
             (self.taken, self.filled) = (0, 0);
         } else if self.taken > 0 {
+            cold_path();
             self.buffer.copy_within(self.taken..self.filled, 0);
             (self.taken, self.filled) = (0, self.filled - self.taken);
         }
         if self.filled == 0 && self.buffer.len() > KEPT_BYTES {
+            cold_path();
             self.buffer = Vec::new();
         }
         if self.filled == self.buffer.len() {
+            cold_path();
             self.buffer.resize(FIRST_BYTES.max(2 * self.filled), 0);
         }
     }

@@ -1,16 +1,19 @@
 //! Ending an attempt whose body has returned: committing its changes, or else confirming its reads.
 
+use std::hint::cold_path;
+
 use tessel_wire::calls::Phase;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{HostId, Part, Query, ReadCondition, Refusal, Timestamp, TxId};
 
 use super::{Call, Finish};
-use crate::aside::boxed;
+use crate::aside::{boxed, rarely};
 use crate::attempt::Attempt;
 use crate::locks::Locks;
 use crate::pending::Pending;
-use crate::session::Hosts;
+use crate::session::hosts_of;
 use crate::small_map::SmallMap;
+use crate::view::View;
 use crate::{Error, InDoubt, Resolution, rules};
 
 /// What a commit asks of each of its hosts.
@@ -37,6 +40,7 @@ impl Call {
             };
         }
         if !attempt.results.is_empty() {
+            cold_path();
             Box::pin(self.worker.hold_own_results(attempt, &mut parts)).await?;
         }
         match self.send(attempt, parts).await? {
@@ -62,8 +66,10 @@ impl Call {
         let enrolled_at = self.protect_commit(attempt, &mut parts).await?;
         add_conditions(attempt, &mut parts);
         self.stands = operations > 0 && parts.values().any(|it| it.takes().next().is_some());
-        self.own_results = self.worker.copy_results(attempt);
-        let hosts = Hosts::from_iter(parts.keys().copied());
+        if !attempt.results.is_empty() {
+            rarely(|| self.own_results = self.worker.copy_results(attempt));
+        }
+        let hosts = hosts_of(parts.keys().copied());
         let id = self.draw_id(attempt, &hosts);
         let (priority, parts) = (self.locks().priority, parts.into_vec());
         let request = Request::Commit { id, priority, parts };
@@ -88,12 +94,14 @@ impl Call {
             let results =
                 if let Ok(Response::Returned(it)) = &response { it.results.len() } else { 0 };
             if results != operations {
+                cold_path();
                 // The worker has been declared gone, and the decider has dropped its record.
                 let cluster = self.worker.session().cluster();
                 return Ok(Sent::InDoubt(InDoubt { cluster, id, hosts: hosts.to_vec() }));
             }
             return Ok(Sent::Committed(response?));
         }
+        cold_path();
         self.worker.set_uncommitted(&attempt.changes, true);
         if phase == Phase::Disks && !self.was_interrupted {
             self.laps.phase = Phase::Locks;
@@ -112,6 +120,7 @@ impl Call {
     }
 
     /// A new id, which is later than all that the attempt read and than the session's enrolment.
+    #[inline(always)]
     fn draw_id(&self, attempt: &Attempt, hosts: &[HostId]) -> TxId {
         let enrolled = self.worker.session().holds.enrolments.first_enrolled_at;
         let after = attempt.view.start().max(enrolled.unwrap_or_default());
@@ -127,11 +136,13 @@ impl Call {
     ) -> Result<Result<Response, Error>, InDoubt> {
         let response = self.commit.insert(pending).await;
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
+            cold_path();
             return Err(doubt);
         }
-        if response != Ok(Response::Refused(Refusal::PerhapsForgotten)) {
+        if !matches!(response, Ok(Response::Refused(Refusal::PerhapsForgotten))) {
             return Ok(response);
         }
+        cold_path();
         let doubt = InDoubt { cluster: self.worker.session().cluster(), id, hosts: hosts.to_vec() };
         let doubt = self.doubt.insert(Box::new(doubt));
         let resolution = Box::pin(self.worker.await_explanation(doubt)).await;
@@ -224,19 +235,29 @@ impl Call {
     }
 }
 
-/// Gives each host the conditions that the attempt relies on there.
-fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
-    for (host, conditions) in attempt.view.conditions() {
-        let conditions = conditions.map(|condition| attempt.view.weaken(condition));
+#[inline(never)]
+fn add_read_conditions(view: &View, parts: &mut Parts) {
+    for (host, conditions) in view.conditions() {
+        let conditions = conditions.map(|condition| view.weaken(condition));
         parts.entry(host).or_default().conditions.extend(conditions);
     }
+}
+
+/// Gives each host the conditions that the attempt relies on there.
+#[inline(always)]
+fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
+    if attempt.view.hosts().next().is_some() {
+        add_read_conditions(&attempt.view, parts);
+    }
     for &room in &attempt.job_use.rooms {
+        cold_path();
         parts.entry(room.key().host()).or_default().conditions.push(room);
     }
     for (&key, &bounds) in &attempt.presumed {
         parts.entry(key.host()).or_default().conditions.push(ReadCondition::Within(key, bounds));
     }
     for (&cell, expected) in &attempt.presumed_records {
+        cold_path();
         let writes = &mut parts.entry(cell.host()).or_default().writes;
         // Deferred steps come last in a part.
         let at = writes.partition_point(|write| !write.is_step());

@@ -12,6 +12,7 @@
 //! the guard of the second's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::cold_path;
 use std::mem;
 
 use tessel_base::Time;
@@ -59,6 +60,7 @@ impl Call {
         if let Some(finish) = self.offer(&mut state).await? {
             return Ok(Some(finish));
         }
+        cold_path();
         let steps = mem::take(&mut state.attempt.changes.deferred.steps);
         if steps.iter().any(|step| step.is_in_branch) {
             return Ok(Some(self.rerun_in_place()));
@@ -121,6 +123,7 @@ impl Call {
             let parts = self.deferred_parts(attempt, aim, until);
             let sent = self.send(attempt, parts).await?;
             if let Sent::Refused(_) | Sent::Stuck(_) = sent {
+                cold_path();
                 self.become_urgent();
             }
             let refusal = match sent {
@@ -149,6 +152,7 @@ impl Call {
                 Sent::Refused(refusal) => refusal,
                 Sent::Stuck(_) => Refusal::Unmet(Unmet::Unfit),
             };
+            cold_path();
             aim = match refusal {
                 Refusal::Unmet(Unmet::Retry) if aim == Aim::Guard => last,
                 // Another call has taken the item that this one's other hosts were preparing for.

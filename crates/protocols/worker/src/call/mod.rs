@@ -18,6 +18,7 @@ mod unchecked;
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::hint::cold_path;
 use std::mem;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::{Pin, pin};
@@ -31,7 +32,7 @@ use tessel_wire::{Answer, Key, Timestamp};
 use self::slow::Cuts;
 pub use self::slow::Stopwatch;
 use self::unchecked::Unchecked;
-use super::aside::boxed;
+use super::aside::{boxed, rarely};
 use super::attempt::Attempt;
 use super::copied::Stamps;
 use super::fetch::Asks;
@@ -40,9 +41,10 @@ use super::locks::Locks;
 use super::meter::{Laps, Meter};
 use super::pending::Pending;
 use super::prefetch::Prefetch;
-use super::session::Owner;
+use super::session::{Owner, Session};
 use super::snapshot::Source;
 use super::tx::State;
+use super::view::View;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules;
 
@@ -154,6 +156,7 @@ impl Worker {
         let owner = match until(cancel.as_mut(), pin!(self.await_credit(kind))).await {
             Ok(owner) => owner,
             Err(error) => {
+                cold_path();
                 return Outcome {
                     result: Err(error.into()),
                     attempts: 0,
@@ -178,6 +181,7 @@ impl Worker {
             let own_results = mem::take(&mut call.own_results);
             let result = match result {
                 Err(Failure::Error(Error::Timeout)) => {
+                    cold_path();
                     Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
                 }
                 result => result,
@@ -243,6 +247,7 @@ impl Call {
         }
         let home = self.worker.ready().await?.home;
         if !self.has_credit {
+            cold_path();
             self.owner = self.worker.await_credit(self.kind).await;
             self.has_credit = true;
         }
@@ -270,8 +275,10 @@ impl Call {
         let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer);
         let tx = self.tx.insert(tx);
         if let Some(reader) = reader {
+            cold_path();
             tx.read_from(Source::Rerun(reader));
         } else if self.attempts > 0 {
+            cold_path();
             if let Cuts::RuledOut = self.cuts {
                 _ = tx.with(|state| Ok(state.stopwatch.began.take()));
             }
@@ -301,6 +308,7 @@ impl Call {
     }
 
     /// If a body has been running, divides its time between itself and the reads that it waited for.
+    #[inline(always)]
     fn time_body(&mut self) {
         let Some(tx) = self.tx.as_ref().filter(|_| self.laps.phase == Phase::Body) else { return };
         let (waited, has_locks) = tx.inspect(|it| (it.stopwatch.waited, it.locks.attempt > 1));
@@ -314,22 +322,22 @@ impl Call {
             tx.require_finished_operations();
         }
         let has_guess = !self.unchecked.guessed().is_empty();
-        if has_guess
-            && !(succeeded && tx.will_commit())
-            && let Err(Stop::Error(error)) = boxed(|| tx.learn(Vec::new())).await
-        {
-            return Err(error);
+        if has_guess && !(succeeded && tx.will_commit()) {
+            cold_path();
+            if let Err(Stop::Error(error)) = boxed(|| tx.learn(Vec::new())).await {
+                return Err(error);
+            }
         }
         if tx.has_used_copied() {
+            cold_path();
             self.stamps = tx.stamps_for_rerun();
             boxed(|| tx.finish_copied(succeeded)).await?;
         }
-        if succeeded
-            && self.attempts > 1
-            && tx.stopped().is_none()
-            && let Err(Stop::Error(error)) = boxed(|| tx.take_locks()).await
-        {
-            return Err(error);
+        if succeeded && self.attempts > 1 && tx.stopped().is_none() {
+            cold_path();
+            if let Err(Stop::Error(error)) = boxed(|| tx.take_locks()).await {
+                return Err(error);
+            }
         }
         if succeeded
             && tx.with(|it| Ok(it.noted.is_none() && !it.attempt.changes.deferred.steps.is_empty()))
@@ -351,6 +359,7 @@ impl Call {
         } = *state;
         self.laps.explain_loss(attempt);
         if let Source::Rerun(reader) = source {
+            cold_path();
             return Box::pin(self.finish_on_cut(reader, attempt, noted.clone())).await;
         }
         mem::swap(&mut self.prefetch, asked);
@@ -366,6 +375,7 @@ impl Call {
             // reruns without presuming.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
+                cold_path();
                 (self.cuts, self.reads_layouts) = (Cuts::Possible, false);
                 self.laps.enter(Phase::Parked, self.worker.0.driver.now());
                 return boxed(|| self.await_rerun(attempt)).await;
@@ -376,9 +386,11 @@ impl Call {
             None => Finish::Done,
         };
         if finish == Finish::Rerun && self.worker.has_learnt_since(&attempt.forwards) {
+            cold_path();
             self.start_afresh();
             (self.reason, self.prefetch) = (Reason::Conflict, Prefetch::default());
         } else if finish == Finish::Rerun {
+            cold_path();
             if !self.was_interrupted {
                 self.laps.note_loss(attempt, &self.worker);
             }
@@ -395,12 +407,16 @@ impl Call {
 
     /// Makes final the holds of an attempt that has committed or been confirmed. If its body `succeeded`,
     /// its results become final too.
+    #[inline(always)]
     fn on_done(&self, attempt: &Attempt, succeeded: bool) {
         if attempt.is_holding() {
+            cold_path();
             self.worker.session().holds.confirm(attempt.obtained());
         }
         for later in attempt.results.iter().filter(|_| succeeded) {
-            later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it));
+            rarely(|| {
+                later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it))
+            });
         }
         if let Some(timestamp) = self.timestamp {
             self.laps.note_commit(attempt, &self.worker);
@@ -431,6 +447,7 @@ impl Call {
             };
             // A body that overran its deadline can still be stopped before its commit is sent.
             if poll_fn(|cx| Poll::Ready(cancel.as_mut().poll(cx).is_ready())).await {
+                cold_path();
                 return Err(Error::Timeout.into());
             }
             let succeeded = matches!(result, Ok(Ok(_)));
@@ -475,6 +492,7 @@ impl Call {
 
     /// Tells the session what to expect of the calls that follow this one. Returns whether the
     /// attempt was a take that [may try again](Locks::try_pop_again) without locks.
+    #[inline(always)]
     fn learn_from(&self, attempt: &Attempt, first_pop: Option<Key>, ran_to_end: bool) -> bool {
         let (view, session) = (&attempt.view, &mut *self.worker.session());
         let mut pattern = session.patterns.of(self.kind);
@@ -491,6 +509,14 @@ impl Call {
             pattern.pops_alone = !ran_to_end || !view.is_one_round() || attempt.changes.has_refs();
         }
         session.patterns.learn(self.kind, pattern);
+        let has_taken = !self.prefetch.takes().is_empty();
+        let has_crossed_hosts = has_taken && self.learn_takes(view, session);
+        (has_popped && !pattern.pops_alone) || has_crossed_hosts
+    }
+
+    /// Returns whether the attempt took from more than one host.
+    #[cold]
+    fn learn_takes(&self, view: &View, session: &mut Session) -> bool {
         let was_empty = |key: &Key| view.known(*key).is_some_and(|known| known.had_no_item);
         for (&first, rest) in self.prefetch.runs().filter_map(<[Key]>::split_first) {
             // A body that has found an item has not shown what else it would have tried.
@@ -500,7 +526,7 @@ impl Call {
                 session.take_history.learn(first, rest);
             }
         }
-        (has_popped && !pattern.pops_alone) || self.prefetch.runs().count() > 1
+        self.prefetch.runs().count() > 1
     }
 
     fn locks(&mut self) -> &mut Locks {

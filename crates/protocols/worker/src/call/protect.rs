@@ -26,6 +26,7 @@ impl Call {
     }
 
     /// Whether the attempt has met no handle in a value, and the hosts know of all that the session holds.
+    #[inline(always)]
     fn has_no_handles(&self, attempt: &Attempt) -> bool {
         !attempt.is_holding() && self.worker.session().holds.are_settled()
     }

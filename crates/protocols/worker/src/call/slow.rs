@@ -68,6 +68,7 @@ impl State {
 
 impl Call {
     /// Whether the body that has just ended only read, and was slow. Its confirmation does not count.
+    #[inline(always)]
     pub(super) fn was_slow_reader(&self, attempt: &Attempt, stopwatch: Stopwatch) -> bool {
         attempt.changes.mutations() == 0
             && !self.retried

@@ -7,6 +7,8 @@
 //! - So if such an attempt ends in an error or a panic, the body runs again, and that attempt assumes nothing.
 //! - If its caller has given up, the session forgets the values, so that they cannot mislead the next call.
 
+use std::hint::cold_path;
+
 use smallvec::SmallVec;
 use tessel_wire::Key;
 
@@ -41,6 +43,7 @@ impl Unchecked {
 }
 
 impl Tx {
+    #[inline(always)]
     pub(super) fn unchecked(&self) -> Unchecked {
         self.inspect(|state| {
             let Attempt { view, changes, .. } = &state.attempt;
@@ -77,6 +80,7 @@ impl Call {
             Ok(_) => self.worker.session().guesses.withdraw(self.unchecked.guessed()),
             Err(Error::Timeout | Error::Closed) => self.forget_unchecked(),
             Err(_) => {
+                cold_path();
                 self.forget_unchecked();
                 self.locks = self.tx.take().map(|tx| tx.end().take_locks()).or(self.locks.take());
                 self.assumes_nothing = true;

@@ -100,12 +100,14 @@ impl Health {
     }
 
     /// The node has been heard from.
+    #[inline(always)]
     pub fn heard(&mut self, now: Time) {
         (self.since, self.last_heard, self.owed, self.ticks_left) = (now, now, false, None);
     }
 
     /// Records that a request is outstanding. If none was before, the silence so far does not count
     /// against the node.
+    #[inline(always)]
     pub fn asked(&mut self, now: Time) {
         if !mem::replace(&mut self.owed, true) && self.ticks_left.is_none() {
             self.since = now;

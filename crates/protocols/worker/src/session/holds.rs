@@ -191,6 +191,7 @@ impl Holds {
     }
 
     /// Whether the session is enrolled, and all of its holds are settled.
+    #[inline(always)]
     pub fn are_settled(&self) -> bool {
         self.enrolments.first_enrolled_at.is_some()
             && self.unconfirmed.is_empty()
@@ -271,6 +272,7 @@ impl Holds {
     }
 
     /// Emits the messages that must precede the next request.
+    #[inline(always)]
     pub fn tell(&mut self, now: Time, mut say: impl FnMut(Request)) {
         if !self.untold.is_empty() {
             self.tell_taken(&mut say);

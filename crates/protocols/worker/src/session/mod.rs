@@ -19,10 +19,11 @@ mod open;
 mod releases;
 mod room;
 mod sending;
-mod tally;
 mod sharing;
+mod tally;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hint::cold_path;
 use std::mem;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -49,9 +50,9 @@ use self::open::{Open, Stage, call_of};
 use self::releases::Releases;
 pub use self::room::Need;
 use self::room::Room;
+pub use self::sharing::{Seat, Sharing};
 pub use self::tally::Sample;
 use self::tally::Tally;
-pub use self::sharing::{Seat, Sharing};
 use super::guess::Guesses;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
@@ -63,6 +64,14 @@ const NO_ID: RequestId = RequestId(0);
 
 /// The participants of a commit.
 pub type Hosts = SmallVec<[HostId; 4]>;
+
+/// As `collect`, whose code for a small vector is several times as long.
+#[inline(always)]
+pub fn hosts_of(participants: impl Iterator<Item = HostId>) -> Hosts {
+    let mut hosts = Hosts::new();
+    participants.for_each(|host| hosts.push(host));
+    hosts
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Link {
@@ -180,6 +189,7 @@ impl Session {
     }
 
     /// Ready once a new call may start. Until then the call keeps its `place` among those waiting.
+    #[inline(always)]
     pub fn poll_credit(
         &mut self,
         kind: Kind,
@@ -200,6 +210,7 @@ impl Session {
         self.credits.leave(place);
     }
 
+    #[inline(always)]
     pub fn submit(
         &mut self,
         request: Request,
@@ -208,6 +219,7 @@ impl Session {
         may_be_shared: bool,
     ) -> Result<RequestId, Error> {
         if self.refuses_calls {
+            cold_path();
             return Err(Error::Closed);
         }
         if let Some(call) = call_of(&request) {
@@ -234,6 +246,7 @@ impl Session {
 
     /// Ready once a request can be [retired](Self::retire). A commit ended by [`Error::Closed`] is kept
     /// instead, so that it can be reported as in doubt.
+    #[inline(always)]
     pub fn poll_ended(&mut self, id: RequestId, waker: &Waker) -> Poll<Result<(), Error>> {
         let open = self.open.get_mut(&id).expect("a request is open until it is retired");
         match open.stage {
@@ -248,6 +261,7 @@ impl Session {
 
     /// Called when the call is gone and has returned no `InDoubt`. Its commit is still tracked, so
     /// that it can be released.
+    #[cold]
     pub fn abandon(&mut self, id: RequestId, now: Time) {
         let Some(open) = self.open.get_mut(&id) else { return };
         match open.stage {
@@ -270,6 +284,7 @@ impl Session {
     }
 
     /// Stops waiting for a commit. Unless this returns an `InDoubt`, the commit is never applied.
+    #[cold]
     pub fn give_up(&mut self, id: RequestId) -> Option<InDoubt> {
         let open = self.cancel(id)?;
         let (id, hosts) = open.left?;
@@ -326,6 +341,7 @@ impl Session {
     }
 
     /// Forgets a request that has ended, and returns its response.
+    #[inline(always)]
     pub fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
         let Some(Open { stage: Stage::Ended(result), left, has_holds, wanted, withdrawal, .. }) =
             self.open.remove(&id)
@@ -333,6 +349,7 @@ impl Session {
             unreachable!("only a request that has ended is retired");
         };
         if let Some(id) = withdrawal.filter(|_| crate::rules::WithdrawalEndsBeforeRelease.kept()) {
+            cold_path();
             // Notices are sent before releases.
             self.notices.push(FromWorker { id, request: Request::Cancel });
         }
@@ -351,6 +368,7 @@ impl Session {
                 && returns.refs().next().is_some()
                 && let Some(source) = returns.results.iter().find_map(|result| result.source)
             {
+                cold_path();
                 self.releases.note_references(source.host);
                 returns.refs().for_each(|var| self.holds.take_for_delivery(var));
             }
@@ -359,6 +377,7 @@ impl Session {
     }
 
     /// The requests that count against the session's credits.
+    #[inline(always)]
     fn outstanding(&self) -> usize {
         self.unsent.len() + self.deferred.len() + self.room.backlog() + self.awaited
     }
@@ -409,6 +428,7 @@ impl Session {
         }
     }
 
+    #[inline(always)]
     pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
         let ToWorker { id, clock, credits, response } = message;
         if let Response::Committed(_) | Response::Returned(_) | Response::Answers(_) = response {
@@ -417,6 +437,23 @@ impl Session {
             }
             self.releases.review(now);
         }
+        match response {
+            Response::Committed(_) | Response::Returned(_) | Response::Answers(_)
+                if self.link == Link::Up =>
+            {
+                self.respond(id, response, now)?
+            }
+            response => self.handle_other(id, response, now)?,
+        }
+        self.names.clock.observe(clock, now);
+        self.credits.grant(credits as usize);
+        self.health.heard(now);
+        self.deferred.let_go(&mut self.unsent, now);
+        Ok(())
+    }
+
+    #[cold]
+    fn handle_other(&mut self, id: RequestId, response: Response, now: Time) -> Result<(), Error> {
         if id == NO_ID && matches!(response, Response::Pong) {
             self.health.ponged();
         }
@@ -437,10 +474,6 @@ impl Session {
             (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),
             _ => return Err(Error::Invalid("the node spoke before its welcome".into())),
         }
-        self.names.clock.observe(clock, now);
-        self.credits.grant(credits as usize);
-        self.health.heard(now);
-        self.deferred.let_go(&mut self.unsent, now);
         Ok(())
     }
 
@@ -460,12 +493,14 @@ impl Session {
         Ok(())
     }
 
+    #[inline(always)]
     fn respond(&mut self, id: RequestId, response: Response, now: Time) -> Result<(), Error> {
         // A response may cross with its request's cancellation.
         let Some(open @ Open { stage: Stage::Sent, .. }) = self.open.get_mut(&id) else {
             return Ok(());
         };
         if !open.suits(&response) {
+            cold_path();
             return Err(Error::Invalid(format!("the node's response does not fit: {response:?}")));
         }
         if let Some(call) = open.call.filter(|_| open.leads_to_another(&response)) {
@@ -484,17 +519,20 @@ impl Session {
         let stage = match response {
             response if is_shared => Stage::Ended(Ok(response)),
             Response::Later => {
+                cold_path();
                 self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
                 self.deferred.put(id);
                 return Ok(());
             }
             Response::Stuck if !is_commit => {
+                cold_path();
                 let open = self.open.get_mut(&id).expect("it is open");
                 open.unsend();
                 self.credits.set_aside(id, now + open.pause_if_stuck());
                 return Ok(());
             }
             Response::Again if is_resolve || park => {
+                cold_path();
                 self.open.get_mut(&id).expect("it is open").unsend();
                 self.put_off.push_back((now + timing::PUT_OFF_PAUSE, id));
                 return Ok(());
@@ -514,15 +552,17 @@ impl Session {
         match open.stage {
             Stage::Unsent => {
                 open.unsend();
+                cold_path();
                 self.unsent.push_back(id)
             }
             _ if open.wanted => {
                 self.woken.extend(open.waker.take());
                 if !open.riders.is_empty() {
+                    cold_path();
                     open.dismiss_riders(&mut self.woken);
                 }
             }
-            _ => drop(self.retire(id, now)),
+            _ => self.abandon(id, now),
         }
     }
 }

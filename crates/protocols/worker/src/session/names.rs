@@ -39,10 +39,12 @@ impl Names {
         }
     }
 
+    #[inline(always)]
     pub fn priority(&mut self, now: Time) -> Priority {
         Priority { drawn: self.clock.draw(now), session: self.session }
     }
 
+    #[inline(always)]
     pub fn commit(
         &mut self,
         after: Timestamp,

@@ -10,8 +10,9 @@ use tessel_wire::{Answer, HostId, Part, Priority, Query, Refusal, RequestId, TxI
 use super::holds::Holds;
 use super::room::Need;
 use super::sharing::Rider;
-use super::{Hosts, Use};
+use super::{Hosts, Use, hosts_of};
 use crate::Error;
+use crate::aside::rarely;
 use crate::{rules, timing};
 
 /// A request whose response has not been collected.
@@ -61,25 +62,26 @@ pub fn call_of(request: &Request) -> Option<Priority> {
 }
 
 impl Open {
+    #[inline(always)]
     pub fn new(
         request: Request,
         enrolled_at: Vec<HostId>,
         need: Option<Need>,
         urgent: &BTreeSet<Priority>,
     ) -> Self {
+        let is_urgent = |priority| !urgent.is_empty() && rarely(|| urgent.contains(priority));
+        let has_operations = request.parts().any(Part::has_operations);
         let delays_wakeup = match &request {
             Request::Query { priority, queries, .. } => {
-                urgent.contains(priority) || matches!(queries[..], [(_, Query::Enrol(_)), ..])
+                is_urgent(priority) || matches!(queries[..], [(_, Query::Enrol(_)), ..])
             }
-            Request::Commit { priority, .. } => {
-                urgent.contains(priority) || request.parts().any(Part::has_operations)
-            }
+            Request::Commit { priority, .. } => is_urgent(priority) || has_operations,
             _ => false,
         };
         Self {
             need,
             call: call_of(&request),
-            stands: request.may_stand(),
+            stands: has_operations && rarely(|| request.may_stand()),
             withdrawal: None,
             delays_wakeup,
             request,
@@ -101,6 +103,7 @@ impl Open {
     }
 
     /// Visits the hosts that it is a query or a commit for, once it has been sent.
+    #[inline(always)]
     pub fn each_host(&self, mut visit: impl FnMut(HostId)) {
         match (&self.request, &self.left) {
             (Request::Query { queries, .. }, _) => queries.iter().for_each(|it| visit(it.0)),
@@ -110,6 +113,7 @@ impl Open {
     }
 
     /// Whether a call that gets this response usually goes on to make another request.
+    #[inline(always)]
     pub fn leads_to_another(&self, response: &Response) -> bool {
         match (&self.request, response) {
             (Request::Query { queries, .. }, Response::Answers(_)) => {
@@ -121,7 +125,12 @@ impl Open {
 
     /// The response to give locally, if the request must not be sent because the connection is not
     /// enrolled.
+    #[inline(always)]
     pub fn unsendable(&self, holds: &Holds) -> Option<Response> {
+        if self.enrolled_at.is_empty() { None } else { rarely(|| self.lack_of_enrolment(holds)) }
+    }
+
+    fn lack_of_enrolment(&self, holds: &Holds) -> Option<Response> {
         let parts =
             if let Request::Commit { parts, .. } = &self.request { &parts[..] } else { &[] };
         let is_enrolled = self.enrolled_at.iter().all(|&host| {
@@ -151,12 +160,13 @@ impl Open {
     }
 
     /// Notes that the request has been put on the wire, and changes it to what a repeat would be.
+    #[inline(always)]
     pub fn note_sent(&mut self) {
         (self.stage, self.resolving) = (Stage::Sent, self.left.is_some());
         match self.request {
             Request::Park(ref mut park) => park.repeated = true,
             Request::Commit { id, ref parts, .. } => {
-                self.left = Some((id, parts.iter().map(|&(host, _)| host).collect()));
+                self.left = Some((id, hosts_of(parts.iter().map(|&(host, _)| host))));
                 let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
                 self.has_holds = writes.any(|it| matches!(it, tessel_wire::Write::Hold(..)));
                 if tessel_base::rules::PrepareOnce.kept() {
@@ -186,6 +196,7 @@ impl Open {
     }
 
     /// Whether a correct gateway could give this response.
+    #[inline(always)]
     pub fn suits(&self, response: &Response) -> bool {
         match (&self.request, response) {
             (Request::Query { queries, .. }, Response::Answers(answers)) => {

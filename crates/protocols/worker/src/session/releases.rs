@@ -13,6 +13,7 @@
 //!   before. One pause or leap of a clock cannot pass for that, nor can a host that only answers reads.
 
 use std::collections::VecDeque;
+use std::hint::cold_path;
 
 use rustc_hash::FxHashMap;
 use tessel_base::Time;
@@ -63,6 +64,7 @@ struct Release {
 }
 
 impl Releases {
+    #[inline(always)]
     pub fn push(&mut self, id: TxId, hosts: Hosts, timestamp: Timestamp, now: Time) {
         for host in hosts.iter() {
             if let Some(beats) = self.beats.get_mut(host)
@@ -98,12 +100,14 @@ impl Releases {
     }
 
     /// Sets aside the unsent releases whose keepers are `unenrolled`, and brings back the others.
+    #[inline(always)]
     pub fn hold_back(&mut self, unenrolled: impl Fn(HostId) -> bool, now: Time) {
         let waits =
             |it: &Release| it.keeper.is_some_and(&unenrolled) && rules::ReleasesFollowHolds.kept();
         if self.held_back.is_empty() && !self.recent.range(self.sent..).any(waits) {
             return;
         }
+        cold_path();
         let mut unsent = Vec::from_iter(self.recent.drain(self.sent..));
         let review_at = now + timing::RELEASE_KEPT;
         unsent.extend(self.held_back.drain(..).map(|it| Release { known: now, review_at, ..it }));
@@ -122,6 +126,7 @@ impl Releases {
     }
 
     /// Emits the releases that this connection has not been sent.
+    #[inline(always)]
     pub fn tell(&mut self, secret: Secret, now: Time, mut say: impl FnMut(&Request)) {
         while let Some(release) = self.recent.get_mut(self.sent) {
             release.last_sent = now;
@@ -138,12 +143,13 @@ impl Releases {
 
     /// Records that the node has delivered this host's answer. The node's own answer would not be
     /// enough, since it may have been removed from the cluster.
-    #[inline(never)]
+    #[inline(always)]
     pub fn note_service(&mut self, host: HostId, now: Time) {
         *self.heard.entry(host).or_default() = now;
     }
 
     /// Drops the releases that need not be repeated.
+    #[inline(always)]
     pub fn review(&mut self, now: Time) {
         while self.sent > 0 && (self.recent[0].review_at < now || self.recent.len() > MAX_KEPT) {
             let is_crowded = self.recent.len() > MAX_KEPT;
@@ -151,6 +157,7 @@ impl Releases {
             if self.is_delivered(&release) {
                 self.sent -= 1;
             } else if is_crowded {
+                cold_path();
                 self.sent -= 1;
                 if release.is_holding
                     || !self.were_up_after(&release, self.recent[MAX_KEPT / 2].known)
@@ -158,6 +165,7 @@ impl Releases {
                     self.stranded.push_back(release);
                 }
             } else {
+                cold_path();
                 let review_at = now + timing::RELEASE_KEPT;
                 self.recent.insert(self.sent - 1, Release { review_at, ..release });
             }
@@ -165,6 +173,7 @@ impl Releases {
         while self.stranded.len() > MAX_KEPT
             || self.stranded.front().is_some_and(|it| self.is_delivered(it))
         {
+            cold_path();
             self.stranded.pop_front();
         }
     }

@@ -45,6 +45,7 @@ pub struct Need {
 impl Need {
     /// `has_locks` is whether the request's call may hold locks already. A park needs no room.
     /// It fails if the request is too large to send.
+    #[inline(always)]
     pub fn of(request: &Request, has_locks: bool) -> Result<Option<Self>, Error> {
         let bytes = if is_surely_small(request) { 0 } else { measure(request)? };
         let class = match request {
@@ -114,6 +115,7 @@ impl Room {
     }
 
     /// Whether a request may be sent now. If not, it comes back from [`Self::next_ready`].
+    #[inline(always)]
     pub fn admit(&mut self, id: RequestId, need: Need) -> bool {
         let quarters = if need.class == Class::MoreLocks { 3 } else { 2 };
         let fits = self.fits(need.lane(), quarters);
@@ -143,11 +145,13 @@ impl Room {
     }
 
     /// Counts a request that is being sent.
+    #[inline(always)]
     pub fn take(&mut self, need: Need) {
         self.change(need, |it| Load { count: it.count + 1, bytes: it.bytes + need.bytes });
     }
 
     /// Counts a request that has been answered or cancelled.
+    #[inline(always)]
     pub fn give_back(&mut self, need: Need) {
         self.change(need, |it| Load { count: it.count - 1, bytes: it.bytes - need.bytes });
     }

@@ -3,6 +3,7 @@
 //! A transaction costs the driver a poll for each round and nothing else: requests made between
 //! two polls leave together, and a busy session seldom moves its timer.
 
+use std::hint::cold_path;
 use std::mem;
 
 use tessel_base::Time;
@@ -18,17 +19,20 @@ use crate::timing;
 use crate::{Error, Next};
 
 impl Session {
+    #[inline(always)]
     pub fn poll(&mut self, out: &mut Vec<u8>, now: Time) -> Next {
         self.poll_asked = false;
         self.wake_overdue_parks(now);
         // A cancellation may have made room.
         self.deferred.let_go(&mut self.unsent, now);
         while let Some((_, id)) = self.put_off.pop_front_if(|(due, _)| *due <= now) {
+            cold_path();
             // It may have been cancelled meanwhile.
             self.unsent.extend(self.open.contains_key(&id).then_some(id));
         }
         let mut hang_up = false;
         if self.timer <= now {
+            cold_path();
             self.timer = Time::NEVER;
             hang_up = self.run_timers(now);
         }
@@ -36,8 +40,12 @@ impl Session {
             self.transmit(out, now);
         }
         // This comes after sending, because a park gives its credit back as it leaves.
-        while self.credits.is_in_demand() && self.use_credits(now) && self.has_output(now) {
-            self.transmit(out, now);
+        if self.credits.is_in_demand() {
+            rarely(|| {
+                while self.use_credits(now) && self.has_output(now) {
+                    self.transmit(out, now);
+                }
+            });
         }
         // While requests are outstanding, a timer that is too early is left to fire. Otherwise it
         // would wake a sleeping process for nothing, so it is moved once it draws near.
@@ -49,6 +57,7 @@ impl Session {
     }
 
     /// Whether the driver needs to poll, and has not yet been asked to.
+    #[inline(always)]
     pub fn ask_for_poll(&mut self, now: Time) -> bool {
         let has_work = || self.has_output(now) || self.credits.can_start(self.outstanding(), now);
         let ask = !self.poll_asked && (has_work() || self.next_timer(now) < self.timer);
@@ -95,6 +104,7 @@ impl Session {
     }
 
     /// Takes the next request that there is room for. Those that have waited for room go first.
+    #[inline(always)]
     fn next_to_send(&mut self) -> Option<RequestId> {
         if let Some(id) = self.room.next_ready() {
             self.open[&id].need.inspect(|&need| self.room.withdraw(id, need));
@@ -104,9 +114,11 @@ impl Session {
         unsent.find(|&id| self.open[&id].need.is_none_or(|need| self.room.admit(id, need)))
     }
 
+    #[inline(always)]
     fn transmit(&mut self, out: &mut Vec<u8>, now: Time) {
         self.last_sent = now;
         if !mem::replace(&mut self.is_identified, true) {
+            cold_path();
             put(NO_ID, &Request::Identify(self.names.secret), out);
         }
         if self.tally.is_ripe(now) || (self.closed && self.tally.due() != Time::NEVER) {
@@ -124,6 +136,7 @@ impl Session {
         {
             let open = self.open.get_mut(&id).expect("an unsent request is open");
             if let Some(conflict) = open.unsendable(&self.holds) {
+                cold_path();
                 // The request was made for an earlier connection. Its rerun enrols this one.
                 self.advance(id, Stage::Ended(Ok(conflict)), now);
                 continue;
@@ -142,6 +155,7 @@ impl Session {
         self.releases.tell(self.names.secret, now, |request| put(NO_ID, request, out));
     }
 
+    #[inline(always)]
     fn expecting(&self) -> Expecting {
         match (self.awaited, self.parks) {
             (1.., 1..) => Expecting::Both,
