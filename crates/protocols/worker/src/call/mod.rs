@@ -166,7 +166,7 @@ impl Worker {
                 };
             }
         };
-        boxed(|| async {
+        boxed(move || async move {
             let mut call = self.call(kind);
             (call.has_credit, call.owner, call.laps) = (true, owner, meter.begin_run());
             let mut running = scopeguard::guard((&mut call, false), |(call, has_succeeded)| {
