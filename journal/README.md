@@ -69,6 +69,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [worker](worker.md) | one retry loop for the library, Python and the simulator | current |
 | [guesses](guesses.md) | answering a body's first reads from memory, and what a wrong guess may not do | current |
 | [idioms](idioms.md) | the rates of sixteen ordinary idioms, and why five are slow | current |
+| [joined-reads](joined-reads.md) | reads that a body starts together, in one request | current |
 | [short-path-in-the-worker](short-path-in-the-worker.md) | what a freshly woken worker pays for, and what each cut gained | current |
 | [library](library.md) | what a round trip costs | current |
 | [python](python.md) | the package, and the kinds of variable that came with it | partly: the native half is now shared with the other [clients](clients.md) |

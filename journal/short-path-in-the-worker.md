@@ -80,8 +80,51 @@ their counts. The benchmark's own code was not changed.
 - **Having the waiting call read the ring** was not built. With several calls, one would be woken to read for another,
   through all the layers of its future, and would have to hand the duty on when it ended.
 
+## A second attempt, for 0.5
+
+The target was to halve the cost in a freshly woken worker. **It was missed: the gain is 8% with processes, and 7 to 13% with tasks.**
+
+Unpaired runs varied by a fifth, so each run here had both builds at once, in alternate worker processes, and compared their CPU time. Runs had 3
+nodes, 600 unrelated workers, 20,000 commits a second and 8 cores of a busy machine. The workers were a release build of only the benchmark's
+worker, before calls were timed for `tessel top`.
+
+| worker µs a commit | three runs with processes | two with 100 tasks to a process |
+| --- | --- | --- |
+| before | 130, 117, 120 | 62, 80 |
+| 6. an attempt's whole state is reused and cleared in place, and a first attempt has no tables of locks | 122, 112, 114 | |
+| 7. and the usual path is inlined, with its rare branches marked cold | 119, 108, 111 | 58, 69 |
+
+**What a commit uses.** `strace` shows 1.8 calls of `epoll_wait`, and 0.6 of `timerfd_settime` by the benchmark. The library makes no other system call unless
+its node is asleep. A worker is switched in 2.0 times. Under Valgrind's Lackey, a call made 17 allocations and read the clock over 20 times. It touched about 2,200 lines of code in 280
+pages, took 2,000 different jumps, and touched 530 lines of data in 80 pages and 270 lines of stack. The skeleton's worker takes 20 µs.
+The worker's crate has 40% of those lines, and the changes took about a tenth off its share. Tokio, the standard library, `serde` and the benchmark have most of the
+rest. So even a crate that cost nothing would not halve the total.
+
+**Where the cold cost comes from.** One run each, flat out, gave 104 µs for unrelated processes, 64 with address randomisation off, 63 for forked ones and 35 for tasks.
+So two fifths of the cost goes with the code's addresses, which a library cannot choose. The large gains are in how the program is built: a profile, or a fixed address.
+
+**What failed.** Prefetching after each wake, from a preloaded library, gained no more than the noise. Paired runs gave 123 and 113 µs without it, 120 and 117 for the stack, 120 and 114 for each page of the
+heap, and 118 and 113 for those and the table of imported addresses. Half of the call sites go through that table, which I wrongly took for the reason that forked workers are cheaper.
+
+## Many tasks in one process
+
+With 300 tasks to a process, `dispatch` had a p99 several times that with 100. Credits were suspected. But each of the benchmark's processes has one thread, and three times the tasks give it three
+times the work. In a run that showed it, at 20,000 a second on two threads, the p99 was 69 ms and one thread was 95% busy throughout. A call costs a thread with 300 connections 55 to 90 µs at a steady rate, and
+only gets cheaper once a backlog lets it batch. So the thread settles at whatever backlog lets it keep up: alone, it kept up with 20,000 a second at 50 µs and a median of 53 ms.
+
+On a quieter machine, the tail did not follow the number of tasks:
+
+| tasks to a process | calls a second for each | thread busy, % | worst p99 in two runs, ms |
+| ---: | ---: | --- | --- |
+| 100 | 3,500 | 22 to 24 | 269, 14 |
+| 300 | 3,500 | 22 to 32 | 7, 3 |
+| 100 | 10,500 | 50 to 62 | 58, 16 |
+| 300 | 10,500 | 53 to 59 | 12, 20 |
+
+The two worst of those are unexplained. Threads also waited for a core for up to 16% of the time, beside nodes that spin. Nothing was run on 32 cores, and the gateway's windows were read but not traced.
+At 55 µs, 300,000 a second needs over 16 threads that are always busy, so eight processes of one thread cannot reach it.
+
 ## What is left
 
-A call still allocates its future, its attempt's shared state, its notes, and the vectors of each request and
-answer. Joined reads go as separate requests. A record map decodes a whole record to read one field. The ceiling
-that a process seemed to meet with handles, timers and leases was not investigated.
+A call still allocates its future, its attempt's handle, its notes, and the vectors of each request and answer. With tasks, libc takes a quarter of a worker's own time, most of it in the allocator.
+A record map decodes a whole record to read one field.

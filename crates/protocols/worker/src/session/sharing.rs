@@ -149,7 +149,6 @@ impl Session {
     }
 
     /// Makes `read` a rider on an unsent request, or else gives it back.
-    #[expect(clippy::result_large_err, reason = "it is only handed back")]
     pub fn ride(&mut self, read: Request) -> Result<(RequestId, Arc<Seat>), Request> {
         let mut latest = self.unsent.iter().rev().take(SEARCHED).filter(|_| !self.refuses_calls);
         match (latest.find(|id| self.open[id].has_room_for(&read)), read) {
