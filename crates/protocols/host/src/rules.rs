@@ -66,6 +66,8 @@ tessel_base::rules! {
 
     // Taking turns.
 
+    /// The prepare that writes a copied variable waits for its readers, and is not refused for them.
+    WritersOfCopiesAwaitReaders,
     /// The holder of a queue's front does not give way to the older consumers that are waiting for it.
     FrontHolderGoesFirst,
 

@@ -54,6 +54,8 @@ pub const GRACE_MEMORY: Duration = times(WAKE_DEADLINE, 60);
 pub const PURGE_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
 /// How long a one-host commit waits before it is refused, so that it retries with locks.
 pub const COMMIT_WAIT_TIMEOUT: Duration = times(MIN_TIMEOUT, 2);
+/// How long the write of a copied variable waits for its readers. Under overload those can outlast a commit's wait.
+pub const COPY_WRITE_TIMEOUT: Duration = times(COMMIT_WAIT_TIMEOUT, 4);
 /// Claims pass over a job once a transaction that has looked it up has been undecided for this long.
 pub const JOB_READER_TIMEOUT: Duration = times(COMMIT_WAIT_TIMEOUT, 3);
 /// The longest that a push is delayed for the consumers that wait in a queue's line.

@@ -7,11 +7,17 @@
 //! readers of a key never make each other take turns. A call that then writes after all asks for the
 //! stronger lock before it commits. By wound-wait the oldest such call gets it, and the others have
 //! learnt what they write.
+//!
+//! Every call may read a [copied variable](crate::copied), and its writer would wait for the slowest that had a lock
+//! on it. So a call locks a copy that it only reads once it has seen one change, or has lost many times.
 
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Seen, Timestamp, Want, limits};
+
+use crate::copied::{Copies, Reading};
+use crate::rules;
 
 /// From this attempt on, every lock on what the call changes is exclusive, except on counts and items.
 const SOLE_FROM: u32 = 4;
@@ -24,6 +30,8 @@ const SOLE_BOUNDS_FROM: u32 = 8;
 const SOLE_CHANGES_FROM: u32 = 12;
 /// From this attempt on, the call joins no batch.
 const ALONE_FROM: u32 = 7;
+/// From this attempt on, it locks the copies that it reads even if it has seen none change.
+const COPIES_FROM: u32 = 8;
 /// A call that is always cut short expects to write a key once it has seen this many versions of it.
 const VERSIONS_OF_A_RIVALRY: u32 = 3;
 /// How many times a pop that is offered to batches may lose before its call takes other locks.
@@ -54,6 +62,10 @@ struct History {
     saw_the_end: bool,
     /// Until then, the last version of each key that it has read with a lock, and how many it has seen.
     versions: FxHashMap<Key, (Timestamp, u32)>,
+    /// The copies of the variables that earlier attempts read, until one is seen to change.
+    steady_copies: Vec<Copies>,
+    /// The version of each of their keys that a rerun has read.
+    copy_versions: FxHashMap<Key, Timestamp>,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
     /// The keys that the body has read in this attempt, in order, if it takes locks.
@@ -112,6 +124,25 @@ impl Locks {
     pub fn try_again_after_interruption(&mut self) -> bool {
         self.interruptions += 1;
         self.attempt == 1 && self.interruptions <= MAX_INTERRUPTIONS
+    }
+
+    /// Notes the copied variables that an attempt has read, unless the call has been through a rerun with locks.
+    pub fn note_copies(&mut self, readings: &[Reading]) {
+        if self.attempt == 1 && !readings.is_empty() && rules::SteadyCopiesAreNotLocked.kept() {
+            self.history().steady_copies = readings.iter().map(|it| it.copies().clone()).collect();
+        }
+    }
+
+    fn is_steady_copy(&self, key: Key) -> bool {
+        let is_steady = |it: &History| it.steady_copies.iter().any(|copies| copies.has_key(key));
+        self.attempt < COPIES_FROM && self.history.as_deref().is_some_and(is_steady)
+    }
+
+    fn note_copy_version(&mut self, key: Key, version: Timestamp) {
+        let history = self.history();
+        if history.copy_versions.insert(key, version).is_some_and(|last| last != version) {
+            history.steady_copies.clear();
+        }
     }
 
     /// Notes that the body has turned to `key`.
@@ -189,6 +220,7 @@ impl Locks {
             (..SOLE_CHANGES_FROM, Want::Jobs(_)) => Lock::Shared,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
             (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE) | Want::Item { .. }) => Lock::Shared,
+            (_, Want::Exact) if self.is_steady_copy(key) && !self.may_write(key) => Lock::None,
             (_, Want::Exact | Want::Listing(_)) if !self.may_write(key) => Lock::Shared,
             // Two calls that share a lock and then both write the key would only conflict again.
             (SOLE_FROM.., _) | (_, Want::Exact) => Lock::Exclusive,
@@ -212,6 +244,9 @@ impl Locks {
         if (&ask.want, ask.lock) == (&Want::Exact, Lock::Shared) && !self.history().saw_the_end {
             let (last, seen) = self.history().versions.entry(ask.key).or_insert((*version, 1));
             *seen += u32::from(std::mem::replace(last, *version) != *version);
+        }
+        if self.is_steady_copy(ask.key) {
+            self.note_copy_version(ask.key, *version);
         }
         let access = match (ask.lock, found) {
             (Lock::None, _) => return,

@@ -51,6 +51,8 @@ tessel_base::rules! {
     RangesAreReadAgain,
 
     // Copied variables and counter fields.
+    /// A rerun takes no lock on a copied variable that it only reads, unless it has seen that change.
+    SteadyCopiesAreNotLocked,
     /// An attempt that was shown a cached value checks its stamp at some copy.
     AssumptionsAreChecked,
     /// A write to a copied variable counts as a change if an override has left the copies' stamps unequal.

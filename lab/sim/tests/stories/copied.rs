@@ -2,6 +2,7 @@
 
 use tessel_sim::KindStep::*;
 use tessel_sim::deferred::Deferred;
+use tessel_sim::rules;
 use tessel_wire::Value;
 use tessel_worker::Copied;
 
@@ -88,6 +89,34 @@ fn a_write_among_a_crowd_of_readers_drives_no_call_to_take_locks() {
     world.judge(Fences::MustGo).unwrap();
 }
 
+/// Some readers read the copy's value and not just its stamp. Others keep losing a variable, and so rerun with locks.
+#[test]
+fn a_write_is_brief_whatever_its_readers_do() {
+    let is_brief = || {
+        let mut world = World::ready_on(tessel_sim::Hardware::plain(3, 24), 0).unwrap();
+        let read = Kind(ReadCopied(create(&mut world, &[2, 3]).unwrap()));
+        let Kind(ReadCopied(key)) = read else { unreachable!() };
+        for worker in 1..24 {
+            let [here, there] = [B, C].map(|key| key.var.at(worker as u64));
+            let steps = match worker % 2 {
+                0 => vec![Append(here), read.clone(), Set(there)],
+                _ => vec![read.clone(), Append(C), Sleep(ms(120))],
+            };
+            if worker % 2 == 0 || worker < 6 {
+                world.repeat(worker, steps, ms(400));
+            }
+        }
+        world.run_for(ms(290));
+        let writer = world.complete(0, [Kind(SetCopied(key))]).unwrap();
+        world.judge(Fences::MayStay).unwrap();
+        let write = the_call(&world, writer);
+        write.attempts.len() == 1 && write.ended() - write.began < ms(15)
+    };
+    assert!(is_brief());
+    assert!(!rules::WritersOfCopiesAwaitReaders.broken_in(is_brief));
+    assert!(!rules::SteadyCopiesAreNotLocked.broken_in(is_brief));
+}
+
 /// The writer waits for a reader on two hosts, whose decision is held up.
 #[test]
 fn a_reader_on_one_host_passes_a_writer_that_is_waiting() {
@@ -102,6 +131,31 @@ fn a_reader_on_one_host_passes_a_writer_that_is_waiting() {
         world.release();
         Ok(())
     });
+}
+
+/// A reader's decision is held up, as it may be under overload or in an outage.
+#[test]
+fn a_writer_outwaits_a_slow_reader_but_does_not_hold_up_the_others_for_a_stuck_one() {
+    for (held, is_refused) in [(ms(250), false), (ms(600), true)] {
+        tell(|world| {
+            let key = create(world, &[2, 3])?;
+            world.hold(|packet| {
+                let request = packet.request();
+                packet.to == NodeId(2)
+                    && matches!(request, Some(Request::Decide(..) | Request::QueryAndFence(_)))
+                    || packet.from == NodeId(2)
+                        && matches!(request, Some(Request::QueryAndFence(_)))
+            });
+            world.complete(2, [Kind(ReadCopied(key)), Set(B), Set(C)])?;
+            let commits = world.history().commits.len();
+            let writer = world.call(0, [Kind(SetCopied(key))]);
+            world.run_for(held);
+            world.release();
+            world.run_until("the write", |world| the_call(world, writer).end.is_some())?;
+            assert_eq!(world.history().commits.len() > commits + 1, is_refused);
+            Ok(())
+        });
+    }
 }
 
 #[test]

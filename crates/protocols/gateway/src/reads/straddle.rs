@@ -77,14 +77,19 @@ impl Straddle {
 }
 
 fn is_straddle(queries: &[(HostId, Query)]) -> bool {
-    queries.len() > 1 && queries.iter().all(|(_, query)| first_asks(query).is_some())
+    let mut asks = queries.iter().flat_map(|(_, query)| query.asks());
+    queries.len() > 1
+        && asks.any(|ask| ask.lock != Lock::None)
+        && queries.iter().all(|(_, query)| first_asks(query).is_some())
 }
 
-/// The asks of a first read, if each takes a lock that the read could release.
+/// The asks of a first read, if the read could release each lock that they take.
 fn first_asks(query: &Query) -> Option<&[Ask]> {
     let Query::Read { asks, at: Timestamp::NEVER } = query else { return None };
     let stands = |ask: &Ask| {
-        ask.lock != Lock::None && !matches!(ask.want, Want::Item { .. }) && !ask.want.is_claim()
+        (ask.lock != Lock::None || ask.want == Want::Exact)
+            && !matches!(ask.want, Want::Item { .. })
+            && !ask.want.is_claim()
     };
     asks.iter().all(stands).then_some(asks)
 }

@@ -11,9 +11,11 @@
 use std::time::Duration;
 
 use tessel_base::Time;
-use tessel_wire::{Access, Priority};
+use tessel_wire::host::Proposal;
+use tessel_wire::{Access, Key, Priority};
 
 use super::Scheduler;
+use super::copies::written_copies;
 use crate::jobs::exposed::Submit;
 use crate::participant::{CommitPolicy, KeyAccess, Objection, View};
 use crate::request::{Commit, Wait};
@@ -41,10 +43,23 @@ impl CommitAttempt<'_> {
             matches!(wait, Wait::Queued(key, access) if locks.has_older(key, access, priority))
                 && rules::DecidersAwaitNoLock.kept()
         };
-        view.now < arrived + timing::COMMIT_WAIT_TIMEOUT
-            && (self.commit.is_alone()
-                || (self.commit.proposal.part.has_operations() && !awaits_lock())
-                || awaits_only_bounds(wait, view))
+        let (waited, has_operations) =
+            (view.now - arrived, self.commit.proposal.part.has_operations());
+        let awaits_readers = || {
+            matches!(wait, Wait::Queued(key, _)
+                if !view.intents.conflict_with(key, Access::READ) && self.awaits_readers(key))
+        };
+        (waited < timing::COMMIT_WAIT_TIMEOUT
+            && (self.commit.is_alone() || (has_operations && !awaits_lock())))
+            || (waited < timing::COPY_WRITE_TIMEOUT && awaits_readers())
+    }
+
+    /// Whether `key` is of a [copy](super::copies) that the commit writes, and no older transaction is to change it.
+    fn awaits_readers(&self, key: Key) -> bool {
+        let Proposal { priority, part, .. } = &*self.commit.proposal;
+        key.index == 0
+            && !self.scheduler.locks.has_older(key, Access::READ, *priority)
+            && written_copies(part).contains(&key)
     }
 }
 
@@ -58,18 +73,6 @@ pub fn gives_way(
     (commit.is_exposed || commit.votes.is_some())
         && waited >= timing::COMMIT_WAIT_TIMEOUT
         && ahead.any(|it| it.priority <= commit.proposal.priority)
-}
-
-/// Whether a commit would rewrite a count that undecided transactions merely rely on, as every transaction
-/// does on a copied variable's stamp. There is never a moment without those. So if it were refused, its
-/// worker would lock the count on every host, and keep them all waiting while it thinks.
-fn awaits_only_bounds(wait: Wait, view: View) -> bool {
-    let Wait::Queued(key, access) = wait else { return false };
-    let is_allowed = |other| !view.intents.conflict_with(key, other);
-    access.contains(Access::WRITE)
-        && is_allowed(Access::READ)
-        && is_allowed(Access::CHANGE)
-        && view.intents.any_on(key)
 }
 
 impl CommitPolicy for CommitAttempt<'_> {
@@ -87,9 +90,13 @@ impl CommitPolicy for CommitAttempt<'_> {
         let is_exact = access.contains(Access::READ);
         // A stream of transactions that rely on a bag being empty must not starve its producer.
         let access = if access == Access::BOUND { Access::READ } else { access };
-        if !self.scheduler.locks.has_older(key, access, self.commit.proposal.priority) {
+        let (Scheduler { locks, waiters, .. }, priority) =
+            (self.scheduler, self.commit.proposal.priority);
+        if waiters.copy_writers.has_older(key, priority) {
+            Err(Objection::Conflict)
+        } else if !locks.has_older(key, access, priority) {
             Ok(())
-        } else if is_exact {
+        } else if is_exact && !self.awaits_readers(key) {
             // What the transaction read is about to change, so there is nothing to wait for.
             Err(Objection::Conflict)
         } else {

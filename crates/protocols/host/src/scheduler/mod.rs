@@ -12,12 +12,13 @@
 //! There is no deadlock. A request waits only for older priorities, for intents, and for read
 //! barriers, which wait only for intents. A prepare waits for none of these, and its vote waits
 //! only for the decisions of transactions that were sent before it. A [`large`] commit may also
-//! wait for the log. The one [exception](commit) is a prepare that would rewrite a count on which others only
-//! rely. Two of those can wait for each other, and are then refused after a tenth of a second.
+//! wait for the log. The prepare that writes one of a variable's [`copies`] waits for its readers, but only
+//! for a limited time.
 
 mod barrier;
 mod batch_locks;
 mod commit;
+mod copies;
 mod items;
 mod jobs;
 mod large;

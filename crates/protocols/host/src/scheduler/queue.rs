@@ -17,6 +17,7 @@ use tessel_wire::host::Reply;
 use tessel_wire::{Access, Key, Priority, TxId, limits};
 
 use super::Scheduler;
+use super::copies::CopyWriters;
 use super::items::Patience;
 use super::leases::Sweep;
 use super::locks::Tidied;
@@ -72,6 +73,7 @@ pub struct Waiters {
     deadlines: BTreeSet<(Time, Asker)>,
     /// The prepares among them, which are few.
     prepares: BTreeMap<Asker, TxId>,
+    pub(super) copy_writers: CopyWriters,
     /// The requests whose first attempt is delayed, and until when.
     delayed: BTreeMap<(Time, Asker), Work>,
     swept_at: Time,
@@ -376,6 +378,7 @@ impl Scheduler {
             && commit.is_prepare()
         {
             self.waiters.prepares.insert(asker, commit.proposal.id);
+            self.waiters.copy_writers.add(asker, &commit.proposal);
         }
         self.waiters.by_asker.insert(asker, waiter);
     }
@@ -385,6 +388,7 @@ impl Scheduler {
             self.waiters.by_asker.remove(&asker)?;
         self.locks.remove_waiter(wait, priority_of(&work), asker);
         self.waiters.prepares.remove(&asker);
+        self.waiters.copy_writers.remove(asker);
         if let Some(deadline) = deadline {
             self.waiters.deadlines.remove(&(deadline, asker));
         }
@@ -410,7 +414,10 @@ fn deadline_of(work: &Work, arrived: Time, now: Time) -> Option<Time> {
                 is_claim.then(|| now + timing::COMMIT_WAIT_TIMEOUT)
             })
         }
-        Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
+        Work::Commit(_) => {
+            let limits = [timing::COMMIT_WAIT_TIMEOUT, timing::COPY_WRITE_TIMEOUT];
+            limits.into_iter().map(|limit| arrived + limit).find(|&end| now < end)
+        }
         Work::Fire(_) => None,
     }
 }

@@ -126,7 +126,7 @@ impl ReadPolicy for ReadAttempt<'_> {
     }
 
     fn is_free(&self, ask: &Ask, view: View) -> bool {
-        let access = if ask.lock == Lock::Shared { Access::READ } else { Access::WRITE };
+        let access = if ask.lock <= Lock::Shared { Access::READ } else { Access::WRITE };
         self.scheduler.locks.is_free(ask.key, access, self.priority)
             && !view.intents.conflict_with(ask.key, access)
     }

@@ -171,6 +171,7 @@ impl Call {
                         self.laps.note_loss(&state.attempt, &self.worker);
                         // A rerun with locks could not stand.
                         self.was_interrupted = true;
+                        self.locks().note_copies(&state.copied);
                         self.plan_rerun(&state.attempt, true, false);
                         self.prefetch.may_batch = false;
                         return Ok(Some(Finish::Rerun));

@@ -354,6 +354,7 @@ impl Call {
             ref mut asked,
             first_pop,
             ref source,
+            ref copied,
             stopwatch,
             ..
         } = *state;
@@ -395,6 +396,7 @@ impl Call {
                 self.laps.note_loss(attempt, &self.worker);
             }
             self.consider_cut(attempt, was_slow_reader);
+            self.locks().note_copies(copied);
             self.plan_rerun(attempt, noted.is_none(), may_pop_again);
             self.runs_in_place = !attempt.may_defer || self.urgent.is_some();
         } else if finish == Finish::Done {

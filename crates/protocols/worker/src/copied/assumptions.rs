@@ -32,6 +32,12 @@ pub(crate) struct Reading {
     assumed: Option<Stamped>,
 }
 
+impl Reading {
+    pub fn copies(&self) -> &Copies {
+        &self.copies
+    }
+}
+
 /// The stamps that an attempt has assumed.
 pub(crate) type Stamps = SmallVec<[(Copied, i64); 1]>;
 

@@ -134,6 +134,10 @@ impl Copies {
         (1..self.0.len()).contains(&rest.len()).then(|| Self(rest.into()))
     }
 
+    pub(crate) fn has_key(&self, key: Key) -> bool {
+        self.on(key.host()).is_some_and(|copy| [copy.stamp, copy.value].contains(&key))
+    }
+
     fn has_stamp(&self, key: Key) -> bool {
         self.on(key.host()).is_some_and(|copy| copy.stamp == key)
     }
