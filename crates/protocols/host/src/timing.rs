@@ -67,6 +67,9 @@ pub const PUSH_DELAY_EACH: Duration = part(MAX_PUSH_DELAY, 1, 1500);
 
 /// It holds them for at least this long.
 pub const MIN_VOTE_HOLD: Duration = part(MAX_VOTE_HOLD, 1, 5);
+/// A reader that has waited this long keeps its hold on votes while it is queued. A consumer has stopped
+/// waiting for a free item by then.
+pub const OLD_READER_AGE: Duration = times(FREE_ITEM_TIMEOUT, 2);
 /// No votes are held behind an intent this old, which may be waiting for a failover.
 pub const STUCK_INTENT_TIMEOUT: Duration = times(MIN_VOTE_HOLD, 2);
 /// Many requests that are blocked on one key are retried at most this far apart.

@@ -1,6 +1,7 @@
 //! The scheduler's policy for reads: which locks a read takes, and how long it waits.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use tessel_base::Time;
 use tessel_state::Items;
@@ -10,7 +11,7 @@ use super::items::Patience;
 use super::{Scheduler, barrier};
 use crate::participant::{ReadPolicy, View, passes_unvoted};
 use crate::request::{Asker, Wait};
-use crate::timing;
+use crate::{rules, timing};
 
 /// A count below this is far from overflowing, and a bound above it only guards against overflow.
 const FAR_FROM_OVERFLOW: i64 = i64::MAX / 2;
@@ -35,7 +36,7 @@ impl Scheduler {
         now: Time,
     ) -> Result<ReadAttempt<'a>, Wait> {
         if let Some(wait) = self.stand_back(priority, query, now) {
-            self.reopen_barrier(reader);
+            self.relax_barrier(reader, now - arrived);
             return Err(wait);
         }
         let (patience, locked) =
@@ -61,7 +62,7 @@ impl Scheduler {
             return false;
         }
         let Wait::Blocked(key) = wait else {
-            self.reopen_barrier(reader);
+            self.relax_barrier(reader, view.now - arrived);
             return true;
         };
         let counts = exact_counts(query, view);
@@ -74,10 +75,14 @@ impl Scheduler {
             || !barrier::is_overtaken(key, arrived, view)
     }
 
-    /// A queued reader must not keep other transactions out, since the older one that it waits for
-    /// may be among them.
-    fn reopen_barrier(&mut self, reader: Asker) {
-        self.notified.extend(self.barriers.reopen(reader));
+    /// A queued reader must not keep other transactions out or hold their votes, since it may be waiting for one
+    /// of them. But one that is blocked and queued by turns would starve, so it keeps its hold once it is old.
+    fn relax_barrier(&mut self, reader: Asker, waited: Duration) {
+        let is_old = waited >= timing::OLD_READER_AGE && rules::OldReadersKeepBarriers.kept();
+        match is_old || !rules::QueuedReadersHoldNoVotes.kept() {
+            true => self.notified.extend(self.barriers.reopen(reader)),
+            false => self.lift_barrier(reader),
+        }
     }
 
     /// Takes the lock that `ask` requests, if any, for an answer that uses its key with `access`.

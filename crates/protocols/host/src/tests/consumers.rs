@@ -68,3 +68,30 @@ fn a_consumer_that_also_locks_the_empty_bag_does_not_wake_itself_for_ever() {
     b.send(0, Request::Leave(priority(10)));
     assert!(matches!(b.reply(11), Some(Reply::Answer(Answer::Read { .. }))));
 }
+
+/// Whenever the count can be read the only item is being taken, and whenever an item is free the count has a voted intent.
+#[test]
+fn a_reader_that_is_blocked_and_queued_by_turns_is_not_starved() {
+    let is_answered = || {
+        let mut b = with_two_bags();
+        let take = || Want::Item { taken: Taken::default() };
+        let asks = [(COUNT, Want::Exact), (BAG, take())];
+        let asks = asks.map(|(key, want)| Ask { key, want, lock: Lock::None }).into();
+        b.prepare(1000, Write::Add(COUNT, 1));
+        b.send(3, Request::Query(priority(3), Query::Read { asks, at: Timestamp::NEVER }.into()));
+        (1000..2000).step_by(10).any(|n| {
+            b.ask(n + 1, BAG, take(), Lock::None);
+            let Some(&Found::Item { index, .. }) = b.count_read_by(n + 1) else {
+                return b.reply(3).is_some();
+            };
+            b.prepare(n + 1, Write::Take(BAG.var.at(index)));
+            b.decide(n);
+            b.prepare(n + 10, Write::Add(COUNT, 1));
+            put(&mut b, n + 2, BAG);
+            b.decide(n + 1);
+            b.reply(3).is_some()
+        })
+    };
+    let results = [is_answered(), crate::rules::OldReadersKeepBarriers.broken_in(is_answered)];
+    assert_eq!(results, [true, false]);
+}
