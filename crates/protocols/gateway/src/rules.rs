@@ -28,6 +28,8 @@ tessel_base::rules! {
     ResolvesAwaitAdmission,
     /// An unsent commit that has waited for a lost host waits for admission again.
     HeldCommitsAwaitAdmission,
+    /// A queue that claims pass over decides the commits that put to it, so no claim waits for those.
+    PreferredQueuesDecide,
     /// A commit does not wait for a host that is down, if its bounds do not hold at one that is up.
     VainCommitsDoNotWait,
     /// A worker is told of a park that is due and has been put off, so that it can wake the call by itself.

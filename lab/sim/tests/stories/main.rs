@@ -2,6 +2,7 @@
 //! to test.
 
 mod backlogs;
+mod barriers;
 mod batches;
 mod busy_queues;
 mod copied;

@@ -8,10 +8,16 @@
 //! Such a commit takes two flushes in turn, and keeps its other keys for that long. So a queue's host
 //! decides only once some call at this gateway has had to ask for a lock to push there. No safety rule
 //! rests on that choice.
+//!
+//! The host of a **preferred** queue decides too. Claims pass over such a queue to a later source, and cannot do so
+//! while a put to it is undecided. One rush queue would otherwise stop the claims of every host.
 
 use rustc_hash::FxHashSet;
+use tessel_wire::deferred::TakeFirst;
 use tessel_wire::jobs::Job;
 use tessel_wire::{Access, Ask, HostId, Part, Query, VarId, Want, Write};
+
+use crate::rules;
 
 /// With this many queues, the gateway forgets them all and learns afresh.
 const MAX_QUEUES: usize = 1 << 16;
@@ -19,14 +25,29 @@ const MAX_QUEUES: usize = 1 << 16;
 /// The queues that reruns have pushed onto. A write does not show whether its target is a queue or a
 /// bag, but a lock does.
 #[derive(Clone, Debug, Default)]
-pub struct ContendedQueues(FxHashSet<VarId>);
+pub struct ContendedQueues {
+    pushed: FxHashSet<VarId>,
+    preferred: FxHashSet<VarId>,
+}
+
+fn remember(queues: &mut FxHashSet<VarId>, queue: VarId) {
+    if queues.len() == MAX_QUEUES {
+        queues.clear();
+    }
+    queues.insert(queue);
+}
 
 impl ContendedQueues {
     pub fn add(&mut self, queue: VarId) {
-        if self.0.len() == MAX_QUEUES {
-            self.0.clear();
+        remember(&mut self.pushed, queue);
+    }
+
+    /// Learns from a claim. It prefers every source to its last.
+    pub fn note_claim(&mut self, take: &TakeFirst) {
+        let sources = take.sources.iter().rev().skip(1).map(|it| it.var);
+        for queue in sources.chain(take.guard.iter().copied()) {
+            remember(&mut self.preferred, queue);
         }
-        self.0.insert(queue);
     }
 
     /// Learns from a rerun's locks. If its pushes are all at one host, which will therefore decide,
@@ -50,18 +71,28 @@ impl ContendedQueues {
 
     /// The index of the part whose host is to decide, if one should.
     pub fn decider(&self, parts: &[(HostId, Part)]) -> Option<usize> {
-        if parts.len() == 1 || self.0.is_empty() {
+        if parts.len() == 1 || (self.pushed.is_empty() && self.preferred.is_empty()) {
             return None;
         }
         let is_push = |write: &Write| match write {
-            Write::Put(var, _) => self.0.contains(var),
-            Write::Job(key, record) if self.0.contains(&key.var) => Job::of(record)
+            Write::Put(var, _) => self.pushed.contains(var),
+            Write::Job(key, record) if self.pushed.contains(&key.var) => Job::of(record)
                 .and_then(|job| job.group_access())
                 .is_some_and(|it| it.1 == Access::PUSH),
             _ => false,
         };
         let mut pushing = (0..parts.len()).filter(|&at| parts[at].1.writes.iter().any(is_push));
-        pushing.next().filter(|_| pushing.next().is_none())
+        let is_preferred = |write: &Write| {
+            write.may_offer_job()
+                && self.preferred.contains(&write.cell().var)
+                && write.may_place_job()
+                && rules::PreferredQueuesDecide.kept()
+        };
+        match (pushing.next(), pushing.next()) {
+            (None, _) => parts.iter().position(|(_, part)| part.writes.iter().any(is_preferred)),
+            (only, None) => only,
+            _ => None,
+        }
     }
 }
 

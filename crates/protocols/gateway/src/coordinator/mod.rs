@@ -171,8 +171,9 @@ impl Coordinator {
         let refs = storing.flat_map(|(_, part)| part.used()).collect();
         let operating = parts.iter().position(|(_, part)| part.has_operations());
         let decider = operating.filter(|_| parts.len() > 1).or_else(|| self.queues.decider(&parts));
-        let is_claim = operating.is_some_and(|at| parts[at].1.claim().is_some());
-        let stand = if is_claim { Stand::Unasked } else { Stand::Never };
+        let claim = operating.and_then(|at| parts[at].1.claim());
+        claim.inspect(|take| self.queues.note_claim(take));
+        let stand = if claim.is_some() { Stand::Unasked } else { Stand::Never };
         let placers = placers(parts.iter().filter(|_| parts.len() > 1).map(|it| (it.0, &it.1)));
         let proposals = parts.into_iter().map(proposal).map(Arc::new).collect();
         let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals, decider }, now);
