@@ -110,7 +110,9 @@ fn the_commits_of_a_dead_leaders_gateway_are_soon_recovered() {
         commit_and_lose_decisions(world, [Set(A), Set(B)]);
         world.inflict(Fault::PowerOff(GATEWAY));
         world.inflict(Fault::KillWorker(WRITER));
-        assert!(time(world, OTHER, [Read(A)]) < ms(700), "it waited for the dead gateway");
+        // A reader would itself make the recovery urgent, so it comes late.
+        world.run_for(ms(680));
+        assert!(time(world, OTHER, [Read(A)]) < ms(20), "it waited for the dead gateway");
     });
 }
 
@@ -164,6 +166,20 @@ fn a_parked_call_wakes_though_a_broken_link_keeps_the_decision_from_its_host() {
             assert_woken_within_a_second(world, parked);
         });
     }
+}
+
+/// No watch is on the key that the commit has left undecided.
+#[test]
+fn a_woken_call_waits_only_briefly_for_a_lost_decision() {
+    needs(rules::AwaitedDecisionsAreUrgent, "waited for the decision", || {
+        let world = &mut ready();
+        let parked = world.call(OTHER, [AwaitChange(A), Read(B)]);
+        world.run_for(ms(20));
+        commit_and_lose_decisions(world, [Set(B), Set(VarId::root(HostId(18)).at(0))]);
+        time(world, WRITER, [Set(A)]);
+        world.run_for(ms(500));
+        assert!(world.history().calls[parked].end.is_some(), "the call waited for the decision");
+    });
 }
 
 /// Starts a call whose rerun locks `A`, sleeps, and then reads `B`. Returns while it sleeps.

@@ -34,11 +34,13 @@ impl Leader {
     }
 
     /// Asks for the decisions that are late. One is urgent if it could wake a call, or if its own call holds locks.
+    /// So is one that a request waits for, since that request's call may owe a wakeup or hold locks elsewhere.
     pub(super) fn seek_decisions(&mut self, detector: &mut Detector, now: Time) {
         let Self { participant, scheduler, watches, claims, .. } = self;
+        let holds_up = |key| scheduler.awaits(key) && rules::AwaitedDecisionsAreUrgent.kept();
         let is_urgent = |prepared: &Prepared| {
             let mut keys = prepared.accesses.iter().map(|it| it.key);
-            keys.any(|key| watches.is_watched(key) || claims.awaits(key))
+            keys.any(|key| watches.is_watched(key) || claims.awaits(key) || holds_up(key))
                 || scheduler.has_locks(prepared.proposal.priority)
         };
         participant.recover(is_urgent, detector, now);

@@ -3,6 +3,8 @@
 tessel_base::rules! {
     /// A gateway is reminded of all its late decisions together, and then left alone for a while.
     RemindersAreGathered,
+    /// A late decision is soon asked for if a request waits for it, even in a large cluster.
+    AwaitedDecisionsAreUrgent,
 
     // Reading.
 

@@ -83,6 +83,10 @@ impl Locks {
         self.keys.contains_key(&key)
     }
 
+    pub fn has_waiters(&self, key: Key) -> bool {
+        self.keys.get(&key).is_some_and(|it| !it.queue.0.is_empty() || !it.blocked.is_empty())
+    }
+
     /// Whether an older priority holds, or is queued for, a lock that conflicts.
     ///
     /// An older consumer [waits a moment](super::items::Patience) for the holder of a queue's front

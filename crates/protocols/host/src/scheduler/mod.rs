@@ -166,6 +166,11 @@ impl Scheduler {
         self.leases.locked_keys(priority).next().is_some()
     }
 
+    /// Whether a request is waiting for this key.
+    pub fn awaits(&self, key: Key) -> bool {
+        self.locks.has_waiters(key)
+    }
+
     /// Whether a vote may be cast now. If not, it comes back from [`Self::take_held_votes`].
     pub fn may_vote(&mut self, vote: OwedVote, prepared: &Prepared, now: Time) -> bool {
         self.barriers.may_vote(vote, prepared, now)
