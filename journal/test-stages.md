@@ -97,3 +97,27 @@ ended. They now go first, once the builds that they could suffer from have ended
 
 **`scripts/check`** gains from the same compiling. It also leaves the 1,000 seeds of `lab/sim/tests/timers.rs`, about 700 s of CPU, to `scripts/test`,
 since it runs 200 of that mode anyway.
+
+## The seeds, sooner and with a profile
+
+A whole run then took 1,255 s on 32 cores. The seeds took 18,400 s of CPU, and began only after 618 s, when their build's long link had ended.
+
+**The simulator has little of its own to save.** In the six modes that were profiled, `Node::poll` and `Node::handle` took 50 to 66%, and the workers 6 to 22%.
+The event queue took 2 to 3%, and so did the check for residue. Only the feed's check of each worker's order stood out, at up to 7% of its modes, because it looked up every commit again for
+each other one. That is fixed. To idle less, or to poll nodes less often, would have changed what the seeds check.
+
+**So the seeds are built with [PGO](pgo.md),** from eight seeds of each mode. These are seconds of CPU for 344 other seeds, in the test's mix of modes, alternately on 8 cores:
+
+| the simulator's build | runs | to build, in seconds of CPU |
+| --- | --- | --- |
+| the tests' profile, incremental | 43.9, 38.9, 42.9 | |
+| PGO and thin LTO | 22.1, 20.4, 20.7 | 680 instrumented, 50 of training, and 770 |
+
+Fat LTO was not timed again. By the table above it would take about 30 s, so PGO should save about 5,500 s of a run, for some 1,000 s more of compiling.
+Its links also use every core. Without `llvm-profdata` the seeds fall back on fat LTO.
+
+**The seeds no longer wait for that build.** Each of their tests is a stage, and three run at a time. Until the quick build is ready, they use the one that the stories use,
+on cores that the compilers leave idle. That is sound because [a seed runs alike in every build](bugs/seeds-differ-between-builds.md). None starts while a stage runs alone, and
+those stages now wait for the seeds' build too.
+
+**No whole run has been timed since.** The work that is left, about 25,000 s of CPU, would take 13 minutes of 32 cores even with none idle.

@@ -29,11 +29,33 @@ sabotaged() {
     cargo_for_tests "$verb" --locked --target-dir "$target/sabotage" $(sabotaged_packages --package) "$@"
 }
 
-# The simulator's long runs, in a profile that is slow to build and quick to run.
-seeds() {
-    verb=$1 && shift
-    cargo "$verb" --locked --target-dir "$target/seeds" --profile seeds --package tessel-sim "$@"
+# The simulator's modes, each of which has a flag.
+MODES="reshape random-scheduler restore sponsors timers stops twins links hand-backs deferred kinds full five
+    pairs snapshots trees grow feed guesses spreads machines"
+
+seeds_in() {
+    folder=$1 verb=$2 && shift 2
+    cargo "$verb" --locked --target-dir "$target/$folder" --target host-tuple --profile seeds --package tessel-sim "$@"
 }
+
+# The simulator's long runs. Its build is guided by a profile of a few seeds, if the tool for that can be had.
+seeds() (
+    . scripts/lib/pgo.sh
+    profdata=$(find_profdata) || { seeds_in seeds "$@"; exit; }
+    export CARGO_PROFILE_SEEDS_LTO=thin CARGO_PROFILE_SEEDS_CODEGEN_UNITS=16 CARGO_PROFILE_SEEDS_DEBUG=0
+    work=$(realpath -m "$target/seeds-training") && trainee=$work/$host/seeds/tessel-sim
+    RUSTFLAGS="${RUSTFLAGS:-} -Cprofile-generate" seeds_in seeds-training build --quiet
+    if ! [ "$work/seeds.profdata" -nt "$trainee" ]; then
+        rm -rf "$work/counts"
+        for mode in '' $MODES; do
+            LLVM_PROFILE_FILE="$work/counts/%p.profraw" RAYON_NUM_THREADS=1 \
+                "$trainee" --seeds 8 ${mode:+--$mode} >/dev/null &
+        done
+        wait
+        "$profdata" merge --output "$work/seeds.profdata" "$work/counts"
+    fi
+    RUSTFLAGS="${RUSTFLAGS:-} -Cprofile-use=$work/seeds.profdata" seeds_in seeds "$@"
+)
 
 # Sets $TESSEL_BUILD to the folder of the shipped programs. If it is set, they are built already.
 build_shipped() {

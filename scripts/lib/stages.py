@@ -59,12 +59,16 @@ class Kind:
 BUILD = Kind(Slots(max(2, CORES // 4)), "nice -n 15 ionice -c 3")
 #: Work that no delay can fail. It runs only on cores that nothing else wants.
 SPARE = Kind(Slots(max(2, CORES // 2)), "chrt --idle 0 ionice -c 3")
+#: The same, for stages that can use every core. As one of them ends, the others fill the machine.
+WIDE = Kind(Slots(3), SPARE.prefix)
 #: Real processes, which have time limits.
 REAL = Kind(Slots(max(1, CORES // 6)))
 #: The same, for a stage that starts a cluster on each core. No other real processes run beside it.
 ALONE = Kind(REAL.slots, width=REAL.slots.count)
 
 began, stages, rows = time.monotonic(), list[Stage](), list[tuple[str, str, str]]()
+#: The stages that run alone.
+crowds = list[Stage]()
 
 
 def log_of(name: str) -> Path:
@@ -99,11 +103,26 @@ def stage(name: str, kind: Kind, command: str, *needs: Stage) -> Stage:
         return has_passed
 
     stages.append(asyncio.create_task(run()))
+    if kind is ALONE:
+        crowds.append(stages[-1])
     return stages[-1]
 
 
+def one_by_one(kind: Kind, work: Iterator[tuple[str, str]]) -> None:
+    """Takes each name and command from `work` only when it can start, and not beside a crowd."""
+
+    async def run() -> bool:
+        while True:
+            await asyncio.gather(*crowds)
+            if (each := next(work, None)) is None:
+                return True
+            await stage(each[0], kind, each[1])
+
+    stages.extend(asyncio.create_task(run()) for _ in range(kind.slots.count))
+
+
 def line_of(verdict: str, name: str, times: str) -> str:
-    return f"{verdict:8}{name:52}{times}"
+    return f"{verdict:8}{name:51} {times}"
 
 
 def test_programs(packages: str) -> Iterator[tuple[str, str]]:
@@ -119,11 +138,19 @@ def test_programs(packages: str) -> Iterator[tuple[str, str]]:
             yield f"{folder.relative_to(ROOT)} {name}", command
 
 
-def build(packages: str, kind: Kind, targets: str = "--all-targets") -> Stage:
+def tests_of(program: str) -> list[str]:
+    """The names of the tests that a command from `test_programs` runs."""
+    listed = subprocess.check_output(["sh", "-c", f"{program} --list"], text=True)
+    names = re.findall(r"^(\S+): test$", listed, re.MULTILINE)
+    assert names, f"{program} has no tests"
+    return names
+
+
+def build(packages: str, kind: Kind, targets: str = "--all-targets", *needs: Stage) -> Stage:
     """Builds the programs and the tests of `shipped`, `sabotaged` or `seeds`."""
     flags = f"{targets} --message-format json-render-diagnostics"
     command = f'{packages} build {flags} >"$target/stages/{packages}.json"'
-    return stage(f"build {packages}", kind, command)
+    return stage(f"build {packages}", kind, command, *needs)
 
 
 def after(need: Stage, add_stages: Callable[[], None], *others: Stage) -> None:

@@ -232,15 +232,16 @@ impl Record {
 
     fn check_sessions(&self, history: &History) -> Verdict {
         let places = BTreeMap::from_iter(self.given.keys().map(|it| (it.tie, *it)));
-        let placed = history
-            .commits
-            .iter()
-            .filter_map(|(id, it)| Some((places.get(&id.seal)?, &history.calls[it.attempt.0])));
-        for (first, earlier) in
-            placed.clone().filter(|it| matches!(it.1.end, Some((_, crate::history::End::Done))))
+        let commits = history.commits.iter();
+        let placed =
+            Vec::from_iter(commits.filter_map(|(id, it)| {
+                Some((places.get(&id.seal)?, &history.calls[it.attempt.0]))
+            }));
+        for &(first, earlier) in
+            placed.iter().filter(|it| matches!(it.1.end, Some((_, crate::history::End::Done))))
         {
             let mut later = placed
-                .clone()
+                .iter()
                 .filter(|it| it.1.worker == earlier.worker && it.1.began > earlier.ended());
             if let Some((second, _)) = later.find(|it| it.0 < first) {
                 return Promise::InOrder
