@@ -61,6 +61,9 @@ are recovered only after the gossip and a ping. A call that holds no lock takes 
 ## What was tried or considered
 
 - **Fixed delays for every wait,** as in the first prototype. They break P4. Each story of a wakeup or a lock behind a broken link fails without urgency. The least obvious case is a participant that lacks the decision on a watched key.
+- **Patience with a decision that a request waits for.** Seeds 69 and 234 of `--grow --deferred --kinds --snapshots` broke P4 that way. A refusal overtook its prepare, which then left an intent that no gateway would decide.
+  A refused take had to ask whether its reads still held, and waited 2 s behind that intent. A host cannot tell which requests owe a wakeup, so any waiting request now makes the decision urgent (`AwaitedDecisionsAreUrgent`).
+  Remembering refusals was rejected, since a lost decision has the same effect. The figures above are from before this rule.
 - **A budget that serves whoever asks first.** Searches for a relay are polled first and never end for a dead node, so they would starve the probes. The check that fell due first goes first.
 - **A pause of 1 s between patient repeats** was built and deleted. Among many nodes the budget is the tighter limit anyway.
 - **Refunds for a leader that gossip had found** were a mistake. Each paid for two more probes, and 120 restarted nodes took 30 s to recover.
