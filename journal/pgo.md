@@ -5,7 +5,7 @@ release 0.4 with profile-guided optimisation (PGO) took 34 to 60% off a worker's
 
 ## What was chosen
 
-`scripts/pgo` builds instrumented programs, runs short benchmarks, and builds again. The README's commands do not.
+`scripts/pgo` builds instrumented programs, runs short benchmarks, and builds again. `scripts/release` uses it. The README's commands do not.
 
 - **The training is a mix:** `dispatch` with processes, with tasks, and at a low rate through a failover; `--real`; `jobs`; and `hot` on a value and a queue. Code that the training never
   runs is compiled for size, which is why it has a failover. `transfer` and `orders` are left out, to judge by.
@@ -13,5 +13,27 @@ release 0.4 with profile-guided optimisation (PGO) took 34 to 60% off a worker's
   The prototype had patched the files instead.
 - **The profile is `release`.** In the prototype, fat LTO added nothing clear to PGO, and its instrumented build took 24 minutes against 5.
 - **The node is still position-independent,** so it keeps its address randomisation.
+- **The clients' library is trained through Go.** The Rust workers never enter the C ABI, so their profile alone would mark all of it as cold.
+- **The Python package has no PGO yet.** It is a build of its own, optimised for size and with fat LTO. Its instrumented link had not ended after 23 minutes on a busy machine.
 - **No profile is committed.** It is 56 MB, and any change to a function makes its part useless.
 - `llvm-profdata` must be of the compiler's LLVM. It comes from rustup, or else from conda-forge.
+
+## What it gains
+
+These are three alternating rounds of `transfer --skew none`, which the training leaves out. Each ran for 3 s on 8 cores of a busy machine, with 3 nodes and their folders in memory.
+The plain build is a few commits older. The machine's host took up to 2% of the CPU, and every check passed.
+
+| 600 unrelated processes | thousands a second | node µs | worker µs |
+| --- | --- | --- | --- |
+| `--release` | 18.7, 18.2, 19.0 | 114, 117, 111 | 257, 259, 251 |
+| PGO in the nodes | 22.1, 24.0, 20.9 | 84, 75, 89 | 235, 227, 242 |
+| PGO in the workers too | 22.9, 29.7, 26.2 | 93, 70, 80 | 200, 170, 180 |
+
+| 900 tasks, 100 to a process | thousands a second | node µs | worker µs |
+| --- | --- | --- | --- |
+| `--release` | 32.6, 41.2, 47.2 | 88, 67, 58 | 66, 53, 48 |
+| PGO in the nodes | 41.1, 57.0, 57.9 | 66, 47, 47 | 59, 44, 44 |
+| PGO in the workers too | 41.7, 57.0, 60.7 | 67, 47, 45 | 54, 40, 39 |
+
+A first series, with 300 forked workers and the folders on a disk that compilers were using, showed no gain from PGO in the nodes: 32.5, 37.6 and 36.9 thousand against 33.2, 33.8 and 44.3.
+The disk was probably its limit. The gain of the clients' library has not been measured. The two builds and the training took 4,500 s of CPU.
