@@ -37,6 +37,7 @@ cores and disk were very busy. Runs of 3 s alternated, and every check passed. T
 | --- | --- | --- | --- | --- |
 | Rust, 4 nodes, one run | 370; 1,018 | 544; 669 | 1,722; 201 | 2,481; 116 |
 | Rust, 8 nodes | 68, 31; 3,973, 3,584 | 116, 207; 2,949, 2,169 | 266, 181; 1,122, 1,551 | 1,616, 1,853; 244, 260 |
+| the same, once joined reads shared a request; 1.3 s lost | 156, 144, 131; 2,570, 2,556, 2,511 | | | 1,616, 1,549, 1,608; 263, 271, 195 |
 | Python, 8 nodes | 106, 147, 140; 3,064, 2,355, 2,664 | | | 1,028, 1,048, 998; 336, 318, 334 |
 
 Eight nodes are too many for 8 cores, and a range of every host suffers most from that.
