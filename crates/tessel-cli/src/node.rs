@@ -68,6 +68,18 @@ impl Node {
 fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
     tessel_server::raise_file_limit();
 
+    if let Ok(count) = env::var("X_THREADS") {
+        let addresses = Vec::from_iter((0..count.parse()?).map(|nth: u16| format!("127.0.0.1:{}", 17400 + nth)));
+        let mut nodes = Vec::new();
+        for (nth, address) in addresses.iter().enumerate() {
+            let folder = Folder::open(&settings.dir()?.join(nth.to_string()))?;
+            let listener = Some(Listener::bind_with(address, false)?);
+            nodes.push(tessel_server::Node::start(folder, Config { listener, ..Config::default() })?);
+        }
+        tessel_server::found_cluster(&addresses, Duration::from_secs(30))?;
+        println!("{}", addresses.join(","));
+        return Ok(nodes[0].wait()?);
+    }
     let (node, console) = start(settings, sibling)?;
     let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
     thread::spawn(move || {

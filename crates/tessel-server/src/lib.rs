@@ -35,6 +35,14 @@ mod succession;
 mod system;
 mod tcp_info;
 mod unjoined;
+mod workload;
+
+pub(crate) fn x(name: &'static str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.into(), v.parse().ok()?))).collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
 
 pub use acceptor::is_reserved;
 pub use call::{CallError, fetch_map, in_parallel};

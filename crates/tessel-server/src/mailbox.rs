@@ -14,6 +14,8 @@ use crate::reactor::Callers;
 
 pub enum Mail {
     Input(Input),
+    /// Frames from a node in this process.
+    Frames(NodeId, Vec<u8>),
     /// The node's end of a connection from a worker in this process.
     Attach(UnixStream),
     /// The addresses that a peer's name resolved to. It is empty if the lookup failed.

@@ -14,8 +14,9 @@ use tessel_store::Folder;
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
 use crate::acceptor::Acceptor;
-use crate::driver::Driver;
+use crate::driver::{Driver, Engine};
 use crate::mailbox::{Mail, Mailbox};
+use crate::network::Network;
 use crate::reactor::Reactor;
 use crate::succession::Tenure;
 use crate::unjoined::UnjoinedNode;
@@ -177,9 +178,11 @@ fn run(
     let (cluster, node) = (map.cluster, identity.node);
     let machine = NewMachine::of(machine, &map, node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
-    let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
-    let driver =
-        Driver::start(folder, node, map, machine, (pace, retention, memory), reactor, acceptor)?;
+    let _asking = seeds::check_cluster(&seeds, cluster, mailbox.clone())?;
+    let engine = Engine::start(folder, node, map.clone(), machine, (pace, retention, memory), &mailbox)?;
+    // A second thread would share the core that the first is pinned to.
+    let may_split = reactor.has_cores_to_spare && core.is_none() && crate::x("SPLIT", 1) == 1;
+    let driver = Driver { network: Network::new(node, map, reactor, acceptor)?, engine, may_split };
     // Pin the thread only now, so that the threads that it has started do not inherit the core.
     core.map(system::settle_on).transpose()?;
     tracing::info!(%node, %cluster, "serving");

@@ -61,7 +61,7 @@ impl<'a> UnjoinedNode<'a> {
         tracing::info!(address = self.candidate.address, "waiting to be made part of a cluster");
         while self.folder.membership().is_none() {
             let mut callers = Vec::new();
-            for (owner, event) in reactor.wait(self.acceptor.next_timer(), None)? {
+            for (owner, event) in reactor.wait(self.acceptor.next_timer(), None, false)? {
                 match (owner, &mut self.founder) {
                     (Owner::Founder, Some(founder)) => founder.note(event),
                     (Owner::Listener | Owner::Stranger(_), _) => {
@@ -78,7 +78,7 @@ impl<'a> UnjoinedNode<'a> {
                     Mail::Attach(stream) => self.acceptor.attach(stream),
                     Mail::Stop(why) => return Err(why),
                     Mail::Input(Input::Retire) => return Err(NodeError::Stopped),
-                    Mail::Input(_) | Mail::Resolved(..) => {}
+                    Mail::Input(_) | Mail::Resolved(..) | Mail::Frames(..) => {}
                 }
             }
             self.acceptor.poll(Instant::now());

@@ -369,6 +369,11 @@ impl Node {
         self.gateway.awaits_body()
     }
 
+    /// Whether a call has lately waited long for a lock here.
+    pub fn is_contended(&self, now: Time) -> bool {
+        self.detector.is_contended(now)
+    }
+
     /// The failure detector's current timeout, which follows recent round trips.
     pub fn timeout(&self, now: Time) -> Duration {
         self.detector.timeout(now)

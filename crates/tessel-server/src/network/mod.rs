@@ -41,7 +41,10 @@ const WORKERS_SLICE: Duration = Duration::from_millis(1);
 /// answered than on the CPU time that it takes.
 const CROWD: usize = 128;
 
+static SIBLINGS: [std::sync::OnceLock<Arc<crate::mailbox::Mailbox>>; 64] = [const { std::sync::OnceLock::new() }; 64];
+
 pub struct Network {
+    to_siblings: Option<(NodeId, Vec<Vec<u8>>)>,
     reactor: Reactor,
     acceptor: Acceptor,
     links: Links,
@@ -56,10 +59,14 @@ impl Network {
         reactor: Reactor,
         acceptor: Acceptor,
     ) -> io::Result<Self> {
+        let to_siblings = (crate::x("THREADS", 0) > 0).then(|| (me, vec![Vec::new(); 64]));
+        let others = map.members.keys().filter(|&&it| it != me && to_siblings.is_some());
+        let inputs = others.map(|&it| Input::PeerLinked(it)).collect();
+        _ = SIBLINGS.get(me.0 as usize).filter(|_| to_siblings.is_some()).map(|it| it.set(reactor.mailbox.clone()));
         let links =
             Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), acceptor.identity());
         let workers = Workers::new(&reactor.registry()?, reactor.has_cores_to_spare)?;
-        Ok(Self { reactor, acceptor, links, workers, inputs: Vec::new() })
+        Ok(Self { reactor, acceptor, links, workers, inputs, to_siblings })
     }
 
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
@@ -70,12 +77,40 @@ impl Network {
         self.links.set_timeout(timeout);
     }
 
-    /// Sleeps until there is something to do, or until `deadline`.
-    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
+    /// Sleeps until there is something to do, or until `deadline`. If input `is_urgent`, it first keeps looking for a moment.
+    pub fn wait(&mut self, deadline: Option<Instant>, is_urgent: bool) -> io::Result<()> {
         let deadline = deadline.into_iter().chain(self.next_timer()).min();
-        let mut callers = Vec::new();
         self.reactor.is_crowded = self.workers.len() >= CROWD;
-        for (owner, event) in self.reactor.wait(deadline, Some(self.workers.shm_channels()))? {
+        drop(self.reactor.wait(deadline, Some(self.workers.shm_channels()), is_urgent)?);
+        self.note_events();
+        Ok(())
+    }
+
+    /// As [`Self::wait`], but it never sleeps.
+    pub fn look(&mut self) -> io::Result<()> {
+        self.reactor.look(Some(Duration::ZERO))?;
+        self.note_events();
+        Ok(())
+    }
+
+    /// How often to [look](Self::look), on a thread that does nothing else.
+    pub fn pace(&self) -> Duration {
+        Duration::from_micros(if self.workers.len() >= CROWD { crate::x("PACE", 800) } else { crate::x("FEW", 400) })
+    }
+
+    /// Whether the turns between waits have lately been long. They are then measured afresh.
+    pub fn take_long_turns(&mut self) -> bool {
+        std::mem::take(&mut self.reactor.workload.has_long_turns)
+    }
+
+    pub fn restart_workload(&mut self) {
+        self.reactor.workload = crate::workload::Workload::new(Instant::now());
+        self.reactor.workload.is_streaming = true;
+    }
+
+    fn note_events(&mut self) {
+        let mut callers = Vec::new();
+        for (owner, event) in self.reactor.events() {
             match owner {
                 Owner::Worker(id) => self.workers.note(id, event),
                 Owner::Peer(peer) => self.links.note(peer, event),
@@ -87,15 +122,9 @@ impl Network {
         }
         self.workers.note_calls();
         callers.into_iter().for_each(|(hello, caller)| self.greet(hello, caller));
-        Ok(())
     }
 
-    /// Has the next [`Self::wait`] keep looking for a moment before it sleeps.
-    pub fn stay_awake(&mut self) {
-        self.reactor.expects_input = true;
-    }
-
-    fn next_timer(&self) -> Option<Instant> {
+    pub fn next_timer(&self) -> Option<Instant> {
         let now = Instant::now();
         if !self.inputs.is_empty() || self.workers.readers() + self.workers.writers() > 0 {
             return Some(now);
@@ -138,6 +167,7 @@ impl Network {
     /// must stop.
     pub fn receive(&mut self, mut handle: impl FnMut(Input, Instant)) -> Result<(), NodeError> {
         let mut hand_over = |inputs: &mut Vec<Input>| {
+            self.reactor.workload.inputs = self.reactor.workload.inputs.saturating_add(inputs.len() as u32);
             let now = Instant::now();
             inputs.drain(..).for_each(|input| handle(input, now));
             now
@@ -150,6 +180,12 @@ impl Network {
                         self.links.note_saved(map.clone());
                     }
                     self.inputs.push(input);
+                }
+                Mail::Frames(from, bytes) => {
+                    let mut rest = &bytes[..];
+                    while let Some(message) = tessel_wire::frame::take(&mut rest, usize::MAX).expect("it is ours") {
+                        self.inputs.push(Input::Peer(from, message));
+                    }
                 }
                 Mail::Attach(stream) => self.acceptor.attach(stream),
                 Mail::Resolved(peer, found) => self.links.resolved(peer, found, now),
@@ -171,11 +207,16 @@ impl Network {
     }
 
     pub fn send_to_peer(&mut self, peer: NodeId, message: &PeerMessage, now: Instant) {
+        if let Some((_, frames)) = &mut self.to_siblings {
+            return tessel_wire::frame::put(message, &mut frames[peer.0 as usize]);
+        }
         self.links.send(peer, message, now);
     }
 
     pub fn expect_peer(&mut self, peer: NodeId) {
-        self.links.expect(peer);
+        if self.to_siblings.is_none() {
+            self.links.expect(peer);
+        }
     }
 
     pub fn send_to_worker(&mut self, id: ConnId, message: &ToWorker) {
@@ -184,6 +225,12 @@ impl Network {
 
     /// Writes once to each connection that has something to send.
     pub fn flush(&mut self, now: Instant) {
+        if let Some((me, frames)) = &mut self.to_siblings {
+            for (to, bytes) in frames.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
+                SIBLINGS[to].wait().post(Mail::Frames(*me, bytes.clone()));
+                bytes.clear();
+            }
+        }
         self.links.flush(now, &mut self.inputs);
         self.workers.leave_bells_to_ringer(self.reactor.is_paced());
         self.workers.flush(WORKERS_SLICE, &mut self.inputs);

@@ -177,7 +177,7 @@ fn a_peer_whose_build_is_too_old_for_the_cluster_gets_no_link_and_stops() {
         old.say(ONE, 2);
         assert_eq!(new.turn().linked(), 0);
         old.network.flush(Instant::now());
-        old.network.wait(Some(Instant::now())).unwrap();
+        old.network.wait(Some(Instant::now()), false).unwrap();
         matches!(old.network.receive(|_, _| {}), Err(crate::NodeError::Outdated(_)))
     });
 }
@@ -405,7 +405,7 @@ fn a_tls_handshake_passes_on_a_path_that_loses_large_packets() {
     ends[0].queue_opening(&Hello::Worker);
     until(|| {
         for (_, event) in
-            reactor.wait(Some(Instant::now() + Duration::from_millis(1)), None).unwrap()
+            reactor.wait(Some(Instant::now() + Duration::from_millis(1)), None, false).unwrap()
         {
             ends.iter_mut().for_each(|end| end.note(event));
         }
@@ -458,7 +458,7 @@ fn a_dial_that_is_accepted_and_never_greeted_ends_once_the_peers_machine_is_sile
     let (now, mut accepted) = (Instant::now(), Vec::new());
     one.network.send_to_peer(TWO, &PeerMessage::Epoch(1), now);
     let mut awaits_greeting = || {
-        one.network.wait(Some(Instant::now() + Duration::from_millis(1))).unwrap();
+        one.network.wait(Some(Instant::now() + Duration::from_millis(1)), false).unwrap();
         one.network.links.poll(now, &mut one.inputs);
         one.network.links.has_said_hello(TWO)
     };

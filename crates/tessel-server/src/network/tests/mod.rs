@@ -79,7 +79,7 @@ impl Rig {
 
     fn turn(&mut self) -> &mut Self {
         self.network.flush(Instant::now());
-        self.network.wait(Some(Instant::now() + Duration::from_millis(1))).unwrap();
+        self.network.wait(Some(Instant::now() + Duration::from_millis(1)), false).unwrap();
         self.network.receive(|input, _| self.inputs.push(input)).unwrap();
         self
     }
