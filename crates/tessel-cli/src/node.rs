@@ -77,7 +77,7 @@ fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
             nodes.push(tessel_server::Node::start(folder, Config { listener, ..Config::default() })?);
         }
         tessel_server::found_cluster(&addresses, Duration::from_secs(30))?;
-        println!("{}", addresses.join(","));
+        println!("{}", addresses[addresses.len() - addresses.len() / env::var("X_ROLES").map_or(Ok(1), |it| it.parse())?..].join(","));
         return Ok(nodes[0].wait()?);
     }
     let (node, console) = start(settings, sibling)?;

@@ -120,7 +120,7 @@ pub fn found_cluster_with(
         Ok(map)
     };
     let map = unfinished
-        .map_or_else(|| draw_up(members, format, replication).and_then(with_spares), Ok)?;
+        .map_or_else(|| with_roles(members, format, replication).and_then(with_spares), Ok)?;
 
     let verdicts = in_parallel(candidates, |(address, call, member)| {
         let (&node, _) = (map.members.iter())
@@ -218,4 +218,18 @@ pub(crate) fn check_distinct<'a>(
         Some(address) => Err(FoundError::SameAddress(address.clone())),
         None => Ok(()),
     }
+}
+
+/// With two roles, the second half of the nodes are only gateways. With three, the middle third have all the followers.
+fn with_roles(mut members: Vec<Member>, format: Format, replication: Replication) -> Result<Arc<ClusterMap>, FoundError> {
+    let roles = crate::x("ROLES", 1) as usize;
+    let rest = members.split_off(members.len() / roles);
+    let count = members.len() as u32;
+    let mut map = draw_up(members, format, replication)?;
+    let own = Arc::make_mut(&mut map);
+    own.members.extend((count + 1..).map(tessel_wire::NodeId).zip(rest));
+    for nodes in own.hosts.values_mut().filter(|_| roles == 3) {
+        nodes[1..].iter_mut().for_each(|it| it.0 += count);
+    }
+    Ok(map)
 }
