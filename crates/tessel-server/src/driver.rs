@@ -128,7 +128,7 @@ impl Driver {
             let timer = started.checked_add(self.core.next_timer() - Time(0));
             self.check_ending()?;
             wake_at = timer.into_iter().chain(stalls.next_timer()).min();
-            if self.core.expects_input() {
+            if self.core.expects_input(time(now)) {
                 self.network.stay_awake();
             }
             self.network.wait(wake_at)?;

@@ -35,6 +35,7 @@ mod succession;
 mod system;
 mod tcp_info;
 mod unjoined;
+mod workload;
 
 pub use acceptor::is_reserved;
 pub use call::{CallError, fetch_map, in_parallel};

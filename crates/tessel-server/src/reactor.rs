@@ -18,6 +18,7 @@ use tessel_wire::NodeId;
 
 use crate::mailbox::Mailbox;
 use crate::system;
+use crate::workload::Workload;
 
 /// Enough that a peer's event never waits a turn behind those of thousands of workers.
 const EVENTS: usize = 8192;
@@ -25,53 +26,6 @@ const EVENTS: usize = 8192;
 /// How long a busy loop keeps looking before it sleeps. Waking a thread on a virtual machine costs
 /// both sides about a third of this.
 const LINGER: Duration = Duration::from_micros(300);
-
-/// A loop is busy if it worked for over a third of the last period of this length. A quiet node's
-/// work comes in bursts too, and polling after each burst would double its CPU time.
-const BUSY_SPAN: Duration = Duration::from_millis(50);
-
-/// A saturated loop that serves a crowd of workers begins a turn at most this often. Each turn costs
-/// packets, a flush and wakeups however little it carries, and the crowd needs that CPU time.
-const PACE: Duration = Duration::from_micros(800);
-/// Such a loop also sleeps for at least this long after each turn. A worker of low priority that is
-/// queued on the loop's core does not run until the loop sleeps.
-const MIN_REST: Duration = Duration::from_micros(60);
-/// The kernel lets a sleep last this much longer than was asked.
-const TIMER_SLACK: Duration = Duration::from_micros(50);
-
-/// How much of its time the loop has lately spent at work, and not in waiting or lingering.
-struct Workload {
-    span_began: Instant,
-    waited: Duration,
-    is_busy: bool,
-    /// Whether the loop worked for over two thirds of the last period.
-    is_saturated: bool,
-    turn_began: Instant,
-}
-
-impl Workload {
-    fn new(now: Instant) -> Self {
-        let (waited, is_busy, is_saturated) = Default::default();
-        Self { span_began: now, waited, is_busy, is_saturated, turn_began: now }
-    }
-
-    fn note_wait(&mut self, began: Instant, now: Instant) {
-        self.waited += now - began;
-        self.turn_began = now;
-        let span = now - self.span_began;
-        if span >= BUSY_SPAN {
-            let (is_busy, is_saturated) = (3 * self.waited < 2 * span, 3 * self.waited < span);
-            *self = Self { is_busy, is_saturated, ..Self::new(now) };
-        }
-    }
-
-    /// How long to rest so as to keep the [`PACE`], if the loop is saturated. Work that is due by the
-    /// `deadline` waits only for [`MIN_REST`].
-    fn rest(&self, now: Instant, deadline: Option<Instant>) -> Option<Duration> {
-        let until = deadline.into_iter().fold(self.turn_began + PACE, Instant::min);
-        self.is_saturated.then(|| until.saturating_duration_since(now + TIMER_SLACK).max(MIN_REST))
-    }
-}
 
 /// Whom an event is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +109,7 @@ pub struct Reactor {
     poll: Poll,
     events: Events,
     pub mailbox: Arc<Mailbox>,
-    workload: Workload,
+    pub workload: Workload,
     /// How long to poll before sleeping. It is [`LINGER`] while sleeps turn out shorter than that,
     /// and otherwise decays to zero.
     linger: Duration,
@@ -163,7 +117,7 @@ pub struct Reactor {
     pub has_cores_to_spare: bool,
     /// Whether the next wait is expected to be short, even though the loop may not be busy.
     pub expects_input: bool,
-    /// Whether the node has so many workers that its turns should keep the [`PACE`].
+    /// Whether the node has so many workers that its loop leaves them the CPU: it does not linger, and keeps a pace under load.
     pub is_crowded: bool,
 }
 
@@ -187,9 +141,9 @@ impl Reactor {
         })
     }
 
-    /// Whether the loop is keeping the [`PACE`].
+    /// Whether the loop is keeping a pace.
     pub fn is_paced(&self) -> bool {
-        self.is_crowded && self.workload.is_saturated
+        self.is_crowded && self.workload.is_streaming
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -205,10 +159,10 @@ impl Reactor {
         let (began, mailbox) = (Instant::now(), self.mailbox.clone());
         let callers = || others.into_iter().chain([&*mailbox as &dyn Callers]);
         let expects_input = std::mem::take(&mut self.expects_input);
-        let rest =
-            self.workload.rest(began, deadline).filter(|_| self.is_crowded && !expects_input);
-        std::thread::sleep(rest.unwrap_or_default());
-        let may_linger = expects_input || (self.workload.is_busy && rest.is_none());
+        if self.is_paced() && !expects_input {
+            std::thread::sleep(self.workload.rest(began, deadline));
+        }
+        let may_linger = expects_input || (self.workload.is_busy && !self.is_crowded);
         let linger = if may_linger { self.linger } else { Duration::ZERO };
         let until = deadline.into_iter().fold(began + linger, Instant::min);
         if !self.linger(until, || callers().any(Callers::have_called))? {
@@ -242,36 +196,6 @@ impl Reactor {
             _ => Ok(()),
         }
     }
-}
-
-#[test]
-fn a_loop_is_busy_by_its_share_of_work_and_not_by_a_burst() {
-    let mut now = Instant::now();
-    let mut workload = Workload::new(now);
-    let mut is_busy_after = |turns, work_us, wait_us| {
-        for _ in 0..turns {
-            let began = now + Duration::from_micros(work_us);
-            now = began + Duration::from_micros(wait_us);
-            workload.note_wait(began, now);
-        }
-        workload.is_busy
-    };
-    assert!(!is_busy_after(1_000, 50, 200));
-    assert!(!is_busy_after(20, 50, 10));
-    assert!(is_busy_after(1_000, 60, 60));
-    assert!(!is_busy_after(1_000, 50, 200));
-}
-
-#[test]
-fn only_a_saturated_loop_rests_and_it_does_so_after_every_turn() {
-    let (start, us) = (Instant::now(), Duration::from_micros);
-    let (mut workload, turn) = (Workload::new(start), start + 2 * BUSY_SPAN);
-    workload.note_wait(start + BUSY_SPAN / 2, start + BUSY_SPAN);
-    assert_eq!(workload.rest(start + BUSY_SPAN, None), None);
-    workload.note_wait(turn - BUSY_SPAN / 10, turn);
-    assert_eq!(workload.rest(turn + us(100), None), Some(PACE - us(100) - TIMER_SLACK));
-    assert_eq!(workload.rest(turn + PACE, None), Some(MIN_REST));
-    assert_eq!(workload.rest(turn + us(100), Some(turn)), Some(MIN_REST));
 }
 
 #[test]

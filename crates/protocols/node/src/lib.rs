@@ -396,10 +396,10 @@ impl Node {
         timers.into_iter().fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
     }
 
-    /// Whether an input that many calls are waiting for is about to come from a worker. A driver
-    /// with a core to spare should then not sleep.
-    pub fn expects_input(&self) -> bool {
-        self.gateway.awaits_body()
+    /// Whether calls are waiting for each other, for a batch's body or for locks, so that any delay of an input
+    /// holds up many. A driver with a core to spare should then not sleep.
+    pub fn expects_input(&self, now: Time) -> bool {
+        self.gateway.awaits_body() || self.detector.is_contended(now)
     }
 
     /// The failure detector's current timeout, which follows recent round trips.

@@ -140,6 +140,7 @@ impl Network {
     /// must stop.
     pub fn receive(&mut self, mut handle: impl FnMut(Input, Instant)) -> Result<(), NodeError> {
         let mut hand_over = |inputs: &mut Vec<Input>| {
+            self.reactor.workload.note_inputs(inputs.len());
             let now = Instant::now();
             inputs.drain(..).for_each(|input| handle(input, now));
             now
