@@ -17,7 +17,7 @@
 
 use tessel_base::{Clock, Time};
 use tessel_wire::worker::{Park, Receipt, Request, Response};
-use tessel_wire::{Answer, HostId, Priority, Query, TxId};
+use tessel_wire::{Answer, HostId, Priority, Query, Refusal, TxId};
 
 use crate::coordinator::Commit;
 use crate::ids::Caller;
@@ -227,6 +227,11 @@ impl Gateway {
         } else if !parts.iter().any(|(_, part)| part.has_operations()) && combiner.try_add(&commit)
         {
             coordinator.add_member(&commit, now);
+        } else if parts.len() > 1
+            && !scheduler.may_have_locks(priority)
+            && combiner.is_doomed(parts)
+        {
+            self.answer(caller, Response::Refused(Refusal::Conflict), now);
         } else {
             let at_hosts =
                 scheduler.priority(priority, Occasion::Commit, &mut transport.clock, now);

@@ -43,6 +43,8 @@ tessel_base::rules! {
 
     // Batches.
 
+    /// A first attempt's commit is not sent if it has read a value that other calls on its node are queuing to write.
+    DoomedCommitsAreNotSent,
     /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,
     /// A batch validates all that it has shown beside a speculative value, even to a call that left it.

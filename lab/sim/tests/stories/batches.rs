@@ -376,3 +376,23 @@ fn calls_that_leave_batches_starve_no_member() {
         Ok(())
     });
 }
+
+/// An older call has the lock, and two calls of the same node are waiting for it.
+#[test]
+fn a_commit_that_would_lose_to_waiting_calls_reaches_no_host() {
+    let is_sent = || {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        occupy(world, 0, A, ms(500)).unwrap();
+        (0..2).for_each(|_| _ = world.call(1, [Append(A)]));
+        world.run_for(ms(20));
+        world.hold(|it| it.to == NodeId(3) && it.request().and_then(Request::proposal).is_some());
+        world.call(1, [Append(A), Set(C)]);
+        world.run_for(ms(20));
+        let is_sent = !world.held().is_empty();
+        world.release();
+        world.judge(Fences::MayStay).unwrap();
+        is_sent
+    };
+    let results = [is_sent(), tessel_sim::rules::DoomedCommitsAreNotSent.broken_in(is_sent)];
+    assert_eq!(results, [false, true]);
+}

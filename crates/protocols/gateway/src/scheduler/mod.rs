@@ -200,6 +200,10 @@ impl Scheduler {
         self.priorities.on_failover(now);
     }
 
+    pub fn may_have_locks(&self, claimed: Priority) -> bool {
+        self.calls.contains_key(&claimed)
+    }
+
     /// Whether a call may still be combined with others into a batch.
     pub fn may_batch(&self, claimed: Priority) -> bool {
         self.calls.get(&claimed).is_none_or(|call| !call.is_too_slow_to_batch)
