@@ -407,11 +407,12 @@ fn assert_prompt_after_a_flooded_outage(
 }
 
 /// The same, but each of the flood's tasks begins its calls with its `first_step`, if it has one.
+/// Returns how long the slowest call took.
 fn assert_prompt_after_an_outage_with(
     mut first_step: impl FnMut(&mut World, u64) -> Option<Step>,
     outage: Duration,
     at_the_end: impl IntoIterator<Item = Fault>,
-) {
+) -> Duration {
     let (flooder, ringer, parker) = (0, 1, 2);
     let (hosts, lost) = ([1, 2, 3].map(HostId), [2, 3].map(NodeId));
     let mut world = World::ready_on(Hardware::plain(3, 3), 0).unwrap();
@@ -454,6 +455,7 @@ fn assert_prompt_after_an_outage_with(
         slowest_call <= 2 * SECOND && slowest_wake <= SECOND,
         "behind the backlog, a call took {slowest_call:?} and a wakeup {slowest_wake:?}"
     );
+    slowest_call
 }
 
 #[test]
@@ -576,10 +578,11 @@ fn known_issue_a_backlog_of_slow_reruns_that_look_for_items_delays_no_one() {
             let key = VarId::root(HostId(1 + task as u32 % 3)).at(100 + task % 1998);
             Some(Catch(vec![Read(key), Sleep(ms(500)), look, Set(key)], Vec::new()))
         };
-        assert_prompt_after_an_outage_with(contend, outage, None);
+        assert_prompt_after_an_outage_with(contend, outage, None)
     };
-    assert!(catch_unwind(|| flood(Duration::ZERO)).is_ok(), "the flood alone delays others");
-    flood(3 * SECOND);
+    let alone = catch_unwind(|| flood(Duration::ZERO)).expect("the flood alone delays others");
+    let slowest = flood(3 * SECOND);
+    assert!(slowest <= 2 * alone, "behind the backlog, a call took {slowest:?}, and not {alone:?}");
 }
 
 /// This is the load of `tessel demo`, whose own test cannot require it to keep up on a busy machine.
