@@ -24,6 +24,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [deferred-operations](deferred-operations.md) | takes and additions that the host runs, standing claims, and the look at a rush queue | current |
 | [lock-storms](lock-storms.md) | four ways in which calls drove one another to take locks on busy keys | current |
 | [real-dispatch](real-dispatch.md) | why a change of a setting stalled every call; leases; items that refer to a third host | current |
+| [writing-a-setting](writing-a-setting.md) | a setting's writer that waits for its readers, a rush queue that decides, and readers that hold no votes | current |
 | [copies-and-counter-fields](copies-and-counter-fields.md) | a setting that costs no message, and stock in records that moves by escrow | current |
 | [overrides](overrides.md) | logging an override as a gap in terms, and voiding the copies and lists that rested on a lost log | current |
 | [exact-reads](exact-reads.md) | reading a counter that is always changing | partly: gaps and bars are now one read barrier, and its admission was replaced by [overload](overload.md) |

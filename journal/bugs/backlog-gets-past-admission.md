@@ -94,6 +94,7 @@ An expected failure for the reruns was deleted in `e5e1819b`, because its light 
 It is back as a plain test, `a_backlog_of_reruns_delays_no_one`. Reruns still pass admission, so the known issue stays.
 `known_issue_a_backlog_of_slow_reruns_that_look_for_items_delays_no_one` shows it with bodies that read, pause for half a second and look in a bag.
 A light call then takes 2.5 s after an outage of 3 s, and 0.8 s if the nodes come back at once. Slow bodies that look for no item delayed it by 0.7 s at most.
+Later changes brought the two figures to 1.9 s and 0.6 s, which is just within the limit of 2 s. So the test now also fails if the backlog doubles the wait.
 
 **The tests.** In `lab/sim/tests/overload.rs`: the four whose names begin with `a_floods_backlog_delays_no_one`, and
 `a_backlog_of_commits_that_store_references_delays_no_one`. `a_backlog_of_calls_that_are_under_way_delays_no_one` has

@@ -80,4 +80,7 @@ wakeups of 1,259, 2,242, 1,226, 1,202 and 853 ms. The last three were traced. Se
 The seventh was not found in the trace. The wakeup of 2.2 s was in a run with no trace. Its journal fits the first cause, since it ended with no rerun.
 The wrong guess was that a large entry had stalled the log for that long. On slow links no small commit in the traces took over 460 ms.
 
+With the fixes, on the same loaded machine, no run failed P4. The slowest wakeups were 878, 840 and 1,000 ms with seed 73102, 664 with 95102, 641 with 5151 and 689 with 5152.
+All six **failed P6**, nearly always [at the dock](../writing-a-setting.md#what-is-left), as the runs without the fixes had.
+
 Two stories in `lab/sim/tests/stories/refused_takes.rs` fail without the rule `TakesQueueUpInReruns`.
