@@ -35,6 +35,8 @@ is deterministic, so each row is one run. The first is the earlier code, and the
 | the budget and waiting acknowledgements | 3,269 | 3,086 | 32 | 14%, 0 |
 | all | 968 | 381 | 32 | 0, 0 |
 
+At a hot bin, which is [an open bug](../docs/known-issues.md), three seeds of eight stayed at a low rate after a kill without waiting acknowledgements, and another one of the eight with them.
+
 Waiting cut the packets that only tidy from 44 a second for each node to 17, of about 185 in all. Gossip gains nothing alone: it keeps a failover quick once gateways are patient.
 Gathered reminders were not timed alone. In their story, 20 late decisions take at most two packets.
 
@@ -45,18 +47,22 @@ of which the ordinary load filled. Up to 4.6 s of CPU were stolen in a run. A st
 | --- | --- | --- | --- | --- |
 | before | 16,630; 17,514; 7,533 | 70; 33; 48 | 34; 19; 25 | 30.0; 28.8; 29.8 |
 | the budget alone | 16,163\*; 16,163 | 273\*; 538 | 2\*; 0 | 21.5\*; 21.5 |
-| and gossip, patience and gathered reminders | 14,467\*; 12,214 | 39\*; 3 | 0\*; 0 | 19.4\*; 19.6 |
+| and gossip, patience and gathered reminders | 14,467\*; 12,214; 74 | 39\*; 3; 1 | 0\*; 0; 2 | 19.4\*; 19.6; 20.0 |
 | all | 65; 28; 38 | 0; 2; 3 | 0; 0; 0 | 16.4; 17.0; 16.9 |
 
 - **The budget alone was worse than nothing here,** with about 2,000 commits a second in the burst against 3,300. Every late wakeup of those two runs was of a worker that had lacked a core, so the machine
   may be the cause. So may this: after a turn to a relay, the probe that finds the leader again queues behind mere suspicions. It was not traced, and it matters during an upgrade.
-- Without waiting acknowledgements the storm was gone, but the busiest weak node had so little to spare that its backlog lasted 13 s.
+- Without waiting acknowledgements the storm was gone, but the busiest weak node had so little to spare that its backlog lasted 7 to 15 s.
 - **Two of the three last runs still fail the test,** for wakeups of just over a second. Those that were quoted were on weak nodes, whose links had queues of over a hundred packets in the burst.
 
 A restart of 120 simulated nodes on a nearly full network took over 30 s to regain the rate. It now takes about 15.
 
 **The costs.** With 24 nodes, one was frozen six times for each build. The p99 of that second was 251 to 360 ms before, and is 311 to 404. The likely reason is that the dead gateway's commits
 are recovered only after the gossip and a ping. A call that holds no lock takes 2 s longer to go round a broken link, or to fail with `Unreachable`.
+
+**`tessel torture --nodes 18 --workers 18 --seconds 45 --seed 3163616729` fails P6, both before and now.** The calls that it quotes are nearly all takes from several containers, which stood still for over 2 s.
+One run of each build had 28 violations before and 96 now, and the longest standstills were 2.8 and 4.1 s. The slowest wakeup took 0.6 s in both. The cause was not traced, so patience may have added to it.
+That limit of 2 s also leaves no room for patience behind a broken link, which this seed does not draw.
 
 ## What was tried or considered
 
