@@ -33,5 +33,9 @@ These are alternating runs of `tessel bench joined --seconds 2`, with 3 nodes on
 | one reservation for each call | 18, 23, 23 | 101, 89, 88 | 175, 139, 141 |
 | and shared requests | 21, 28, 20 | 89, 66, 84 | 152, 114, 165 |
 
-All three event loops are full. The study's program kept its variables on one host, so each commit took one step there. The benchmark spreads
+A second series, with the machine busier still, gave 10, 9 and 6 before, 15, 15 and 14 with one reservation, and 10, 14 and 14 with shared requests. So the rate gained from
+sharing is within the noise here. The worker's cost fell in all six pairs, by 4 to 25%.
+
+In a profile, all three event loops were full. The study's program kept its variables on one host, so each commit took one step there. The benchmark spreads
 them, so nearly every commit is prepared, logged and decided at all three hosts, two of which it has only read. That is now the limit, and no worker can lift it.
+With `--nodes 1`, one reservation gave 30, 11 and 24 thousand a second, and shared requests with [the shorter path](short-path-in-the-worker.md) gave 32, 56 and 43.
