@@ -124,7 +124,7 @@
     - tx: [do, [let, n, ["on", [item, $hosts, 1], [new.counter, 4]]], [let, m, ["on", [item, $hosts, 0], [new.map]]], [map.insert, $m, k, 5]]
     - tx: [together, [var.read, $a], [var.read, $b], [counter.get, $n], [var.read, $c], [map.get, $m, k], [var.read, $a]]
       copies: 100
-      gives: [a, b, 4, c, 5, a]
+      gives: [a, b, 4, c, [5], a]
 
 - case: thousands of parked calls need no thread each
   steps:
