@@ -83,6 +83,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes | current |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite | current |
 | [client-speed](client-speed.md) | native plans for Python's types, and which thread does a client's I/O | current |
+| [calls-by-name](calls-by-name.md) | `tessel top`: timing whole calls cheaply, and naming the keys that they conflict on | current |
 | [manual](manual.md) | which document each fact belongs in | current |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness | current |
 
