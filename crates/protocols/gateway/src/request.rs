@@ -248,7 +248,7 @@ impl Gateway {
     }
 
     fn resolve(&mut self, caller: Caller, id: TxId, hosts: Vec<HostId>, now: Time) {
-        self.sessions.open(caller, Open::Resolve(id));
+        self.sessions.open(caller, Open::Resolve(id, now));
         self.coordinator.resolve(Some(caller), id, hosts, &mut self.transport, now);
     }
 }
@@ -321,7 +321,7 @@ impl Gateway {
                     self.respond(caller.conn, caller.id, response, now);
                 }
             }
-            Some(Open::Resolve(_)) => {
+            Some(Open::Resolve(..)) => {
                 self.cancel(caller, now);
                 self.respond(caller.conn, caller.id, Response::Stuck, now);
             }
@@ -334,7 +334,7 @@ impl Gateway {
             Some(Open::Query { .. } | Open::Waking { .. }) => {
                 self.reads.cancel(caller, &mut self.transport)
             }
-            Some(Open::Commit { id, .. } | Open::Held { id, .. } | Open::Resolve(id)) => {
+            Some(Open::Commit { id, .. } | Open::Held { id, .. } | Open::Resolve(id, _)) => {
                 self.coordinator.cancel(caller, id, &mut self.transport, now);
             }
             Some(Open::Park(id)) => self.parking.cancel(id),
@@ -356,7 +356,7 @@ impl Gateway {
                 self.combiner.withdraw(caller);
             }
             Open::Waking { priority, .. } => self.scheduler.on_prefetched(priority, now),
-            Open::Queued { .. } | Open::Resolve(_) | Open::Park(_) => {}
+            Open::Queued { .. } | Open::Resolve(..) | Open::Park(_) => {}
         }
         Some(open)
     }

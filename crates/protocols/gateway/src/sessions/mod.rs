@@ -47,7 +47,7 @@ pub enum Open {
         id: TxId,
         since: Time,
     },
-    Resolve(TxId),
+    Resolve(TxId, Time),
     Park(ParkId),
     /// A park that has been woken, and is waiting for the reads that are prefetched for its rerun.
     Waking {
@@ -237,14 +237,15 @@ impl Sessions {
         })
     }
 
-    /// When each open read and commit arrived, or was admitted.
+    /// When each open request other than a park arrived, or was admitted.
     pub fn arrivals(&self) -> impl Iterator<Item = Time> {
         let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
         waiting.flat_map(|conn| conn.open.values()).filter_map(|open| match *open {
             Open::Queued { since }
             | Open::Query { since, .. }
             | Open::Commit { since, .. }
-            | Open::Held { since, .. } => Some(since),
+            | Open::Held { since, .. }
+            | Open::Resolve(_, since) => Some(since),
             _ => None,
         })
     }
