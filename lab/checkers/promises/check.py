@@ -601,7 +601,7 @@ def parse_options():
         "--nodes",
         type=int,
         default=5,
-        choices=range(1, 13),
+        choices=range(1, 21),
         help="with fewer than 3, use only power_twice, power_several, kill_several and twin_wakes",
     )
     parser.add_argument(

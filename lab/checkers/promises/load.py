@@ -504,6 +504,13 @@ def persist(action, *args, **options):
             time.sleep(0.1)
 
 
+def connect_avoiding(addresses: list[str], avoided: str | None) -> tessel.Tessel:
+    """Connects through another node. To list `avoided` last would not do, since a worker prefers
+    the node on its own machine.
+    """
+    return persist(tessel.connect, [it for it in addresses if it != avoided] or addresses)
+
+
 def once(action, *args, **options):
     return action(*args, **options)
 

@@ -42,15 +42,25 @@ def by_name(scratch: str, port: str, *ips: str) -> Steps:
     hosts.write_text(listing)
     servers.write_text(f"nameserver {ips[0]}\n")
     sh(f"mount --bind {hosts} /etc/hosts; mount --bind {servers} /etc/resolv.conf")
-    t = tessel.connect(f"cluster.test:{port}")
+    with tessel.connect(f"{ips[0]}:{port}") as direct:
+        first_home = direct.home
+    # A worker chooses among the machines at random. This many all miss one with odds of e^-20.
+    newcomers = range(20 * len(ips))
+    for _ in newcomers:
+        if (t := tessel.connect(f"cluster.test:{port}")).home == first_home:
+            break
+        t.close()
+    else:
+        raise AssertionError("no worker chose the name's first machine")
     count = t.counter()
     hosts.write_text("")
     yield
     t.atomically(count.add, 1, timeout=FAILOVER_LIMIT)
     hosts.write_text(listing)
-    began = time.monotonic()
-    tessel.connect(f"cluster.test:{port}").close()
-    assert time.monotonic() - began < FAILOVER_LIMIT, "a new worker waited for the dead machine"
+    for _ in newcomers:
+        began = time.monotonic()
+        tessel.connect(f"cluster.test:{port}").close()
+        assert time.monotonic() - began < FAILOVER_LIMIT, "a new worker waited for the dead machine"
     yield
 
 

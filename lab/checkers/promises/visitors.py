@@ -34,7 +34,8 @@ class Visitor:
         if self.process.poll() is None:
             print(file=self.process.stdin, flush=True)
         if (said := self.process.stdout.readline()) != "done\n":
-            said += self.process.communicate()[0]
+            said += self.process.stdout.read()
+            self.process.wait()
         self.f.run.expect(promise, said == "done\n", f"`{self.role}` failed: {said[-600:]}")
 
 

@@ -532,7 +532,7 @@ def main():
     world = persist(load.World, t)
     new = (Task(t, world, index) for index in range(TASKS_EACH))
     if role == "parker":
-        other = persist(tessel.connect, addresses[::-1])
+        other = load.connect_avoiding(addresses[::-1], t.address)
         kinds = "var element either key name room counter sem bag queue mvar chan".split()
         kinds += ["later", "sum", "copied"] + ["field", "range"] * world.is_extended
         jobs = [

@@ -1,7 +1,8 @@
 """Workers that each exercise one of Tessel's fast paths, which a mixed load seldom takes.
 
-All of them attach to one node, the *seat*, through shared memory if it is on their machine. Each is
-a generator of the actions that its process repeats concurrently.
+All of them attach to one node, the *seat*, through shared memory. If `--address` names only other
+machines, they attach to any. Each is a generator of the actions that its process repeats
+concurrently.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from time import sleep
 
-from load import persist
+from load import connect_avoiding, persist
 
 import tessel
 import tessel.aio
@@ -27,8 +28,8 @@ def seated(worker):
 
 
 def elsewhere(worker):
-    seat, *others = sorted(worker.addresses)
-    return persist(tessel.connect, [*random.sample(others, len(others)), seat])
+    addresses = worker.addresses
+    return connect_avoiding(random.sample(addresses, len(addresses)), min(addresses))
 
 
 def updating(reads, writes=(), size=None):

@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from time import monotonic, sleep
 
-from load import full_listeners, persist
+from load import connect_avoiding, full_listeners, persist
 
 import tessel
 import tessel.aio
@@ -272,7 +272,7 @@ class Worker:
             threads += map(self.repeat, jobs.scheduler(self))
         elif role == "work":
             self.spawn(meter, self.journal, self.number, lambda: sleep(0.02))
-            other = persist(tessel.connect, self.addresses[::-1])
+            other = connect_avoiding(self.addresses[::-1], self.t.address)
             for work in load.CONTENDED:
                 threads.append(self.repeat(lambda work=work: self.transact(work)))
             threads += [self.repeat(lambda: self.wake(self.t, other)) for _ in range(6)]
