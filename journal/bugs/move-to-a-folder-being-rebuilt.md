@@ -13,11 +13,17 @@ Patience can keep a leader in office for longer than that with no quorum. So one
 | --- | --- |
 | The planner avoids such nodes. | The controller learns of a lost disk later than it may give an order, and a repair may have no other node. |
 | The leader names no learner that is being rebuilt. | A folder is rebuilt only once all its replicas have caught up, so each would wait for the other. |
-| A folder records the hosts in which it has caught up. | It would close what is open, but needs a new file, and a proof for a disk that goes back. |
 
 **The cost.** The two replicas rejoin 3 seconds late.
 
-**What is open.** If both nodes have votes, and restart before they have caught up in their other hosts, no leader is left, and the host waits. That is `known_issue_nor_if_both_then_restart`.
+**If both then restart,** no leader is left. They had caught up in this host but not in their others, so the host waited. Seed 258 of `--machines --reshape` met that once other changes had rerolled it,
+and so did seed 600594 of `--machines --pairs --twins`. Since format 0.5 a folder records each host in which it has caught up (`HostsAreRebuiltOneByOne`, `nor_if_both_then_restart`).
+
+- That had been put off for want of a new file and a proof. The records fit among the fenced hosts. And on a node with only one host, the folder's flag already meant just this, even for a disk that goes back.
+- A folder that is copied or damaged loses its records (`but_it_does_if_both_then_start_on_copies_again`).
+- Counting lost logs on one machine as one was rejected. It would trust the map to say where they were when they voted.
+
+**What is open.** The host still waits if it loses its leader before either node has caught up in it, or before the upgrade to 0.5 is finalised.
 
 **The test.** `a_host_that_has_lost_one_disk_needs_no_operator_to_move_to_another_that_is_being_rebuilt`. The simulator's operator no longer accepts a loss for a host because it is moving.
 

@@ -64,6 +64,8 @@ pub type StopMarks = BTreeMap<HostId, Term>;
 
 /// A number that no host has. It is kept among the fenced hosts, where release 0.3 ignores it.
 const REBUILDING: HostId = HostId(u32::MAX);
+/// No host's number has this bit. There, it marks each host in which a rebuilding folder has caught up. Since format 0.5.
+const CAUGHT_UP: u32 = 1 << 31;
 
 impl Predecessors {
     /// Whether the folder was empty, damaged or a copy, and has yet to catch up in all its hosts.
@@ -71,11 +73,26 @@ impl Predecessors {
         self.fenced.contains(&REBUILDING)
     }
 
+    /// Whether it has yet to catch up in `host`.
+    pub fn is_rebuilding_in(&self, host: HostId) -> bool {
+        self.is_rebuilding()
+            && (host.0 >= CAUGHT_UP || !self.fenced.contains(&HostId(host.0 | CAUGHT_UP)))
+    }
+
+    /// Applies to every host, even one in which the folder had caught up.
     pub fn set_rebuilding(&mut self, is_rebuilding: bool) {
-        match is_rebuilding {
-            true => self.fenced.insert(REBUILDING),
-            false => self.fenced.remove(&REBUILDING),
-        };
+        self.take_rebuilding();
+        self.fenced.extend(is_rebuilding.then_some(REBUILDING));
+    }
+
+    /// Records that a rebuilding folder has caught up in `host`.
+    pub fn set_rebuilt_in(&mut self, host: HostId) {
+        self.fenced.insert(HostId(host.0 | CAUGHT_UP));
+    }
+
+    /// Removes all that `fenced` says of rebuilding, and returns it.
+    pub fn take_rebuilding(&mut self) -> BTreeSet<HostId> {
+        self.fenced.split_off(&HostId(CAUGHT_UP))
     }
 }
 

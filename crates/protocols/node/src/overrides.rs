@@ -11,7 +11,9 @@
 //! - Another replica has answered, and an operator says that the predecessors have stopped.
 //!
 //! The same file says whether the folder is **rebuilding**: it was empty, damaged or a copy, and some replica
-//! on it has yet to catch up. Its logs do not count until then (`replica/rejoin/verdict.rs`).
+//! on it has yet to catch up. Until its own replica has, a log there does not count (`replica/rejoin/verdict.rs`).
+//! Each host that has caught up is recorded, and is then as it would be on a node that had no other host.
+//! A folder that is copied or damaged again loses those records.
 //!
 //! None of this trusts the disk to be new. The predecessors are saved before the folder's claim is, and
 //! only grow fewer under one claim. So a disk that goes back has more of them, or has a claim that its
@@ -21,7 +23,9 @@ use tessel_base::Time;
 
 use tessel_replica::{Credentials, Replica};
 use tessel_wire::worker::Response;
-use tessel_wire::{ClusterMap, HostId, NodeId, Predecessor, PredecessorId, Predecessors, Run};
+use tessel_wire::{
+    ClusterMap, Format, HostId, NodeId, Predecessor, PredecessorId, Predecessors, Run,
+};
 
 use crate::{Node, Origin, rules};
 
@@ -37,9 +41,7 @@ pub fn add_predecessors(
     map: &ClusterMap,
     me: NodeId,
 ) {
-    let is_rebuilding =
-        predecessors.is_rebuilding() || !matches!(origin, Origin::InPlace | Origin::Moved);
-    predecessors.set_rebuilding(false);
+    let rebuilding = predecessors.take_rebuilding();
     let Predecessors { processes, fenced, ended, .. } = predecessors;
     for process in new {
         if !fenced.is_empty() && map.replicas_on(me).all(|host| fenced.contains(&host)) {
@@ -50,7 +52,10 @@ pub fn add_predecessors(
         processes.push(process);
     }
     processes.drain(..processes.len().saturating_sub(MAX_PREDECESSORS));
-    predecessors.set_rebuilding(is_rebuilding);
+    match origin {
+        Origin::InPlace | Origin::Moved => fenced.extend(rebuilding),
+        _ => predecessors.set_rebuilding(true),
+    }
 }
 
 impl Node {
@@ -71,19 +76,29 @@ impl Node {
             is_unrivalled: self.is_unrivalled(host),
             is_confirmed: !self.is_tentative(),
             has_live_original: self.fence.predecessors.processes.iter().any(|it| it.pid.is_some()),
-            is_rebuilding: self.fence.predecessors.is_rebuilding(),
+            is_rebuilding: self.fence.predecessors.is_rebuilding_in(host),
         }
     }
 
-    /// Once every replica here has caught up, the folder is known not to be old, and its logs count.
+    /// Once a replica here has caught up, its log is known not to be old, and counts.
     pub(crate) fn note_if_rebuilt(&mut self) {
-        if self.fence.predecessors.is_rebuilding()
-            && (self.unmapped.is_empty() && self.discarding.is_empty())
-            && self.replicas.values().next().is_some()
-            && self.replicas.values().all(|hosted| hosted.replica.is_rebuilt())
-        {
-            self.fence.predecessors.set_rebuilding(false);
-            self.outbox.save_predecessors(self.fence.predecessors.clone());
+        let is_settled = self.unmapped.is_empty() && self.discarding.is_empty();
+        if !self.fence.predecessors.is_rebuilding() || !is_settled {
+            return;
+        }
+        // Release 0.4 would keep the records of single hosts in a folder that it found damaged.
+        let is_finalised = self.map().formats.in_use >= Format::V0_5;
+        let predecessors = &mut self.fence.predecessors;
+        let count = predecessors.fenced.len();
+        let rebuilt = self.replicas.iter().filter(|(_, hosted)| hosted.replica.is_rebuilt());
+        let rebuilt = Vec::from_iter(rebuilt.map(|(&host, _)| host));
+        if !rebuilt.is_empty() && rebuilt.len() == self.replicas.keys().count() {
+            predecessors.set_rebuilding(false);
+        } else if is_finalised && rules::HostsAreRebuiltOneByOne.kept() {
+            rebuilt.into_iter().for_each(|host| predecessors.set_rebuilt_in(host));
+        }
+        if predecessors.fenced.len() != count {
+            self.outbox.save_predecessors(predecessors.clone());
             self.renew_credentials();
         }
     }

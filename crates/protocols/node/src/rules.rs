@@ -3,6 +3,8 @@
 tessel_base::rules! {
     /// A folder from before its cluster left one machine answers no node of the grown cluster, and stops.
     OutgrownFoldersStop,
+    /// A folder that is being rebuilt records each host in which it has caught up.
+    HostsAreRebuiltOneByOne,
     /// A node that suspects a peer looks for a relay to it.
     BrokenLinksAreGoneRound,
     /// In a large cluster, each new leader announces itself by gossip.

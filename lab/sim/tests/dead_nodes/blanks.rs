@@ -161,17 +161,29 @@ fn a_host_that_has_lost_one_disk_needs_no_operator_to_move_to_another_that_is_be
     assert!(verdict.is_err_and(|it| it.evidence.contains("it takes no part")));
 }
 
-/// A folder says that it is being rebuilt until it has caught up in all its hosts.
-#[test]
-#[should_panic(expected = "the host waits for an operator")]
-fn known_issue_nor_if_both_then_restart() {
+/// Whether the host serves once both folders have caught up in it, but not in their other hosts, and have then come back so.
+fn serves_after(comeback: impl Fn(&mut World, NodeId)) -> bool {
     let world = &mut World::ready_on(Hardware::plain(4, 1), 0).unwrap();
     let both = move_to_a_folder_that_is_being_rebuilt(world);
     assert!(both.iter().all(|&node| replica(world, node).role == Role::Follower));
-    happen(world, both.into_iter().flat_map(|node| restart(node, Comeback::Intact)), 10_000);
+    both.into_iter().for_each(|node| comeback(world, node));
+    world.run_for(ms(10_000));
     let waits = |node| replica(world, node).role == Role::Waiting(vec![Role::OPERATOR]);
-    assert!(!both.into_iter().all(waits), "the host waits for an operator");
-    assert!(world.leader(HOST).is_some());
+    assert_eq!(both.map(waits), [world.leader(HOST).is_none(); 2]);
+    world.leader(HOST).is_some()
+}
+
+#[test]
+fn nor_if_both_then_restart() {
+    for comeback in [Comeback::Intact, Comeback::Rebooted] {
+        let serves = || serves_after(|world, node| happen(world, restart(node, comeback), 0));
+        assert!(serves() && !rules::HostsAreRebuiltOneByOne.broken_in(serves));
+    }
+}
+
+#[test]
+fn but_it_does_if_both_then_start_on_copies_again() {
+    assert!(!serves_after(|world, node| world.restart_on_copy(node)));
 }
 
 /// Its folder is still being rebuilt, when the new host is given a replica there.

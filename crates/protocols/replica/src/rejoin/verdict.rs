@@ -37,7 +37,7 @@ pub struct Credentials {
     pub is_unrivalled: bool,
     /// The folder's claim is not tentative (`node/lineage.rs`). Any host with other replicas needs that.
     pub is_confirmed: bool,
-    /// The folder was empty, damaged or a copy, and has yet to catch up in all its hosts.
+    /// The folder was empty, damaged or a copy, and has yet to catch up in this host.
     pub is_rebuilding: bool,
     /// The folder was copied from under a process that may still be running.
     pub has_live_original: bool,
