@@ -1,18 +1,14 @@
-# Idle connections held every handle
+# Idle connections hold every handle
 
-**How it showed.** A Python program with 50,000 handles took 59 MiB with one connection, and 560 MiB with 49 more that it
+**It is open. How it shows.** A Python program with 50,000 handles took 59 MiB with one connection, and 560 MiB with 49 more that it
 never used. Go, Java and TypeScript share the code.
 
-**Cause.** Every open connection took every hold of the process, and told the variable's host of it.
+**Cause.** Every open connection takes every hold of the process, and tells the variable's host of it.
 
-**Fix.** A connection takes a hold if it is holding the variable as a handle is made, since the handle may have come from there.
-That is asked for each new handle, and not only the first: the first may have come from an attempt that is never confirmed. A hold
-that no open connection has goes to the oldest open one. An unpickled handle is also taken by the connection that tells its host.
+**A fix that was withdrawn** (`a36c0f92`). A connection took a hold only if it was holding the variable as a handle was made. That brought the program to 69 MiB, and lost data.
+A body on one connection stored a handle that had come through another, and dropped it. The first connection's own hold reaches the host only with its commit, and the process's hold had ended with
+the handle. So the variable was reclaimed, and the commit stored a reference to nothing. An outside test showed that in six runs of six, with no fault.
 
-Two cases still give a hold to every connection. One is a handle that a client of the C ABI makes from bytes which no connection holds,
-because whichever connection uses it first must tell its host. The other is a forked child that still relies on its ancestors.
+A sound fix must keep the process's hold on each handle that an attempt has stored until that attempt ends.
 
-**Cost.** A connection that is closed while its handles live now hands them over at that moment. So it lingers until the next close,
-where it used to end at once if an open connection had had time to become sure of them.
-
-**Test.** `test_idle_connections_spend_no_memory_on_handles_that_they_have_not_used`, in `python/tests/test_handles.py`.
+**Tests.** `python/tests/test_handles.py` has the expected failure, and `test_a_body_may_store_and_drop_a_handle_that_came_through_another_connection`.

@@ -264,12 +264,10 @@ impl Holder {
         self.0
     }
 
-    /// Whether the handle may have come from this connection, which is holding its variable, or the work
-    /// queue whose dead letters that is.
-    pub fn may_have_given(&self, handle: &AnyHandle) -> bool {
-        let (worker, var) = (&self.1.worker, handle.id().var);
-        worker.is_holding(var)
-            || (handle.kind() == Kind::Queue && worker.is_holding(worker::WorkQueue::root_of(var)))
+    /// Whether this connection may be holding a work queue whose dead letters the handle is on.
+    pub fn holds_work_queue_of(&self, handle: &AnyHandle) -> bool {
+        let root = worker::WorkQueue::root_of(handle.id().var);
+        handle.kind() == Kind::Queue && self.1.worker.is_holding(root)
     }
 
     /// Whether this connection is sure to keep the handle's variable, whoever else lets go of it.
