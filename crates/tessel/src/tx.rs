@@ -64,6 +64,8 @@ pub(crate) struct Notes {
     pub(crate) spread_hosts: crate::kinds::spread_hosts::SpreadHosts,
     /// The values that it has decoded which have handles in them.
     pub(crate) referring: Vec<Value>,
+    /// What keeps the variables of the handles that it has encoded.
+    pub(crate) encoded: Vec<crate::handle::holding::Keeper>,
     /// The results that a binding knows by number, in order.
     pub(crate) numbered: Vec<(u64, worker::Later, Id)>,
 }

@@ -39,7 +39,7 @@ struct Session {
 /// What keeps a handle's variable.
 #[derive(Clone)]
 #[expect(dead_code, reason = "they are only kept")]
-pub(super) enum Keeper {
+pub(crate) enum Keeper {
     Now(Hold),
     /// Several holds, or what a binding keeps the variable with.
     Other(Arc<dyn Opaque>),
@@ -122,6 +122,14 @@ pub(crate) async fn running<F: Future>(tx: &Tx, mut body: Pin<&mut F>) -> F::Out
         body.as_mut().poll(cx)
     })
     .await
+}
+
+/// Has the running attempt, if there is one, keep a handle that it encodes. The handle may have come through
+/// another connection, and the variable's host hears of this one's hold only with the commit.
+pub(super) fn keep_for_attempt(keeper: &Keeper) {
+    RUNNING.with_borrow(|running| {
+        running.iter().for_each(|it| it.notes.lock().encoded.push(keeper.clone()))
+    });
 }
 
 /// Holds the variable of a handle that has been decoded. It blocks unless an attempt has read it.

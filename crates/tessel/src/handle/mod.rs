@@ -207,6 +207,7 @@ struct Extension((i8, ByteArray<PACKED_BYTES>));
 
 impl Serialize for AnyHandle {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self._hold.iter().for_each(holding::keep_for_attempt);
         Extension((EXTENSION, ByteArray::new(self.pack()))).serialize(serializer)
     }
 }

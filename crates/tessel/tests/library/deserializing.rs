@@ -210,3 +210,31 @@ fn a_deserialized_handle_outlasts_its_connection_and_then_lets_go() {
         eventually(async || kept().await < with_it).await;
     });
 }
+
+#[test]
+fn a_body_may_store_and_drop_a_handle_that_came_through_another_connection() {
+    let Scene { address, network, .. } = &Scene::new();
+    network.block_on(async {
+        let first = Tessel::connect(address).await.unwrap();
+        let second = Tessel::connect(address).await.unwrap();
+        let holder = first.var(None::<TVar<u8>>).await.unwrap();
+        let handle = std::sync::Mutex::new(Some(first.var(7u8).await.unwrap()));
+        let [has_written, may_commit] = [(); 2].map(|()| tokio::sync::Notify::new());
+        let store = second.atomically(async |tx| {
+            let handle = handle.lock().unwrap().take();
+            holder.write(tx, &handle)?;
+            drop(handle);
+            has_written.notify_one();
+            may_commit.notified().await;
+            Ok(())
+        });
+        let collect = async {
+            has_written.notified().await;
+            outlast_garbage(&first, address).await;
+            may_commit.notify_one();
+        };
+        tokio::join!(store, collect).0.unwrap();
+        let read = second.atomically(async |tx| holder.read(tx).await?.unwrap().read(tx).await);
+        assert_eq!(read.await.unwrap(), 7);
+    });
+}
