@@ -36,3 +36,55 @@ The commands were `tessel bench values --bytes N --content text --seconds 2`, `j
 | its p99, ms | 936; 1,020; 964 | 1,166; 899; 1,159 |
 
 `orders` shows the cliff that it was written to show. The runs with random bytes failed on a mistake in their command line, so those have been timed only [on a busy machine](preloading.md).
+
+## Two losses that were traced
+
+Timing `4db7727c` against `98336dc5` showed two losses. Neither led to a change of the code.
+
+### A worker's CPU for values of 300 KB
+
+In `tessel bench values --bytes 300000 --seconds 2 --warm-up 1`, a worker's CPU for a commit had gone from about 970 to 1,790 µs. That repeats: on a quiet machine of 32 cores,
+`98336dc5` took 1,068, 1,082 and 936 µs, and `01761483` took 1,835, 1,826 and 2,073 µs, at 859, 858 and 1,060 calls a second against 806, 840 and 693.
+
+The first guess was one more copy of the value, from the changes to the worker's short path. It was wrong: `perf` counts as many samples in `memmove` for a commit as before. What grew
+is page faults, 3.3 times for a commit, and the unmapping of pages, with `brk` among the calls. A worker uses glibc's allocator, which gives the top of its heap back when enough of it is free,
+so the next call faults the same pages in again. Whether that happens depends on the size of the values and on what else lies in the heap.
+
+These runs alternated on 8 cores of a busy machine, and show a worker's µs for a commit. Up to 0.6 s of CPU was stolen in a run, but 1.1 to 2.2 s in those marked \*. It was not metered in the first row, nor in the first runs of the next three.
+The later build is the one that `scripts/test` made, and the first row ran under `perf`. Trimming was turned off with `GLIBC_TUNABLES=glibc.malloc.trim_threshold=67108864:glibc.malloc.mmap_threshold=16777216`.
+
+| | `98336dc5` | later |
+| --- | --- | --- |
+| 300 KB | 1,010; 998; 869 | 1,671; 1,818; 1,961 |
+| 300 KB, without trimming | 818; 920; 1,064\* | 802; 759; 948\* |
+| 200 KB | 1,208; 1,420; 1,286\* | 1,088; 1,245; 1,175 |
+| 450 KB | 2,834; 2,902; 2,861 | 2,663; 3,075\*; 3,160 |
+| 250 KB, then 350 KB, once each | 1,487; 2,270 | 1,675; 2,194 |
+
+Without trimming the loss is gone, and at the sizes on either side both builds pay 5 to 7 µs for a KB. So the old build was lucky at 300 KB, where it paid 3. Which commit moved the heap was not looked for.
+
+The cost is real all the same: over half of a worker's CPU at 300 KB. Calling `mallopt` was rejected, because a library should not tune its program's allocator, and doing so in the benchmark alone would hide
+what users pay. Keeping a link's large buffers for a while, instead of shrinking the outgoing one to 64 KiB after each message, may remove it, at a price in the memory of idle workers. That was not tried.
+
+### The rate of `dispatch`
+
+`tessel bench dispatch --nodes 8 --workers 2400 --bins 1000000 --unrelated --seconds 5 --warm-up 1` had made 131, 131 and 95 thousand a second before, and 119, 109 and 112 after, with CPU stolen in
+the third of the former and the last two of the latter. `98336dc5` and `01761483` then ran in three alternating rounds on 32 cores. Each round was a plain run and one under `perf record -a -e cpu-clock`, and every run passed.
+
+| | `98336dc5` | `01761483` |
+| --- | --- | --- |
+| plain, thousands a second | 134, 121, 126 | 111, 123, 140 |
+| seconds of CPU stolen | 0.2, 2.1, 1.8 | 14.2, 2.4, 0.3 |
+| µs of a node's CPU for a commit | 71, 78, 75 | 80, 77, 67 |
+| µs of a worker's | 111, 118, 114 | 116, 110, 97 |
+| under `perf`, thousands a second | 126, 117, 125 | 113, 120, 109 |
+| seconds of CPU stolen | 0.6, 2.2, 1.7 | 7.0, 2.0, 3.1 |
+| µs of a node's CPU for a commit | 75, 80, 76 | 81, 79, 86 |
+
+No loss was found. The median of all six runs fell from 125 to 116 thousand, but the rate follows the stolen CPU, of which the later build had more: with next to none the two made 134 and 140 thousand,
+and with about 2 s they made 117 to 126 and 120 to 123. So few runs cannot rule out a loss of a few percent.
+
+In the profiles the nodes' main threads took 52.6 µs for a commit before and 56.7 after. That is 8% more, but the threads that ring workers rose by 7% and those that write the log by 14%, and no function of a node
+gained over 0.25 µs, except by inlining. Of the suspects, the audit of a request takes 0.08 µs, `Node::handle_worker` gained 0.18 µs and `Workers::note_calls` 0.09 µs, which is under 1% of a node's CPU in all.
+The retry budget, reminders, `seek_decisions` and `written_copies` were not among the 24 functions that changed most, the last of which changed by 0.07 µs. No suspect was switched off by itself,
+so an effect on waiting, such as that of `expects_input`, would show only in the rates above.
