@@ -88,3 +88,27 @@ In the profiles the nodes' main threads took 52.6 µs for a commit before and 56
 gained over 0.25 µs, except by inlining. Of the suspects, the audit of a request takes 0.08 µs, `Node::handle_worker` gained 0.18 µs and `Workers::note_calls` 0.09 µs, which is under 1% of a node's CPU in all.
 The retry budget, reminders, `seek_decisions` and `written_copies` were not among the 24 functions that changed most, the last of which changed by 0.07 µs. No suspect was switched off by itself,
 so an effect on waiting, such as that of `expects_input`, would show only in the rates above.
+
+## The cliffs, on 32 cores
+
+`98336dc5` and `4db7727c` took turns three times in plain release builds, with 8 nodes, a million bins and 2,400 unrelated workers, for 5 s. The CPUs waited for the machine's host for 44, 20 and 134 s
+in the old build's rounds, and for 42, 120 and 226 s in the new one's, of about 1,350 s used. So only large differences count. A p99 is that of the worst kind, claims included.
+
+| | `98336dc5` | `4db7727c` |
+| --- | --- | --- |
+| `dispatch` flat out, thousands a second | 131, 131, 95 | 119, 109, 112 |
+| offered 100,000: p99, ms | 26, 196, behind | 17, behind, behind |
+| 300 tasks to a process at 60,000: p99, ms | 61, 76, 78 | **11, 22, 27** |
+| `--real` flat out, thousands a second | 49, 74, 55 | 77, 62, 56 |
+| its claims' p99, ms | 773, 895, 1,109 | **275, 343, 243** |
+| its slowest write of the setting, ms | 581, 486, 850 | **150, 227, 155** |
+| `--real` at 50,000: p99, ms | 108, 65, 264 | 140, 281, 283 |
+| its slowest write of the setting, ms | 111, 63, 467 | 134, 142, 62 |
+| `jobs`, thousands of commits a second | 45, 44, 55 | 48, 60, 45 |
+| `joined` with 16 workers, thousands a second | 33, 29, 36 | 35, 35, 40 |
+| values of 1 KB a second | 7,252; 6,867; 7,828 | 7,477; 6,400; 8,199 |
+| of 300 KB | 912; 843; 1,034 | 850; 696; 894 |
+| of 1 MB | 329, 310, 352 | 319, 268, 322 |
+
+The stall with many tasks is much shorter, though no change was aimed at it that had helped on 8 cores. Which one did it is not known.
+`--real` at 50,000 was worse in all three rounds, and that is **not traced**. One suspect is that a node now spins for two seconds after any long wait for a lock.
