@@ -37,3 +37,14 @@ The plain build is a few commits older. The machine's host took up to 2% of the 
 
 A first series, with 300 forked workers and the folders on a disk that compilers were using, showed no gain from PGO in the nodes: 32.5, 37.6 and 36.9 thousand against 33.2, 33.8 and 44.3.
 The disk was probably its limit. The gain of the clients' library has not been measured. The two builds and the training took 4,500 s of CPU.
+
+## The main job on 32 cores
+
+`scripts/pgo` built `57783598`, nodes and workers alike. `dispatch` is in the training, which flatters it. It ran three times for 5 s, with 8 nodes, 3 million bins and 2,400 unrelated workers.
+The CPUs waited 0.6, 0.8 and 11.6 s for the machine's host, of 515 s used. No plain build took turns with it: those made 109 to 140 thousand flat out on other machines that day.
+
+| | thousands a second | worst p99, ms | node µs | worker µs |
+| --- | --- | --- | --- | --- |
+| processes, flat out | 183, 187, 183 | 25, 36, 22 | 53, 50, 51 | 65, 63, 64 |
+| processes, offered 130,000 | 130 | 13, 13, 25 | 62, 64, 66 | 96, 97, 100 |
+| 100 tasks to a process, flat out | 194, 191, 177 | 20, 21, 25 | 43, 43, 47 | 33, 33, 36 |
