@@ -12,6 +12,6 @@ the handle. So the variable was reclaimed, and the commit stored a reference to 
 A sound fix must keep the process's hold on each handle that an attempt has stored until that attempt ends.
 
 **Rust had the same loss,** with no such change, since its handles are held by one connection. A Rust attempt now keeps each handle that its body encodes.
-A handle that is encoded by a task which the body has spawned, or is stored as a `Dynamic`, is not kept so.
+That left [two more ways](reference-stored-too-late.md).
 
 **Tests.** `python/tests/test_handles.py` has the expected failure, and `test_a_body_may_store_and_drop_a_handle_that_came_through_another_connection`.

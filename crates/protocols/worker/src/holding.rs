@@ -10,13 +10,19 @@
 //! or an attempt that was abandoned. The session marks its hold on each new variable as
 //! *uncommitted* until a commit that creates it is sent, and no other commit may store it meanwhile.
 //! A handle works with every connection of its process, so a commit asks the session that made it.
+//!
+//! Lastly, a body can store a reference that this session has neither read nor had a handle for: bytes that
+//! nothing keeps, or another connection's handle. The commit adopts it, and is sent only if the variable
+//! is still there once its host has accepted that.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tessel_wire::forward::FORWARD;
+use tessel_wire::limits::BATCH;
 use tessel_wire::reclaim::Enrolment;
-use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
+use tessel_wire::{Answer, Ask, Bounds, Found, HostId, Lock, Part, Priority, Query, VarId, Want};
 
 use super::attempt::Attempt;
 use super::changes::Changes;
@@ -188,8 +194,52 @@ impl Worker {
         let mut vars = holds.unconfirmed(used);
         if !vars.is_empty() && rules::UnconfirmedHoldsAreAdopted.kept() {
             attempt.obtained().for_each(|var| _ = vars.remove(&var));
-            vars.keys().for_each(|&var| holds.adopt_held(var));
+            vars.keys().for_each(|&var| holds.adopt_unproven(var));
         }
+    }
+
+    /// A variable that does not exist, though these parts would store a reference to it which the attempt
+    /// has not read. Their hosts must have accepted the session's adoptions.
+    pub(super) async fn find_missing<'a>(
+        &self,
+        attempt: &Attempt,
+        parts: impl Iterator<Item = &'a Part>,
+    ) -> Result<Option<VarId>, Error> {
+        let mut vars = self.session().holds.unproven(parts.flat_map(Part::refs));
+        if vars.is_empty() {
+            return Ok(None);
+        }
+        attempt.obtained().for_each(|var| _ = vars.remove(&var));
+        // Only an array of no elements has no head.
+        let mut missing = Vec::from_iter(vars.iter().copied());
+        for index in [0, FORWARD] {
+            missing = Box::pin(self.lacking(missing, index)).await?;
+        }
+        if missing.is_empty() {
+            vars.into_iter().for_each(|var| self.session().holds.prove(var));
+        }
+        Ok(missing.pop())
+    }
+
+    /// Those of the sorted `vars` that have no cell at `index`. A host answers for a doomed variable
+    /// only once that has been deleted or reprieved.
+    async fn lacking(&self, vars: Vec<VarId>, index: u64) -> Result<Vec<VarId>, Error> {
+        let ask = |var: &VarId| Ask {
+            key: var.at(index),
+            want: Want::Within(Bounds::ANY),
+            lock: Lock::None,
+        };
+        let (mut lacking, mut rest) = (Vec::new(), &vars[..]);
+        while let Some(&VarId { host, .. }) = rest.first() {
+            let asks = rest.iter().take_while(|var| var.host == host).take(BATCH).map(ask);
+            let query = Query::ConfirmedRead(asks.collect());
+            if let Answer::Read { seen, .. } = self.ask(host, query).await? {
+                let answered = rest.iter().zip(&seen);
+                lacking.extend(answered.filter(|it| it.1.found == Found::Missing).map(|it| *it.0));
+                rest = rest.get(seen.len()..).unwrap_or_default();
+            }
+        }
+        Ok(lacking)
     }
 
     /// Marks or unmarks the variables that `changes` creates.

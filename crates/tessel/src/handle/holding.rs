@@ -57,6 +57,13 @@ struct Running {
     notes: Arc<Mutex<Notes>>,
 }
 
+impl Running {
+    fn of(tx: &Tx) -> Self {
+        let (worker, notes) = (tx.core.worker().clone(), tx.notes.clone());
+        Self { cluster: tx.welcome.cluster, worker, notes }
+    }
+}
+
 thread_local! {
     static NEEDS_NO_HOLDS: Cell<bool> = const { Cell::new(false) };
     static DECODING: Scoped<Worker> = const { thread_locals::unset() };
@@ -112,8 +119,7 @@ pub(crate) fn without_holds<T>(decode: impl FnOnce() -> T) -> T {
 
 /// Runs the body of `tx`. A handle that it takes out of a value that it has read need not wait.
 pub(crate) async fn running<F: Future>(tx: &Tx, mut body: Pin<&mut F>) -> F::Output {
-    let (worker, notes) = (tx.core.worker().clone(), tx.notes.clone());
-    let mut running = Some(Running { cluster: tx.welcome.cluster, worker, notes });
+    let mut running = Some(Running::of(tx));
     let swap =
         |with: &mut Option<Running>| RUNNING.with_borrow_mut(|it| mem::swap(&mut **it, with));
     poll_fn(|cx| {
@@ -122,6 +128,14 @@ pub(crate) async fn running<F: Future>(tx: &Tx, mut body: Pin<&mut F>) -> F::Out
         body.as_mut().poll(cx)
     })
     .await
+}
+
+/// Has `tx` keep the handles that `encode` meets, even on a task that its body has spawned.
+pub(crate) fn encoding_for<T>(tx: &Tx, encode: impl FnOnce() -> T) -> T {
+    let is_running =
+        RUNNING.with_borrow(|running| running.iter().any(|it| Arc::ptr_eq(&it.notes, &tx.notes)));
+    let _outer = (!is_running).then(|| thread_locals::set(&RUNNING, Running::of(tx)));
+    encode()
 }
 
 /// Has the running attempt, if there is one, keep a handle that it encodes. The handle may have come through

@@ -125,7 +125,8 @@ impl AnyHandle {
         crate::binding::unheld(value).ok_or_else(not_one)?.held()
     }
 
-    /// This handle, as part of a dynamic value.
+    /// This handle, as part of a dynamic value. That does not keep the variable, so keep the handle until the
+    /// value has been committed. A commit that comes too late fails with [`Error::Missing`].
     pub fn to_dynamic(&self) -> Dynamic {
         Dynamic::Ext(EXTENSION, self.pack().to_vec())
     }

@@ -18,6 +18,7 @@ use tessel_wire::{ClusterId, HostId, Shape, Value};
 use twox_hash::XxHash64;
 
 pub(crate) use self::text::{URN, uuid_in};
+use crate::handle::holding::encoding_for;
 use crate::{Dynamic, Id, Result, Tx, readdress, value};
 
 /// A marked part is an array that starts with this extension, whose one byte is a [`Mark`].
@@ -110,7 +111,8 @@ pub(crate) struct Places {
 impl Places {
     /// The places of `key` in the map `id`.
     pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
-        let encoded = crate::value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster)?;
+        let encode = || value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster);
+        let encoded = encoding_for(tx, encode)?;
         let marked = tx.decode(&encoded, id)?;
         Self::of_marked(tx.welcome.cluster, encoded, marked)
     }
@@ -170,7 +172,7 @@ pub(crate) struct Canonical {
 
 impl Canonical {
     pub fn of(tx: &Tx, key: &impl Serialize) -> Result<Self> {
-        Self::in_cluster(tx.welcome.cluster, key)
+        encoding_for(tx, || Self::in_cluster(tx.welcome.cluster, key))
     }
 
     pub fn in_cluster(cluster: ClusterId, key: &impl Serialize) -> Result<Self> {

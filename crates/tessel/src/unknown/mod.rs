@@ -54,7 +54,8 @@ impl Tx {
 
     /// As [`Self::encode`], for a value that is read as a `T`.
     pub(crate) fn encode_as<T: Storable>(&self, value: &impl Serialize) -> Result<Value> {
-        let encoded = read_back::encode::<T>(value, self.welcome.cluster)?;
+        let encode = || read_back::encode::<T>(value, self.welcome.cluster);
+        let encoded = crate::handle::holding::encoding_for(self, encode)?;
         self.refuse_losses::<T>(value, &encoded).map(|()| encoded)
     }
 

@@ -1,6 +1,6 @@
 //! A handle that arrives outside any transaction keeps its variable, or is refused.
 
-use tessel::{AnyHandle, Dynamic, Error, TVar, Tessel};
+use tessel::{AnyHandle, Attempt, Dynamic, Error, TVar, Tessel, Tx};
 use tessel_server::Probe;
 use tessel_wire::reclaim::Residence;
 use tokio::runtime::{self, Runtime};
@@ -211,19 +211,21 @@ fn a_deserialized_handle_outlasts_its_connection_and_then_lets_go() {
     });
 }
 
-#[test]
-fn a_body_may_store_and_drop_a_handle_that_came_through_another_connection() {
+/// Has `store` put a handle from one connection in a variable, through another, and drops the handle
+/// long before the commit. Gives the call's result, and what the stored handle then leads to.
+fn store_and_drop(
+    store: impl AsyncFn(&Tx, &TVar<Dynamic>, TVar<u8>) -> Attempt<()>,
+) -> (tessel::Result<()>, tessel::Result<Option<u8>>) {
     let Scene { address, network, .. } = &Scene::new();
     network.block_on(async {
         let first = Tessel::connect(address).await.unwrap();
         let second = Tessel::connect(address).await.unwrap();
-        let holder = first.var(None::<TVar<u8>>).await.unwrap();
+        let holder = first.var(Dynamic::Nil).await.unwrap();
         let handle = std::sync::Mutex::new(Some(first.var(7u8).await.unwrap()));
         let [has_written, may_commit] = [(); 2].map(|()| tokio::sync::Notify::new());
         let store = second.atomically(async |tx| {
-            let handle = handle.lock().unwrap().take();
-            holder.write(tx, &handle)?;
-            drop(handle);
+            let handle = handle.lock().unwrap().take().expect("nothing conflicts");
+            store(tx, &holder, handle).await?;
             has_written.notify_one();
             may_commit.notified().await;
             Ok(())
@@ -233,8 +235,68 @@ fn a_body_may_store_and_drop_a_handle_that_came_through_another_connection() {
             outlast_garbage(&first, address).await;
             may_commit.notify_one();
         };
-        tokio::join!(store, collect).0.unwrap();
-        let read = second.atomically(async |tx| holder.read(tx).await?.unwrap().read(tx).await);
-        assert_eq!(read.await.unwrap(), 7);
+        let stored = tokio::join!(store, collect).0;
+        let read = second.atomically(async |tx| match typed(&holder).read(tx).await? {
+            Some(handle) => handle.read(tx).await.map(Some),
+            None => Ok(None),
+        });
+        (stored, read.await)
+    })
+}
+
+fn typed(holder: &TVar<Dynamic>) -> TVar<Option<TVar<u8>>> {
+    holder.erase().cast().unwrap()
+}
+
+#[test]
+fn a_body_may_store_and_drop_a_handle_that_came_through_another_connection() {
+    let (stored, read) =
+        store_and_drop(async |tx, holder, handle| typed(holder).write(tx, Some(handle)));
+    assert_eq!((stored.unwrap(), read.unwrap()), ((), Some(7)));
+}
+
+#[test]
+fn so_may_a_task_that_the_body_has_spawned() {
+    let (stored, read) = store_and_drop(async |tx, holder, handle| {
+        let (tx, holder) = (tx.on(tx.home()), typed(holder));
+        tokio::spawn(async move { holder.write(&tx, Some(handle)) }).await?
+    });
+    assert_eq!((stored.unwrap(), read.unwrap()), ((), Some(7)));
+}
+
+#[test]
+fn a_dynamic_value_whose_variable_has_been_reclaimed_is_not_stored() {
+    let (stored, read) =
+        store_and_drop(async |tx, holder, handle| holder.write(tx, handle.erase().to_dynamic()));
+    assert!(matches!(stored, Err(Error::Missing(_))), "{stored:?}, and then {read:?}");
+    assert_eq!(read.unwrap(), None);
+}
+
+#[test]
+fn a_dynamic_value_is_refused_each_time_unless_its_variable_exists() {
+    let Scene { address, network, .. } = &Scene::new();
+    network.block_on(async {
+        let first = Tessel::connect(address).await.unwrap();
+        let second = Tessel::connect(address).await.unwrap();
+        let gone = first.var(7).await.unwrap().erase().to_dynamic();
+        outlast_garbage(&first, address).await;
+        for _ in 0..2 {
+            let (one, other) = tokio::join!(second.var(gone.clone()), second.var(gone.clone()));
+            assert!(matches!((one, other), (Err(Error::Missing(_)), Err(Error::Missing(_)))));
+        }
+        let kinds = first.atomically(async |tx| {
+            let jobs = tx.work_queue::<u8>(3)?;
+            Ok([
+                tx.var(0)?.erase(),
+                tx.counter(0)?.erase(),
+                tx.array(0, 0)?.erase(),
+                tx.bag::<u8>()?.erase(),
+                tx.tmap::<u8, u8>()?.erase(),
+                jobs.dead_letters::<Dynamic>().erase(),
+                jobs.erase(),
+            ])
+        });
+        let kinds = kinds.await.unwrap();
+        second.var(Vec::from_iter(kinds.iter().map(AnyHandle::to_dynamic))).await.unwrap();
     });
 }

@@ -63,7 +63,10 @@ impl Call {
             let condition = ReadCondition::Version(key, version);
             parts.entry(key.host()).or_default().conditions.push(condition);
         }
-        let enrolled_at = self.protect_commit(attempt, &mut parts).await?;
+        let enrolled_at = match self.protect_commit(attempt, &mut parts).await? {
+            Ok(hosts) => hosts,
+            Err(var) => return Ok(Sent::Refused(Refusal::Missing(var.head()))),
+        };
         add_conditions(attempt, &mut parts);
         self.stands = operations > 0 && parts.values().any(|it| it.takes().next().is_some());
         if !attempt.results.is_empty() {

@@ -1,7 +1,7 @@
 //! What garbage collection must know before an attempt ends, so that it keeps every variable whose
 //! handle the attempt has read or is about to store.
 
-use tessel_wire::{HostId, Part};
+use tessel_wire::{HostId, Part, VarId};
 
 use super::Call;
 use super::commit::Parts;
@@ -13,14 +13,14 @@ use crate::{Error, rules};
 
 impl Call {
     /// Registers the references that a commit stores, which may add parts to it. Returns the hosts at
-    /// which the commit relies on the connection's enrolment.
+    /// which the commit relies on the connection's enrolment, or else a variable that it refers to in vain.
     pub(super) async fn protect_commit(
         &mut self,
         attempt: &Attempt,
         parts: &mut Parts,
-    ) -> Result<Vec<HostId>, Error> {
+    ) -> Result<Result<Vec<HostId>, VarId>, Error> {
         if self.has_no_handles(attempt) && parts.values().all(|part| part.registration.is_none()) {
-            return Ok(Vec::new());
+            return Ok(Ok(Vec::new()));
         }
         boxed(|| self.register_references(attempt, parts)).await
     }
@@ -35,7 +35,7 @@ impl Call {
         &mut self,
         attempt: &Attempt,
         parts: &mut Parts,
-    ) -> Result<Vec<HostId>, Error> {
+    ) -> Result<Result<Vec<HostId>, VarId>, Error> {
         self.worker.refuse_dangling(&attempt.changes, parts.values())?;
         self.worker.session().holds.note_commit();
         let first = parts.keys().next().copied();
@@ -45,6 +45,9 @@ impl Call {
         let used = parts.values().flat_map(Part::used).chain(attempt.view.vars());
         self.worker.adopt_unconfirmed(attempt, used);
         self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
+        if let Some(var) = self.worker.find_missing(attempt, parts.values()).await? {
+            return Ok(Err(var));
+        }
         let enrolled_at = self.enrol(attempt, stores, first).await?;
         for (&host, part) in parts.iter_mut() {
             if let Some(registration) = &mut part.registration {
@@ -56,7 +59,7 @@ impl Call {
             let &mut Locks { priority, attempt, .. } = self.locks();
             Box::pin(self.worker.register_firmly(parts, priority, attempt)).await?;
         }
-        Ok(enrolled_at)
+        Ok(Ok(enrolled_at))
     }
 
     /// The same for an attempt that writes nothing.

@@ -6,12 +6,14 @@
 //! - A hold that comes from an attempt is *unconfirmed* until the attempt commits or is confirmed. A
 //!   program may get the same reference elsewhere meanwhile. So a handle from outside any attempt
 //!   adopts it, and so does any other call that uses it.
+//! - A hold that a call has adopted in that way is *unproven*: it may have come too late.
 //! - Dropping a [`Hold`] only lowers a reference count. The next heartbeat notices that.
 //! - A program can name a work queue's dead letters without reading the reference to them. The queue's
 //!   hold keeps them until their own adoption has been acknowledged.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
+use std::collections::BTreeSet;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -65,6 +67,8 @@ pub struct Holds {
     held: FxHashMap<VarId, Arc<()>>,
     /// Those of `held` that came from attempts, none of which has committed or been confirmed.
     unconfirmed: FxHashSet<VarId>,
+    /// Those of `held` that a call has adopted, and whose variables have not been seen since.
+    unproven: FxHashSet<VarId>,
     /// Those of `held` that got a handle while they were unconfirmed, and that may be the dead
     /// letters of a work queue in `held`. Such a handle may have come from the queue's, and not from
     /// an attempt.
@@ -94,6 +98,7 @@ impl Holds {
             enrolments: Enrolments::new(holder),
             held: FxHashMap::default(),
             unconfirmed: FxHashSet::default(),
+            unproven: FxHashSet::default(),
             derived: FxHashSet::default(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
@@ -172,6 +177,25 @@ impl Holds {
     pub fn adopt_held(&mut self, var: VarId) {
         self.unconfirmed.remove(&var);
         self.enrolments.adopt(var);
+    }
+
+    /// As [`Self::adopt_held`], for a variable that nothing may have kept until now.
+    pub fn adopt_unproven(&mut self, var: VarId) {
+        self.adopt_held(var);
+        self.unproven.insert(var);
+    }
+
+    /// Those of `vars` whose holds are unproven.
+    pub fn unproven(&self, vars: impl Iterator<Item = VarId>) -> BTreeSet<VarId> {
+        match self.unproven.is_empty() {
+            true => BTreeSet::new(),
+            false => vars.filter(|var| self.unproven.contains(var)).collect(),
+        }
+    }
+
+    /// Notes that `var` was there after its host had accepted the hold.
+    pub fn prove(&mut self, var: VarId) {
+        self.unproven.remove(&var);
     }
 
     /// Those of `vars` whose holds are unconfirmed.
@@ -325,6 +349,7 @@ impl Holds {
             self.held.shrink_to_fit();
             self.uncommitted.shrink_to_fit();
             self.unconfirmed.shrink_to_fit();
+            self.unproven.shrink_to_fit();
             self.derived.shrink_to_fit();
         }
         dropped
@@ -348,6 +373,7 @@ impl Holds {
         self.held.remove(&var);
         self.uncommitted.remove(&var);
         self.unconfirmed.remove(&var);
+        self.unproven.remove(&var);
         self.derived.remove(&var);
         self.enrolments.forget(var);
         true
