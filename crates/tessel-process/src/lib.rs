@@ -1,12 +1,14 @@
 //! What workers and nodes both need of the operating system: which machine and process this is, and
-//! proof that another process has gone.
+//! proof that another process has gone. It also places a worker's code in memory.
 
+mod alignment;
 mod liveness;
 mod machine;
 
 use std::fs;
 use std::io::{self, ErrorKind};
 
+pub use self::alignment::align_code;
 pub use self::liveness::{LivenessLock, at_exit};
 pub use self::machine::{Machine, worker_process};
 

@@ -76,6 +76,7 @@ pub const NICENESS: i32 = 10;
 const NICEST: i32 = 19;
 
 pub fn main<W: Workload>() -> Result<()> {
+    tessel::align_code();
     let Some(link) = fork_each()? else { return Ok(()) };
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {

@@ -35,6 +35,20 @@ fn the_server_holds_no_benchmark_fault_shim_or_allocator_switch() {
     }
 }
 
+/// The largest alignment among the segments of a 64-bit ELF file. The kernel loads it at a multiple of that.
+fn alignment(program: &Path) -> u64 {
+    let file = fs::read(program).unwrap();
+    let number = |at: usize| u64::from_le_bytes(*file[at..].first_chunk().unwrap());
+    let (first, count) = (number(32) as usize, number(56) as u16 as usize);
+    (0..count).map(|header| number(first + 56 * header + 48)).max().unwrap()
+}
+
+#[test]
+fn only_the_workers_give_up_bits_of_their_random_addresses() {
+    assert_eq!(alignment(LAB.as_ref()), 16 << 20);
+    assert!(alignment(built::tessel()) <= 64 << 10);
+}
+
 #[test]
 fn the_lab_answers_for_its_commands() {
     let help = printed(&mut command(&["bench", "dispatch", "--help"]));

@@ -1,0 +1,78 @@
+//! Placing a program's code so that its processes share what the processor has learnt of it.
+//!
+//! A process that has just been woken runs a little of very many functions, and pays twice for each.
+//!
+//! - Branch predictors go by the low bits of an address. Each process has its code at a random address, so
+//!   none gains from the jumps that the last one took. They all do if only the high bits are random.
+//! - Each process has page tables of its own, which have left the caches since it last ran. A huge page
+//!   needs one entry for 2 MiB of code.
+//!
+//! The kernel loads a program at a multiple of its sections' largest alignment. So padding does both, with no
+//! flag for the linker. `journal/short-path-in-the-worker.md` has the measurements.
+
+#![allow(unsafe_code)]
+
+use std::arch::asm;
+use std::ffi::{c_int, c_void};
+use std::slice;
+
+const HUGE_PAGE: usize = 2 << 20;
+/// The least alignment that was as quick as a fixed address, with one bit to spare.
+const ALIGNMENT: usize = 16 << 20;
+/// The `libc` crate has this only for glibc.
+const MADV_COLLAPSE: c_int = 25;
+
+/// Makes this program cheaper to wake, if a machine runs hundreds of its processes. Call it once, from `main`.
+///
+/// A program that contains this call is loaded at a multiple of 16 MiB, so that its processes share the processor's
+/// branch predictions. The call then asks for its code to be in huge pages, which all those processes share too.
+/// Together they took a third off a worker's CPU time on AMD's Zen 5. Where the kernel cannot do one, nothing fails.
+///
+/// It is not the default because **it weakens address randomisation**: the address of the program's own code and
+/// statics has 12 fewer random bits, which usually leaves 16 or 20. Its libraries and stack keep all of theirs.
+/// The program's file also grows by up to 6 MiB of zeros.
+// It is inlined so that the padding is only in programs that call it. The node must not have it.
+#[inline(always)]
+pub fn align_code() {
+    // SAFETY: it has no instructions, and nothing refers to the sections that it adds.
+    unsafe {
+        asm!(
+            // The first makes the code start at a huge page, and the second makes it fill its last one.
+            // The third takes no room in the file. `R` has the linker keep them.
+            ".pushsection .text.tessel_start_of_code, \"axR\", %progbits",
+            ".balign {page}", ".zero 1", ".popsection",
+            ".pushsection tessel_end_of_code, \"axR\", %progbits",
+            ".balign {page}", ".zero 1", ".popsection",
+            ".pushsection tessel_alignment, \"awR\", %nobits",
+            ".balign {program}", ".zero 1", ".popsection",
+            page = const HUGE_PAGE,
+            program = const ALIGNMENT,
+            options(nomem, nostack, preserves_flags),
+        );
+    }
+    use_huge_pages();
+}
+
+fn use_huge_pages() {
+    // SAFETY: the callback ignores its data.
+    unsafe { libc::dl_iterate_phdr(Some(advise), std::ptr::null_mut()) };
+}
+
+/// Asks for huge pages for all that is read-only in the first loaded file, which is the program.
+unsafe extern "C" fn advise(file: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
+    // SAFETY: the loader passes a valid description, which has this many headers.
+    let (base, headers) = unsafe {
+        ((*file).dlpi_addr, slice::from_raw_parts((*file).dlpi_phdr, (*file).dlpi_phnum.into()))
+    };
+    for it in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0)
+    {
+        let start = ((base + it.p_vaddr) as usize).next_multiple_of(HUGE_PAGE);
+        let end = (base + it.p_vaddr + it.p_memsz) as usize / HUGE_PAGE * HUGE_PAGE;
+        // The first has the kernel do in the background whatever the second cannot do now.
+        for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE].into_iter().filter(|_| start < end) {
+            // SAFETY: neither changes what the memory holds.
+            unsafe { libc::madvise(start as *mut c_void, end - start, advice) };
+        }
+    }
+    1
+}
