@@ -8,6 +8,8 @@ from clusters import cluster_of, eventually
 from harness import Driver
 from programs import LANGUAGES
 
+import tessel
+
 #: What each language calls the body of the driver's `other_code`.
 DEFAULTS = {
     "rust": r"conformance_driver::[\w:]+",
@@ -40,3 +42,17 @@ def test_calls_are_shown_by_name(language: str, tmp_path) -> None:
         for call in calls.values():
             assert call["failures"] == 0 and 0 < call["p50_ms"] <= call["p99_ms"]
             assert call["mean_ms"]["disks"] > 0
+
+
+def test_pythons_own_calls_are_named_after_their_methods(tmp_path) -> None:
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.address) as t:
+        names = set()
+
+        def are_all_shown() -> bool:
+            t.replace("seats", t.counter(1))
+            t.lookup("seats")
+            names.update(call["name"] for call in cluster.ask("top")["calls"])
+            return len(names) >= 3
+
+        eventually(are_all_shown)
+        assert names == {"tessel.counter", "tessel.replace", "tessel.lookup"}

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 
 from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
-from ._client import Addresses, Client, Folder, give_up, resolving, routes
+from ._client import Addresses, Client, Folder, give_up, named, resolving, routes
 from ._errors import Misuse, Retry, TooLarge
 from ._feed import Feed, commit, listed, open_feed
 from ._handle import Handle
@@ -435,7 +435,7 @@ class Tessel(Client):
 
     def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:
-            self.atomically(map._load_many, entries, timeout=timeout)
+            self.atomically(named("tessel.load", map._load_many), entries, timeout=timeout)
         except TooLarge:
             if not (half := len(entries) // 2):
                 raise

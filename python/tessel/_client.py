@@ -132,10 +132,10 @@ class Client(Variables):
         return self._connection()
 
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
-        return self.atomically(Attempt._create, kind, host, args, *types)
+        return self.atomically(named(f"tessel.{kind}", Attempt._create), kind, host, args, *types)
 
     def _name(self, verb: str, name: str, handle: Handle | None = None, then: Then = None) -> Any:
-        return self.atomically(Attempt._name, verb, name, handle, then)
+        return self.atomically(named(f"tessel.{verb}", Attempt._name), verb, name, handle, then)
 
     def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
         """This is reached when a program passes a connection to an operation in place of a `tx`."""

@@ -39,7 +39,17 @@ import tessel
 from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
-from ._client import Addresses, Client, Folder, doubt_of, give_up, resolving, routes, transactional
+from ._client import (
+    Addresses,
+    Client,
+    Folder,
+    doubt_of,
+    give_up,
+    named,
+    resolving,
+    routes,
+    transactional,
+)
 from ._deferred import Deferred
 from ._errors import Closed, InDoubt, Retry, TooLarge
 from ._feed import AsyncFeed as Feed
@@ -492,7 +502,7 @@ class Tessel(Client):
 
     async def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
         try:
-            await self.atomically(map._load_many, entries, timeout=timeout)
+            await self.atomically(named("tessel.load", map._load_many), entries, timeout=timeout)
         except TooLarge:
             if not (half := len(entries) // 2):
                 raise

@@ -69,7 +69,10 @@ pub enum Error {
     TooLarge { size: usize, limit: usize },
     #[error("there is no element {index} in an array of {len}")]
     OutOfRange { index: u64, len: u64 },
-    #[error("the count of {} would go above {}, or above what its type holds", .0.var, i64::MAX)]
+    #[error(
+        "a count of {} would be too large: a counter holds at most {}, and a counter field one less, \
+         or what its type holds", .0.var, i64::MAX
+    )]
     Overflow(Key),
     #[error(transparent)]
     Full(tessel_wire::capacity::Shortage),
