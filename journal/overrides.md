@@ -68,10 +68,14 @@ mixture, and is slower until then. It writes all the copies, and clients of 0.4 
 To give each host a second copy [had failed before](bugs/copied-read-needs-the-root.md), and to unlist the old one would leave its readers on a copy that no write reaches. So a reader of 0.5 has the host drop it. Clients of
 0.4 already cope with a listed copy that is missing. The host remembers the last 1,024 such ids, in order to wake their parked calls after a failover.
 
+Other hosts hear of an override only after finalising. That left one loss among nodes of 0.5: a lost deferred take had listed a referrer for another host's variable. So until then a collection trusts no list,
+and asks every host (`ListsWaitForFinalising`). Garbage then stays while any host is down, and a collection in a large cluster sends more messages. To refuse the override until finalising
+was no option, since finalising needs every node. To refuse it while a node runs 0.4 would force restarts in the middle of an outage, and each restart is another disk that cannot be trusted.
+
 What is left:
 
 - A client of 0.4 reads the copies that 0.4 made, and no override drops those. A write by 0.5 levels the listed ones, but no longer looks for one that the root has forgotten.
-- A leader of 0.4 is sent the old notice when the order is given, and on each new link. It voids its horizons, but still trusts its lists. The next leader of 0.5 finds the gap. Other hosts hear only after finalising.
+- A leader of 0.4 is sent the old notice when the order is given, and on each new link. It voids its horizons, but still trusts its lists. The next leader of 0.5 finds the gap.
 - A worker whose only enrolment was in the lost entries is unknown until its next call.
 - A reader with no runtime of its own, as in Python, replaces the copies inside its call. It waits once for any of their hosts that is down.
 

@@ -9,7 +9,7 @@ decimal in Rust, and with `toISOString()` at a whole second.
 
 **The fix.** A key may have several spellings. A new entry gets the converted one, and the others find what is stored already.
 Rust knows `rust_decimal` by the file that calls `serialize_str`. Nothing shows whether a program's own serializer gives a
-decimal, so that case is still open.
+decimal, so [the manual](../../docs/values.md#keys) states that limit: keys are equal if their stored forms are.
 Refusing its new keys with trailing zeros was tried, and withdrawn, since it also refused a version such as `1.10`.
 A trial also looked for the type's name in a backtrace. It found `Decimal` in a debug build, and not in an optimised or a stripped one,
 so two builds of one program would have used different keys. Nothing else differs between `Price(Decimal)` and `Price(Version)`: each gives the

@@ -142,13 +142,10 @@ impl Graph {
         })
     }
 
-    /// Records the first page of a variable. If the variable has no list of referrers, `all_hosts`
-    /// may refer to it.
-    pub fn describe(&mut self, index: Index, it: Description, all_hosts: &[HostId]) {
+    /// Records the first page of a variable. The `others` may refer to it, besides those on its list.
+    pub fn describe(&mut self, index: Index, it: Description, others: &[HostId]) {
         let mut hosts = it.referrers;
-        if it.born == Timestamp::NEVER && rules::UnlistedAsksEveryHost.kept() {
-            hosts.extend(all_hosts.iter().filter(|_| it.residence != Residence::Gone));
-        }
+        hosts.extend(others.iter().filter(|_| it.residence != Residence::Gone));
         hosts.push(it.var.host);
         hosts.sort_unstable();
         hosts.dedup();

@@ -170,8 +170,7 @@ async fn a_wrapped_decimal_is_one_key_and_still_finds_an_entry_under_its_text() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "equal decimals made two entries")]
-async fn known_issue_a_wrapped_decimal_of_the_programs_own_is_one_key() {
+async fn a_wrapped_type_of_the_programs_own_is_a_key_by_its_text() {
     struct Decimal(&'static str);
     impl Serialize for Decimal {
         fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -182,8 +181,9 @@ async fn known_issue_a_wrapped_decimal_of_the_programs_own_is_one_key() {
     #[serde(transparent)]
     struct Price(Decimal);
     let (tessel, _folder) = alone().await;
-    let is_one = are_one(&tessel, Price(Decimal("19.90")), Price(Decimal("19.9"))).await;
-    assert!(is_one, "equal decimals made two entries");
+    // Nothing tells it from a version, for which these must differ.
+    assert!(!are_one(&tessel, Price(Decimal("1.10")), Price(Decimal("1.1"))).await);
+    assert!(are_one(&tessel, Price(Decimal("1.10")), "1.10").await);
 }
 
 #[tokio::test]

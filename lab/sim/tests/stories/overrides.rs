@@ -220,9 +220,10 @@ fn so_is_a_variable_of_another_host_that_a_lost_take_passed_on() {
 }
 
 #[test]
-#[should_panic(expected = "a reachable variable was deleted")]
-fn known_issue_so_is_it_before_finalising() {
-    assert_eq!(pass_on_and_lose(Format::V0_4), Residence::Live, "a reachable variable was deleted");
+fn so_is_it_before_finalising() {
+    assert_eq!(pass_on_and_lose(Format::V0_4), Residence::Live);
+    let trusting = rules::ListsWaitForFinalising.broken_in(|| pass_on_and_lose(Format::V0_4));
+    assert_eq!(trusting, Residence::Gone);
 }
 
 /// The nodes that were given the order crash as soon as they have a leader, before it has logged anything of its own. The third
