@@ -39,6 +39,7 @@ fn timers_need_targets() {
     let is_refused = || {
         let world = &mut World::ready(3, 3, 0).unwrap();
         let queue = VarId { host: A.host(), maker: 7, serial: 0 };
+        let _handle = world.adopt(0, &[queue]);
         let call = world.call(0, [timer_for(queue)]);
         world.run_for(ms(1000));
         match &world.history().calls[call].end.as_ref().expect("the call has ended").1 {
