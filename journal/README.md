@@ -99,6 +99,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [model-check](model-check.md) | every order of a commit, on the shipped code | current |
 | [torture](torture.md) | checking the promises from outside | current |
 | [one-outside-check](one-outside-check.md) | folding two checks from outside into one, case by case | current |
+| [old-bugs-on-0.5](old-bugs-on-0.5.md) | what the programs for the bugs of 0.3 and 0.4 show on 0.5, and which set-ups it refuses | current |
 | [pgo](pgo.md) | building the node and the clients' library with a profile | current |
 | [test-stages](test-stages.md) | running the tests side by side, on the shipped configuration | current |
 | [first-checks](first-checks.md) | the first runs of the checks, on one machine and on seventeen | history |

@@ -9,7 +9,7 @@ never used. Go, Java and TypeScript share the code.
 A body on one connection stored a handle that had come through another, and dropped it. The first connection's own hold reaches the host only with its commit, and the process's hold had ended with
 the handle. So the variable was reclaimed, and the commit stored a reference to nothing. An outside test showed that in six runs of six, with no fault.
 
-A sound fix must keep the process's hold on each handle that an attempt has stored until that attempt ends.
+A sound fix must keep the process's hold on each handle that an attempt has stored until that attempt ends. Without that, such a commit would now fail with `Missing`, which is still wrong for a handle.
 
 **Rust had the same loss,** with no such change, since its handles are held by one connection. A Rust attempt now keeps each handle that its body encodes.
 That left [two more ways](reference-stored-too-late.md).

@@ -21,3 +21,4 @@ So that a real handle never meets that refusal, an attempt keeps the handles in 
 **What stays.** A handle that is made from the id of a variable that has already gone can still be stored. It led nowhere before the commit too.
 
 **Tests.** The last four in `crates/tessel/tests/library/deserializing.rs`. Three of them failed before this fix.
+The story `timers_need_targets` named a missing queue without a handle on it, so this rule hid the host's. It now has the handle.
