@@ -29,10 +29,12 @@ use tessel_wire::host::{Decision, FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::overrides::Overrides;
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, VarId, Write};
+use tessel_wire::{
+    Ask, ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, TxId, VarId, Write,
+};
 
 use self::heat::Heat;
-use self::preloading::Preloading;
+use self::preloading::{Delayed, Preloading};
 pub use self::replicas::Replicas;
 use self::replicas::Sleep;
 use self::shrink::Shrink;
@@ -174,18 +176,30 @@ impl HostedReplica {
         {
             return self.preloading.add(from, message);
         }
-        // What is said of a commit does not overtake it, or a question would fence it out.
-        if let Request::Decide(id, _) | Request::QueryAndFence(id) = message.request
-            && let Some((gateway, commit)) = self.preloading.remove(id)
-        {
-            match message.request {
-                Request::Decide(_, Decision::Refused | Decision::Absent) => {
-                    out.push(hand_back(gateway, &commit, self.replica.term(), Reply::Dropped))
-                }
-                _ => self.serve(gateway, commit, now, out),
+        match message.request {
+            Request::Decide(id, Decision::Refused | Decision::Absent)
+                if let Some(Delayed { commit: (gateway, commit), later, .. }) =
+                    self.preloading.remove(id) =>
+            {
+                out.push(hand_back(gateway, &commit, self.replica.term(), Reply::Dropped));
+                self.serve(from, message, now, out);
+                later.into_iter().for_each(|(from, it)| self.serve(from, it, now, out));
             }
+            Request::Decide(id, _) | Request::QueryAndFence(id)
+                if let Some(delayed) = self.preloading.get_mut(id) =>
+            {
+                delayed.later.push((from, message));
+                if !tessel_replica::rules::QuestionsAwaitPreloads.kept() {
+                    self.serve_preloaded(id, now, out);
+                }
+            }
+            _ => self.serve(from, message, now, out),
         }
-        self.serve(from, message, now, out);
+    }
+
+    fn serve_preloaded(&mut self, id: TxId, now: Time, out: &mut Vec<Output>) {
+        let messages = self.preloading.remove(id).into_iter().flat_map(Delayed::messages);
+        messages.for_each(|(from, it)| self.serve(from, it, now, out));
     }
 
     /// Serves the commits whose values have been preloaded, or hands all back if the lead is lost.
@@ -193,8 +207,7 @@ impl HostedReplica {
         match self.replica.lead() {
             Lead::Serving(_) => {
                 while let Some(id) = self.preloading.next_ready(&self.replica) {
-                    let (from, commit) = self.preloading.remove(id).expect("it was just found");
-                    self.serve(from, commit, now, out);
+                    self.serve_preloaded(id, now, out);
                 }
                 self.preloading.start_loads(&mut self.replica);
             }

@@ -7,6 +7,8 @@ tessel_base::rules! {
     ProbeIsSentOnce,
     /// A large commit's values reach a majority before it is logged, so that later entries do not wait for them.
     LargeValuesArePreloaded,
+    /// A question about such a commit waits for its preload, and does not send it into the log whole.
+    QuestionsAwaitPreloads,
     /// The election timeout doubles while elections keep throwing large entries away.
     ElectionsWaitForLargeEntries,
     /// A snapshot or a digest leaves out what only other replicas' disks have made durable.

@@ -83,6 +83,40 @@ fn a_deferred_take_gets_its_item_in_time_beside_a_large_commit() {
     assert!(delays.iter().all(|&it| it > ms(1000)), "{delays:?}");
 }
 
+/// The large commit's worker reconnects during the preload, and asks for the outcome. The takes' item comes just after.
+#[test]
+fn so_it_does_if_someone_asks_about_the_large_commit() {
+    let delay = || {
+        let world = &mut on_links_of(50);
+        let queues = [B, A].map(|it| Create(it.host(), Shape::Queue { capacity: None }));
+        let queues = Vec::from_iter(world.create(0, queues).unwrap().into_iter().map(Items::Queue));
+        let (jobs, take) = (queues[1], [Later(Deferred::Take(queues, vec![Store::Cell(C)]))]);
+        world.complete(1, [Put(jobs)]).unwrap();
+        world.complete(2, take.clone()).unwrap();
+        world.hold(|it| matches!(it.body(), Some(Body::Preload(Message::Has(_)))));
+        let large = world.call(0, [largest(A, 0), vec![Set(B)]].concat());
+        while world.held().is_empty() {
+            world.run_for(ms(1));
+        }
+        world.release();
+        let claim = world.call(2, take);
+        world.hold(|it| matches!(it.reply(), Some(Reply::Ready)));
+        world.complete(1, [Put(jobs)]).unwrap();
+        let put = world.now();
+        world.direct(0, NodeId(2));
+        world.inflict(Fault::Disconnect(0));
+        world.run_for(ms(100));
+        world.release();
+        world.run_for(ms(5000));
+        assert!(is_done(world, claim) && is_done(world, large));
+        assert_eq!(the_call(world, large).attempts.len(), 1, "the question fenced the commit out");
+        let claim = the_call(world, claim);
+        claim.attempts.get(1).map_or(claim.ended(), |rerun| rerun.began) - put
+    };
+    let delays = [delay(), rules::QuestionsAwaitPreloads.broken_in(delay)];
+    assert!(delays[0] < ms(700) && delays[1] > ms(1000), "{delays:?}");
+}
+
 #[test]
 fn a_commit_whose_slices_never_arrive_is_replicated_whole() {
     let world = &mut on_links_of(1000);
