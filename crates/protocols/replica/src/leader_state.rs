@@ -95,6 +95,8 @@ pub struct Follower {
     pub comparison: Comparison,
     pub pace: Pace,
     pub silent_ticks: usize,
+    /// Whether its machine has closed or refused a connection since it was last heard.
+    pub has_hung_up: bool,
     /// Whether its disk is stuck, and for how long that has been so while the leader's was not.
     pub has_stuck_disk: bool,
     pub stuck_disk_ticks: usize,
@@ -393,7 +395,7 @@ impl Replica {
 
     pub(super) fn heard_from_follower(&mut self, node: NodeId) {
         let Some(follower) = self.follower(node) else { return };
-        follower.silent_ticks = 0;
+        (follower.silent_ticks, follower.has_hung_up) = (0, false);
         self.set_window(node);
         self.send_snapshot_if_needed(node);
     }

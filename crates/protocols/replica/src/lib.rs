@@ -302,6 +302,9 @@ impl Replica {
     /// Takes the hint that `node` has died. If it led, an election need not wait for its silence.
     pub fn handle_peer_lost(&mut self, node: NodeId, _now: Time) {
         self.doubt(node);
+        if let Some(follower) = self.follower(node) {
+            follower.has_hung_up = true;
+        }
     }
 
     /// Stops waiting for `gone` to answer, or for anyone to catch up with it, until the next start.

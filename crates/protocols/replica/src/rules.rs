@@ -9,6 +9,8 @@ tessel_base::rules! {
     LargeValuesArePreloaded,
     /// A question about such a commit waits for its preload, and does not send it into the log whole.
     QuestionsAwaitPreloads,
+    /// A member that stalls briefly while another is told to stop is not logged out.
+    StopsOutwaitStalls,
     /// The election timeout doubles while elections keep throwing large entries away.
     ElectionsWaitForLargeEntries,
     /// A snapshot or a digest leaves out what only other replicas' disks have made durable.

@@ -57,6 +57,8 @@ pub const STEADY_LEADER_TICKS: usize = 10 * ELECTION_TICKS as usize;
 pub const LOG_OUT_TICKS: usize = 800;
 /// A stopping replica asks the others this often whether they are still there.
 pub const ROLL_TICKS: usize = LOST_TICKS / 3;
+/// A member that may only have stalled is not logged out for another's stop until it has been silent for 2 seconds.
+pub const STALL_TICKS: usize = RETIRING_TICKS / 2;
 /// The longest that a stopping node waits for a silent member to be logged out.
 pub const RETIRING_TICKS: usize = 80;
 /// A leader stops keeping entries for a follower that has been silent for this long.

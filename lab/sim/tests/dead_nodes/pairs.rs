@@ -109,6 +109,27 @@ fn a_node_restarts_beside_one_that_was_stopped_at_any_time_before() {
 }
 
 #[test]
+fn a_member_that_stalls_while_another_stops_goes_on_serving() {
+    let cases = [[A, B], [B, A], [B, C]].into_iter().flat_map(|it| [700, 1500].map(|ms| (it, ms)));
+    for ([stops, stalls], stall_ms) in cases {
+        let serves = || {
+            let world = &mut World::ready_on(three(), 0).unwrap();
+            world.stay_stopped = true;
+            world.complete(0, [Set(KEY)]).unwrap();
+            happen(world, [Fault::Pause(stalls), Fault::Retire(stops)], stall_ms);
+            happen(world, [Fault::Resume(stalls)], 0);
+            world.run_until("the node to exit", |world| world.node(stops).is_none()).unwrap();
+            let writer = world.start_worker(stalls);
+            let call = world.call(writer, [Set(KEY)]);
+            world.run_for(ms(2000));
+            matches!(world.history().calls[call].end, Some((_, End::Done)))
+        };
+        assert!(serves(), "{stops} stopped, and {stalls} stalled for {stall_ms} ms");
+        assert!(stall_ms < 1000 || !rules::StopsOutwaitStalls.broken_in(serves));
+    }
+}
+
+#[test]
 fn a_member_that_is_declared_gone_is_logged_out_before_it_is_missed() {
     holds(&three(), |world| {
         happen(world, [Fault::Kill(C), Fault::Order(Order::GoneAnyway(C))], 300);

@@ -9,7 +9,8 @@
 //!
 //! - A member is **due** once it has been lost for 40 seconds, or was declared gone. It is due at once if it is
 //!   lost and another is told to stop, or has come back. So a cluster that is shut down node by node leaves pairs
-//!   behind, and `stop_marks` brings those back.
+//!   behind, and `stop_marks` brings those back. But a stop gives a member that is merely silent two seconds to
+//!   answer, since once it is logged out it cannot serve in place of the one that stops.
 //! - Due members are dropped one at a time, while those that stay are well and are a majority of the map's.
 //! - The result is logged twice, since only a later configuration shows a restarted replica that one was committed.
 //! - A member keeps its replica, and is a learner again as soon as it can take part. Until then it cannot stand in
@@ -27,8 +28,8 @@ use tessel_wire::log::Configuration;
 use tessel_wire::{NodeId, Replication};
 
 use crate::consensus::Stance;
-use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS, ROLL_TICKS};
-use crate::{Assignment, Replica};
+use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, RETIRING_TICKS, ROLL_TICKS, STALL_TICKS};
+use crate::{Assignment, Replica, rules};
 
 /// The stops that a replica knows of.
 #[derive(Default)]
@@ -159,9 +160,13 @@ impl Replica {
         let follower = self.leader_state.as_ref().and_then(|it| it.followers.get(&node));
         follower.is_some_and(|follower| {
             let is_overdue = follower.lost_ticks() >= LOG_OUT_TICKS;
+            let is_more_than_stalled = follower.has_hung_up
+                || follower.retiring
+                || follower.lost_ticks() >= STALL_TICKS
+                || !rules::StopsOutwaitStalls.kept();
+            let makes_way = self.has_retiring_member() && is_more_than_stalled;
             self.assignment.gone.contains(&node)
-                || (follower.is_lost()
-                    && (is_overdue || self.has_retiring_member() || self.has_member_back()))
+                || (follower.is_lost() && (is_overdue || makes_way || self.has_member_back()))
         })
     }
 
