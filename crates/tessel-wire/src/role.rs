@@ -219,6 +219,7 @@ fn only_looks(ask: &Ask) -> bool {
         | Want::SpeculativeTake
         | Want::Lock(_)
         | Want::IfFree
-        | Want::Front(_) => false,
+        | Want::Front(_)
+        | Want::Following { .. } => false,
     }
 }

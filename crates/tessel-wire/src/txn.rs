@@ -141,6 +141,10 @@ pub enum Want {
     Inspect(Inspect),
     /// A question about a work queue. Since format 0.3.
     Jobs(Box<Question>),
+    /// Up to `most` of the items that follow the index `after` in a queue, as [`Found::Front`]. It never
+    /// waits, reserves nothing, and may stop short. Each item is what [`Self::Item`] would have found after
+    /// the one before it. Since format 0.5.
+    Following { after: u64, most: u32 },
 }
 
 impl Want {
@@ -156,8 +160,10 @@ impl Want {
 
     /// Whether the answer is a page of many cells or items.
     pub fn is_page(&self) -> bool {
-        matches!(self, Self::Listing(_) | Self::Front(_) | Self::Inspect(_))
-            || matches!(self, Self::Jobs(question) if matches!(question.about, About::Page(..)))
+        matches!(
+            self,
+            Self::Listing(_) | Self::Front(_) | Self::Inspect(_) | Self::Following { .. }
+        ) || matches!(self, Self::Jobs(question) if matches!(question.about, About::Page(..)))
     }
 }
 
@@ -295,7 +301,7 @@ pub enum Found {
     /// Others are using the key, or a bag has no free item in a [`Taken::window`]. This says
     /// nothing about its content.
     Busy,
-    /// A queue's first items, each with its index.
+    /// A queue's first items, or those that follow some other, each with its index.
     Front(Vec<(u64, Value)>),
     /// The item that is at the front of a queue once a batch's earlier members, of which `by` is
     /// the last, have taken theirs. Like a speculative value, it has no validity interval.

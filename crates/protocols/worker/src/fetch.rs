@@ -12,6 +12,7 @@ use tessel_wire::{Answer, Ask, Found, HostId, Key, Lock, Query, Taken, Timestamp
 use super::aside::rarely;
 use super::pending::Running;
 use super::prefetch::{Pattern, Prefetch};
+use super::read_ahead::slot_of;
 use super::reader::inapt;
 use super::session::Sharing;
 use super::snapshot::Source;
@@ -127,6 +128,7 @@ impl Tx {
         })?;
         let Some(checks) = checks else { return Ok(()) };
         self.add_speculative_takes(&mut asks)?;
+        self.read_ahead(&mut asks).await?;
         let mut fetched = self.fetch(asks).await?;
         if fetched.conflict {
             return self.with(|_| Err(Stop::Conflict));
@@ -350,7 +352,8 @@ impl State {
         self.locks.note_read(key);
         // A report at a tally stays true only while its queue's heads do, so it must not be older than those.
         let is_report = matches!((key.index, want), (tessel_wire::jobs::TALLY, Want::Jobs(_)));
-        self.prefetched.remove(&key).filter(|sighting| sighting.want == *want && !is_report)
+        let prefetched = self.prefetched.remove(&slot_of(key, want));
+        prefetched.filter(|it| it.key == key && it.want == *want && !is_report)
     }
 
     fn receive(
@@ -378,6 +381,7 @@ impl State {
                 Sighting { key, want, seen, until, term, round: self.rounds_done, is_confirmed };
             match sighting.want {
                 Want::Lock(_) => {}
+                Want::Following { .. } => self.keep_following(sighting),
                 _ if !sighting.is_apt() => return Err(inapt()),
                 _ if is_speculative_take => drop(self.prefetched.insert(key, sighting)),
                 _ => out.sightings.push(sighting),

@@ -33,6 +33,7 @@ mod meter;
 mod operations;
 mod pending;
 mod prefetch;
+mod read_ahead;
 mod reader;
 mod resolve;
 pub mod respread;

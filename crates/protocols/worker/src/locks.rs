@@ -282,6 +282,7 @@ fn access_of(ask: &Ask) -> Access {
         (&Want::Lock(access), _) => access,
         (_, Lock::Exclusive) | (Want::Exact, Lock::Batch) => Access::WRITE,
         (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_) | Want::Inspect(_), _)
+        | (Want::Following { .. }, _)
         | (_, Lock::None) => Access::empty(),
         (want, _) if want.is_claim() => Access::empty(),
         (Want::Exact | Want::IfFree | Want::Listing(_) | Want::Jobs(_), _) => Access::READ,

@@ -145,6 +145,11 @@ tessel_base::rules! {
     /// A reader of the feed lets the hosts drop only what it has read, even if its consumer has saved more.
     TrimsFollowReads,
 
+    // Popping many items.
+
+    /// An attempt that keeps popping from a queue fetches the following items too.
+    PopsReadAhead,
+
     // Spreading a collection anew.
 
     /// A copy gets what is left of its original's delay, and not a date.

@@ -98,7 +98,7 @@ pub(super) struct State {
     pub is_in_batch: bool,
     /// Each ask for an item lists the items before it, so a bag has only one such ask outstanding
     /// at a time.
-    consumers: SmallMap<Items, Arc<AsyncMutex<()>>>,
+    pub consumers: SmallMap<Items, Arc<AsyncMutex<()>>>,
 }
 
 impl State {

@@ -63,6 +63,31 @@ fn known_issue_a_taker_in_a_long_line_ends_within_two_seconds() {
     assert!(wait <= ms(2000), "a taker waited for {wait:?}");
 }
 
+/// This is the dock of `tessel torture`, with its limit. Each round trip takes as long as on a busy machine.
+#[test]
+fn consumers_that_pop_dozens_of_items_keep_no_one_waiting_for_long() {
+    let longest_wait = || {
+        let hardware = Hardware { latency: ms(10), ..Hardware::plain(3, 24) };
+        let (mut world, span) = (World::ready_on(hardware, 0).unwrap(), ms(6000));
+        let shapes = [(1, Shape::Queue { capacity: None }), (2, Shape::One(Content::Count(0)))];
+        let made = world.create(0, shapes.map(|(host, it)| Create(HostId(host), it))).unwrap();
+        let (queue, count) = (Items::Queue(made[0]), made[1].head());
+        world.complete(0, [vec![Put(queue); 5000], vec![Add(count, 5000)]].concat()).unwrap();
+        for worker in 0..6 {
+            let unload = [vec![Read(A)], vec![Pop(queue); 32], vec![Set(A), Add(count, 1)]];
+            world.repeat(worker, unload.concat(), span);
+        }
+        for worker in 6..24 {
+            world.repeat(worker, [Put(queue), Add(count, 1), Sleep(ms(20))], span);
+        }
+        world.run_for(2 * span);
+        world.judge(Fences::MayStay).unwrap();
+        world.history().calls.iter().map(|call| call.ended() - call.began).max().unwrap()
+    };
+    let waits = [longest_wait(), rules::PopsReadAhead.broken_in(longest_wait)];
+    assert!(waits[0] <= ms(2000) && waits[1] > ms(4000), "{waits:?}");
+}
+
 /// Each consumer pops its own queue or else the last one, and a producer begins a push at each `gap`.
 /// Returns the most attempts that a call took to commit or park.
 fn most_attempts_in_a_row(

@@ -84,15 +84,16 @@ fn a_call_that_relies_on_a_queue_being_full_waits_for_an_undecided_pop() {
     });
 }
 
-/// Each pop is a round trip of over 10 ms. A younger consumer waits meanwhile. Returns how long it does, and whether
+/// A consumer pops, and then makes reads that are each a round trip of over 10 ms. A younger one waits meanwhile. Returns how long it does, and whether
 /// the older one has committed at its first attempt.
-fn wait_behind_pops(count: usize) -> (Duration, bool) {
+fn wait_behind_reads(count: usize) -> (Duration, bool) {
     let hardware = tessel_sim::Hardware { latency: ms(7), ..tessel_sim::Hardware::plain(3, 3) };
     let world = &mut World::ready_on(hardware, 0).unwrap();
     let create = Create(B.host(), Shape::Queue { capacity: None });
     let queue = Items::Queue(world.create(0, [create]).unwrap()[0]);
-    world.complete(0, vec![Put(queue); count + 1]).unwrap();
-    let older = world.call(0, vec![Pop(queue); count]);
+    world.complete(0, vec![Put(queue); 2]).unwrap();
+    let reads = (1..count as u64).map(|at| Read(B.var.at(at)));
+    let older = world.call(0, Vec::from_iter([Pop(queue)].into_iter().chain(reads)));
     world.run_for(ms(100));
     let younger = world.complete(2, [Pop(queue)]).unwrap();
     world.run_for(ms(100));
@@ -102,13 +103,13 @@ fn wait_behind_pops(count: usize) -> (Duration, bool) {
 
 #[test]
 fn a_call_keeps_its_place_though_its_host_is_slow_to_answer() {
-    let story = || wait_behind_pops(120).1;
+    let story = || wait_behind_reads(120).1;
     let rule = tessel_sim::rules::SlowAnswersAreNotCharged;
     assert_eq!([story(), rule.broken_in(story)], [true, false]);
 }
 
 #[test]
 fn a_body_that_goes_on_reading_there_still_gives_way() {
-    let (waited, has_kept_its_place) = wait_behind_pops(2000);
+    let (waited, has_kept_its_place) = wait_behind_reads(2000);
     assert!(waited < ms(4500) && !has_kept_its_place, "{waited:?}");
 }

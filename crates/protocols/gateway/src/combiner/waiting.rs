@@ -72,9 +72,12 @@ pub fn is_batchable(queries: &[(HostId, Query)]) -> bool {
     let is_plain = |ask: &Ask| match &ask.want {
         Want::Item { taken } => taken.is_empty() && ask.lock == Lock::Batch,
         Want::Exact | Want::Within(_) | Want::Lock(_) | Want::SpeculativeTake => true,
-        Want::Listing(_) | Want::IfFree | Want::Front(_) | Want::Inspect(_) | Want::Jobs(_) => {
-            false
-        }
+        Want::Listing(_)
+        | Want::IfFree
+        | Want::Front(_)
+        | Want::Inspect(_)
+        | Want::Jobs(_)
+        | Want::Following { .. } => false,
     };
     let is_first_read = |(host, query): &(HostId, Query)| {
         let Query::Read { asks, at: Timestamp::NEVER } = query else { return false };

@@ -132,6 +132,9 @@ fn format_of(request: &Request) -> Format {
     let needs = queries.iter().map(|(_, query)| match query {
         Query::Feed(it) => it.want.format(),
         Query::DropCopy(_) => Format::V0_5,
+        _ if query.asks().iter().any(|it| matches!(it.want, Want::Following { .. })) => {
+            Format::V0_5
+        }
         _ => Format::OLDEST,
     });
     needs.fold(Format::OLDEST, Format::max)

@@ -56,6 +56,9 @@ impl Decisions {
 fn true_since(ask: &Ask, seen: &Seen) -> Timestamp {
     match (&ask.want, &seen.found) {
         (Want::Item { taken }, &Found::Item { index, .. }) if !taken.is_empty() => Timestamp(index),
+        (Want::Following { .. }, Found::Front(items)) => {
+            items.last().map_or(Timestamp::NEVER, |it| Timestamp(it.0))
+        }
         _ => seen.since,
     }
 }

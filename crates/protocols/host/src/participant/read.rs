@@ -328,6 +328,14 @@ impl Participant {
                 Ok(Some((first_jobs(ask, (question, run), policy, view)?, Timestamp::NEVER)))
             }
             (Want::Jobs(question), _) => offer_jobs(ask, question, policy, view),
+            (&Want::Following { after, most }, _) => {
+                match view.state.variable(ask.key.var).and_then(Variable::items) {
+                    Some(queue) if queue.is_queue() => {
+                        Ok(Some(read_following(ask.key.var, queue, after, most, view)))
+                    }
+                    _ => wrong_kind,
+                }
+            }
             (&Want::Within(bounds), _) => {
                 let Some(since) = self.within_since(ask.key, bounds, view) else { return Ok(None) };
                 policy.acquire(ask, Access::CHANGE, view)?;
@@ -524,6 +532,28 @@ fn read_front(
         }
     }
     Ok(Some((Found::Front(front), queue.head.version)))
+}
+
+/// As [`read_item`] would answer for each of these items in turn, up to the first that it would wait for.
+fn read_following(
+    var: VarId,
+    queue: &Items,
+    after: u64,
+    most: u32,
+    view: View,
+) -> (Found, Timestamp) {
+    /// The reader may want none of them.
+    const MAX_BYTES: usize = 64 << 10;
+    let mut weight = 0;
+    let items = queue.items.range(after.saturating_add(1)..).take(most as usize);
+    let items = items.take_while(|&(&index, value)| {
+        weight += size_of::<u64>() + value.weight();
+        weight <= MAX_BYTES && block_if_taken(var.at(index), view).is_ok()
+    });
+    (
+        Found::Front(items.map(|(&index, value)| (index, value.clone())).collect()),
+        queue.head.version,
+    )
 }
 
 /// An undecided transaction that takes an item may commit inside the answer's validity interval.
