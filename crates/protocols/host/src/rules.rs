@@ -72,8 +72,6 @@ tessel_base::rules! {
     WritersOfCopiesAwaitReaders,
     /// The holder of a queue's front does not give way to the older consumers that are waiting for it.
     FrontHolderGoesFirst,
-    /// A commit does not give way to a reader that is still queued behind an older holder.
-    ChangesPassQueuedReaders,
     /// A reader that waits for an item or a lock holds no votes.
     QueuedReadersHoldNoVotes,
     /// It does once it has waited long, or it could be blocked and queued by turns for ever.

@@ -3,7 +3,7 @@
 //! A commit gives way to older transactions that hold or await locks on its keys. A one-host commit
 //! may wait for them. Any other is refused instead, because the older transaction may be waiting
 //! for its intents on another host. The holder of a queue's front does not give way to the consumers
-//! that await it, and no commit gives way to a reader that is still queued behind an older holder.
+//! that await it.
 //!
 //! A part that commits in one step leaves no intent. So it is in no one's way on the keys that it only reads,
 //! and passes their locks.
@@ -94,7 +94,7 @@ impl CommitPolicy for CommitAttempt<'_> {
             (self.scheduler, self.commit.proposal.priority);
         if waiters.copy_writers.has_older(key, priority) {
             Err(Objection::Conflict)
-        } else if !locks.stops_commit(key, access, priority) {
+        } else if !locks.has_older(key, access, priority) {
             Ok(())
         } else if is_exact && !self.awaits_readers(key) {
             // What the transaction read is about to change, so there is nothing to wait for.

@@ -101,24 +101,6 @@ impl Locks {
         holders.has_older(access, priority) || queue.has_older(yielding, priority)
     }
 
-    /// As [`Self::has_older`], but without the queued readers that are still behind an older holder.
-    ///
-    /// A change that gave way to such a reader would not bring its turn any nearer. It would come back as a rerun,
-    /// which may be older than the reader, and so be one more holder for it to wait behind.
-    pub fn stops_commit(&self, key: Key, access: Access, priority: Priority) -> bool {
-        if !self.has_older(key, access, priority) {
-            return false;
-        }
-        let KeyEntry { holders, queue, .. } = &self.keys[&key];
-        let is_far_back = |other, oldest| other == Access::READ && holders.has_older(other, oldest);
-        let mut ahead = queue
-            .fronts()
-            .filter(|&(it, oldest, _)| oldest < priority && it.conflicts_with(access));
-        holders.has_older(access, priority)
-            || !ahead.all(|(other, oldest, _)| is_far_back(other, oldest))
-            || !rules::ChangesPassQueuedReaders.kept()
-    }
-
     /// The accesses of the older queued requests that conflict with this one.
     pub fn queued_ahead(&self, key: Key, access: Access, priority: Priority) -> Access {
         let fronts = self.keys.get(&key).into_iter().flat_map(|entry| entry.queue.fronts());
