@@ -255,35 +255,31 @@ fn rates_around_a_kill_at_a_hot_bin(seed: u64) -> (Vec<usize>, usize) {
     (warehouse.offer(RATE, 10).split_off(5), before)
 }
 
-/// Whether two of the first four seeds regain their rate. Not every seed does, which is the known issue below.
-fn mostly_recovers_at_a_hot_bin() -> bool {
-    let recovers = |&seed: &u64| {
-        let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
-        println!("seed {seed}: {before}, and then {after:?}");
-        after.iter().all(|&commits| commits >= before * 8 / 10)
-    };
-    (0..4).filter(recovers).nth(1).is_some()
+/// The seeds are the first four, and the seven of the first sixty that stayed low before the rule below.
+const HOT_BIN_SEEDS: [u64; 11] = [0, 1, 2, 3, 20, 29, 47, 48, 55, 56, 59];
+
+fn recovers_at_a_hot_bin(seed: u64) -> bool {
+    let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
+    println!("seed {seed}: {before}, and then {after:?}");
+    after.iter().all(|&commits| commits >= before * 8 / 10)
 }
 
 #[test]
 fn so_does_it_if_the_node_had_a_hot_bin() {
-    assert!(mostly_recovers_at_a_hot_bin());
+    assert!(HOT_BIN_SEEDS.into_iter().all(recovers_at_a_hot_bin));
 }
 
-/// About one seed in six stays low, and any change to the protocols may change which.
+/// About one seed in eight then stays low, and any change to the protocols may change which.
 #[test]
-#[should_panic(expected = "the rate stayed low")]
-fn known_issue_so_does_it_whichever_calls_are_made() {
-    for seed in 5..60 {
-        let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
-        let recovers = after.iter().any(|&commits| commits >= before * 8 / 10);
-        assert!(recovers, "the rate stayed low with seed {seed}: {before}, and then {after:?}");
-    }
+fn it_stays_low_at_a_hot_bin_if_a_backlogs_reruns_keep_their_age() {
+    let mut seeds = HOT_BIN_SEEDS.into_iter().rev().chain(60..120);
+    assert!(!rules::OnlyMovedCallsKeepAnyAge.broken_in(|| seeds.all(recovers_at_a_hot_bin)));
 }
 
 #[test]
 fn it_stays_low_at_a_hot_bin_unless_gateways_share_the_least_window() {
-    assert!(!rules::GatewaysShareTheLeastWindow.broken_in(mostly_recovers_at_a_hot_bin));
+    let all_recover = || HOT_BIN_SEEDS.into_iter().all(recovers_at_a_hot_bin);
+    assert!(!rules::GatewaysShareTheLeastWindow.broken_in(all_recover));
 }
 
 #[test]
@@ -566,10 +562,9 @@ fn a_backlog_of_reruns_delays_no_one() {
     assert_prompt_after_an_outage_with(contend, 3 * SECOND, None);
 }
 
-/// The same calls delay no one if the outage ends at once, so it is their backlog that does.
+/// The measure is what the same calls cost others if the outage ends at once, and so leaves no backlog.
 #[test]
-#[should_panic(expected = "behind the backlog")]
-fn known_issue_a_backlog_of_slow_reruns_that_look_for_items_delays_no_one() {
+fn a_backlog_of_slow_reruns_that_look_for_items_delays_no_one() {
     let flood = |outage| {
         let mut bag = None;
         let contend = |world: &mut World, task: u64| {
@@ -583,6 +578,14 @@ fn known_issue_a_backlog_of_slow_reruns_that_look_for_items_delays_no_one() {
     let alone = catch_unwind(|| flood(Duration::ZERO)).expect("the flood alone delays others");
     let slowest = flood(3 * SECOND);
     assert!(slowest <= 2 * alone, "behind the backlog, a call took {slowest:?}, and not {alone:?}");
+}
+
+#[test]
+fn floods_go_in_turn() {
+    assert_needed(
+        rules::FloodsGoInTurn,
+        a_backlog_of_slow_reruns_that_look_for_items_delays_no_one,
+    );
 }
 
 /// This is the load of `tessel demo`, whose own test cannot require it to keep up on a busy machine.

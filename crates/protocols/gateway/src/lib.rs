@@ -124,6 +124,7 @@ impl Gateway {
     /// Welcomes a worker.
     pub fn handle_joined(&mut self, conn: ConnId, role: Role, now: Time) {
         self.sessions.join(conn, role, &self.transport, now);
+        self.scheduler.on_joined(conn, now);
     }
 
     /// What the worker on a connection has proved itself to be.
@@ -150,7 +151,7 @@ impl Gateway {
         for priority in self.parking.reruns_of(conn) {
             self.end_rerun(priority, Ending::Left, now);
         }
-        self.scheduler.admission.on_left(conn);
+        self.scheduler.on_left(conn);
         self.calls.on_left(conn);
         self.sessions.leave(conn);
         self.drain(now);

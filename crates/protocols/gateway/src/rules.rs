@@ -36,6 +36,10 @@ tessel_base::rules! {
     WorkersHearOfDueParks,
     /// The more gateways there are, the smaller each one's window at an overloaded node may become.
     GatewaysShareTheLeastWindow,
+    /// After a failover, only a call that began before its connection did keeps its whole age.
+    OnlyMovedCallsKeepAnyAge,
+    /// Even calls that are under way wait for admission, if their session has far too many of them.
+    FloodsGoInTurn,
     /// A commit is remembered until its worker has released it.
     RememberForWorker,
     /// A commit is remembered until every participant has durably decided it.

@@ -64,7 +64,9 @@ impl Scheduler {
     pub fn misjudged(&self, clock: &Clock, now: Time) -> Vec<Eviction> {
         let capped = self.calls.iter().filter(|(_, call)| call.locks.is_age_capped);
         capped
-            .filter(|&(&claimed, _)| self.priorities.accepts(claimed, clock.read(now), now))
+            .filter(|&(&it, call)| {
+                self.priorities.accepts(it, Some(call.conn), clock.read(now), now)
+            })
             .map(|(&it, call)| Eviction {
                 conn: call.conn,
                 calls: [it].into(),

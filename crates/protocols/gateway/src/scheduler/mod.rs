@@ -82,13 +82,14 @@ impl Scheduler {
                     }
                     _ => false,
                 };
-                // A large commit may wait although its call has locks.
+                // A request may wait although its call has locks, but it keeps none through an outage.
                 let waiting = match &request {
                     Request::Commit { priority, parts, .. }
                         if has_locks && parts.iter().any(|it| transport.is_lost(it.0, now)) =>
                     {
                         Submitted::Resting(*priority)
                     }
+                    Request::Query { priority, .. } if has_locks => Submitted::Resting(*priority),
                     _ => Submitted::Queued,
                 };
                 let admitted =
@@ -195,6 +196,15 @@ impl Scheduler {
         }
     }
 
+    pub fn on_joined(&mut self, conn: ConnId, now: Time) {
+        self.priorities.joined_at.insert(conn, now);
+    }
+
+    pub fn on_left(&mut self, conn: ConnId) {
+        self.priorities.joined_at.remove(&conn);
+        self.admission.on_left(conn);
+    }
+
     /// Records a restart or a failover, after which workers move here with calls of any age.
     pub fn on_failover(&mut self, now: Time) {
         self.priorities.on_failover(now);
@@ -263,7 +273,7 @@ impl Scheduler {
         self.calls.entry(claimed).or_insert_with(|| {
             let call = self.revoked.remove(&claimed).map(|call| call.resume(conn, now));
             let call = call.unwrap_or_else(|| {
-                let priority = self.priorities.assign(claimed, Occasion::Read, clock, now);
+                let priority = self.priorities.assign(claimed, Occasion::Lock(conn), clock, now);
                 self.priorities.forget(claimed);
                 let mut call = Call::new(conn, priority, attempt, now);
                 call.locks.is_age_capped = priority != claimed;

@@ -9,9 +9,13 @@ use rustc_hash::FxHashMap;
 use tessel_base::ConnId;
 use tessel_wire::limits;
 
+use crate::rules;
+
 /// A session's share is at most twice its outstanding requests, plus this many. So idle sessions
 /// cannot accumulate credits and then all spend them at once.
 const BURST: usize = 16;
+/// A session floods the gateway once it has this many more active requests than any share of credits explains.
+const FLOOD: usize = 128;
 /// How many blocked requests the sessions may have together, beyond their shares of the budget.
 const BLOCKED_ALLOWANCE: usize = 256;
 /// The same for stalled requests.
@@ -109,6 +113,17 @@ impl Accounts {
     /// How many sessions have a request that is being worked on, or waits for the budget.
     pub fn active(&self) -> usize {
         self.active
+    }
+
+    /// Whether a session has far more active requests than its credits would have let it start.
+    pub fn floods(&self, conn: ConnId, budget: usize) -> bool {
+        self.accounts.get(&conn).is_some_and(|it| it.active > 2 * budget + FLOOD)
+            && rules::FloodsGoInTurn.kept()
+    }
+
+    /// Whether a session's requests that wait for an outage would flood the gateway as it ended.
+    pub fn has_backlog(&self, conn: ConnId) -> bool {
+        self.accounts.get(&conn).is_some_and(|it| it.stuck > FLOOD) && rules::FloodsGoInTurn.kept()
     }
 
     /// Whether a session has nearly as many requests open as it may have.

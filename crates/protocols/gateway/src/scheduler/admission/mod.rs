@@ -12,8 +12,12 @@
 //!   woken calls. Nor does a request for an item, since consumers work off a backlog. These
 //!   requests still count against the budget unless they ask for locks, and so does recovery. The
 //!   exception is a large commit, which may wait even in a rerun, unless it stores references.
-//!   Another is a first attempt's read or request for an item while its host is down, if the call has
-//!   no locks. Thousands of those would otherwise start together as the outage ends.
+//!   Another is a read or a request for an item while its host is down, since thousands of those would
+//!   otherwise start together as the outage ends. A rerun, or a call with locks, waits so only if many
+//!   of its session's requests are waiting for the outage already. It then gives up its locks.
+//! - A running body uses no credit, so thousands of one session's calls can be under way, and all come to
+//!   commit at once. The commits of a session that **floods** the gateway so wait for the budget too, unless
+//!   they store references. They wait for nothing else, since others may be waiting for their locks.
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
 //! - A request to resolve a commit waits too, since a worker that reconnects may have thousands. It
 //!   needs only the budget and a leader for one of its hosts, whose answer may settle it. No other call
@@ -43,7 +47,7 @@ use self::credits::{Accounts, Use};
 use self::fairness::{Gate, Place, Queues};
 pub use self::large::LARGE_BYTES;
 use self::large::{Large, LargeCommits, as_large};
-use self::requests::{has_no_refs, hosts_of, is_first_attempts_read, is_new, keys_to_lock};
+use self::requests::{has_no_refs, hosts_of, is_new, keys_to_lock, only_reads};
 use self::stuck::StuckRequests;
 #[cfg(feature = "sabotage")]
 pub use self::stuck::with_stuck_limit;
@@ -58,6 +62,8 @@ pub struct Waiting {
     request: Request,
     bytes: usize,
     large: Option<Large>,
+    /// Whether it waits only because its session floods the gateway.
+    is_under_way: bool,
     /// When it was first seen to wait for a host that is unreachable.
     last_chance_from: Option<Time>,
 }
@@ -142,11 +148,12 @@ impl Admission {
                 parts.iter().all(|(_, part)| has_no_refs(part))
             }
             Request::Resolve { .. } => true,
-            _ if has_locks => false,
-            _ if is_new(&request) => true,
+            _ if !has_locks && is_new(&request) => true,
             _ => {
+                let is_first = !has_locks && matches!(request, Request::Query { attempt: 1, .. });
                 transport.is_searching()
-                    && is_first_attempts_read(&request)
+                    && only_reads(&request)
+                    && (is_first || self.accounts.has_backlog(caller.conn))
                     && hosts_of(&request).any(|host| !transport.is_sound(host, now))
             }
         };
@@ -154,8 +161,12 @@ impl Admission {
             *kept -= 1;
             self.congestion.budget.remove(1, now);
         }
-        let new = Waiting { caller, request, bytes, large, last_chance_from: None };
-        let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
+        let is_under_way = !may_wait
+            && self.accounts.floods(caller.conn, self.congestion.budget.limit())
+            && matches!(&request, Request::Commit { parts, .. } if parts.iter().all(|it| has_no_refs(&it.1)));
+        let new = Waiting { caller, request, bytes, large, is_under_way, last_chance_from: None };
+        let gate = (may_wait || is_under_way)
+            .then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
         let is_clear = self.queues.by_gate.is_empty() && self.congestion.has_budget();
         match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
             Some(gate) => {
@@ -267,6 +278,9 @@ impl Admission {
 
     /// What keeps a request from starting, apart from the budget.
     fn obstacle(&mut self, it: &Waiting, transport: &mut Transport, now: Time) -> Option<Gate> {
+        if it.is_under_way {
+            return None;
+        }
         if let Request::Resolve { hosts, .. } = &it.request {
             let can_ask = hosts.iter().any(|&host| transport.is_sound(host, now));
             return hosts.first().filter(|_| !can_ask).map(|&host| Gate::Leader(host));
@@ -327,7 +341,7 @@ impl Admission {
         // not wait for their windows, and so must not fill them.
         let is_resolve = waiting.is_resolve();
         let Waiting { caller, request, bytes, large, .. } = waiting;
-        let is_resumed = has_waited && is_first_attempts_read(&request) && !is_new(&request);
+        let is_resumed = has_waited && only_reads(&request) && !is_new(&request);
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
             _ if is_resolve => Use::Active,

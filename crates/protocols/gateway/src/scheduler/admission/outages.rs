@@ -44,7 +44,8 @@ impl Admission {
         let parts = hosts.iter().map(|&host| (host, Part::default())).collect();
         let request = Request::Commit { id, priority, parts };
         let arrival = self.queues.arrive();
-        let waiting = Waiting { caller, request, bytes, large, last_chance_from: None };
+        let waiting =
+            Waiting { caller, request, bytes, large, is_under_way: false, last_chance_from: None };
         self.enqueue(Gate::Leader(lost), arrival, waiting);
     }
 

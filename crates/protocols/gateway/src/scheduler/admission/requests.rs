@@ -44,9 +44,9 @@ pub fn is_new(request: &Request) -> bool {
     }
 }
 
-/// Whether a request only reads or asks for items, for a call's first attempt.
-pub fn is_first_attempts_read(request: &Request) -> bool {
-    matches!(request, Request::Query { attempt: 1, queries, .. }
+/// Whether a request only reads, or asks for items or locks.
+pub fn only_reads(request: &Request) -> bool {
+    matches!(request, Request::Query { queries, .. }
         if queries.iter().all(|(_, query)| matches!(query, Query::Read { .. })))
 }
 
