@@ -150,7 +150,7 @@ This is a model's reading of the changes from `3eb9b55d` to `5f39d9f3`. It wrote
 | `b652f885` | `test_late_work.py` expects the body to commit, and the late use to fail. Four Rust tests of unknown fields went. | **Right by the new rules.** The first asserts the exact state. Writes that the others allowed are now refused, and the generated test gained later transactions, floats and nil. |
 | `0c4fdeb0` | Five replicas need an override after a power cut with one machine away. | **Right.** Two of the four disks may have gone back, and `nor_one_if_another_of_the_four_has_restarted_too` shows the loss. The story asserts the wait, the manual lists it, and another story keeps the case that mends itself. |
 | `3e7cb0bc` | A folder that is taken back beside a doubtful one sets `has_lost_two`, which is never cleared. | **Right in kind, but too wide.** Neither folder can prove that it is current, and a lost commit still fails the run. But the doubtful folder need share no host, and the excuse outlasts both. It should end once no folder is in doubt. **Since mended:** it now does. |
-| `dd8fcb5a`, `91f66462` | After a kill at a hot bin, any two of seeds 0 to 3 must regain their rate, where seeds 0 and 3 had to. | **Looser,** by two readings. The old seeds had been chosen because they passed, and seed 3 now meets the open bug that the expected failure beside it shows. It becomes strict once that bug is fixed. |
+| `dd8fcb5a`, `91f66462` | After a kill at a hot bin, any two of seeds 0 to 3 must regain their rate, where seeds 0 and 3 had to. | **Looser,** by two readings. The old seeds had been chosen because they passed, and seed 3 now meets the open bug that the expected failure beside it shows. **Since mended:** all four must, and so must the seven of sixty that showed [that bug](bugs/rate-stays-low-at-a-hot-bin.md#the-seeds-that-still-stayed-low). |
 | `b1495f1f` | `RepeatsFollowRoundTrips` is shown to be needed only in format 0.4, and within 20 s in place of 30. | **A weaker proof,** since format 0.5 recovers without that rule. The rule can go with that format. |
 | `cb04b3cb` | The expected failure of a backlog of slow reruns came to 1.9 s, under its limit of 2. It now also fails if the backlog doubles a call's wait. | **Stricter,** so that the open bug keeps its expected failure. |
 | `0b9eaf10` | The story of logged votes shows that rule's need only while jobs do not wait for exposed submits. | **As strict,** by a second reading. Either rule now keeps that order. |

@@ -388,7 +388,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 - [A deferred take across hosts stayed undecided for good](repeated-await-dropped-a-commit.md).
 - [Deferred moves to another host's queue stalled each other](deciders-awaited-locks.md).
-- [After a kill under overload, the rate stayed at half](rate-stays-low-at-a-hot-bin.md). **Open** in part.
+- [After a kill under overload, the rate stayed at half](rate-stays-low-at-a-hot-bin.md). **Open** if every worker reconnects.
 - [After one outage, a worker never used that host's copy again](copies-forgotten-for-good.md).
 - [Waiting requests woke each other for ever](retries-in-a-cycle.md), and hung their leader.
 - [The releases that a worker repeated flooded the hosts](repeated-releases-flood-the-hosts.md).
@@ -405,12 +405,13 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Calls that needed a lost host each held up a queue](queue-of-calls-for-a-lost-host.md).
 - [After an outage, a light worker waited for seconds behind a flood](light-worker-behind-a-flood.md).
 - [After a failover, light workers still waited behind a flood](light-worker-behind-the-budgets-queue.md).
-- [After an outage, a flood's backlog gets past admission](backlog-gets-past-admission.md). **Open** for takes and later reads.
+- [After an outage, a flood's backlog gets past admission](backlog-gets-past-admission.md).
 - [On starved cores, large commits crawled through shared memory](large-commits-on-starved-cores.md).
 - [On starved cores, calls stand still for seconds](standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](batch-waits-for-another-host.md). **Open.**
 - [`resolve` of a forgotten commit waits for every host](resolve-waits-for-every-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](late-pin-reruns-a-call.md). **Open** after over 30,000 purges, where [no fix is possible](../second-look.md#a-missing-key).
+- [Consumers that popped dozens of items held a queue for seconds](pops-took-a-round-trip-each.md).
 - [A taker in a long line waits for over two seconds](takers-blamed-in-a-moving-line.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](oldest-call-starves-on-a-slow-link.md). Fixed for a machine that pauses, and **open** for a link that stands still.
 - [Some consumers of a hot queue had no commit in ten seconds](starved-on-a-hot-queue.md), in a long line that moved.
@@ -438,6 +439,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A woken crowd on one counter stalled its leader](crowd-on-one-counter.md).
 - [Failovers slow down when each new leader is paused at once](leaders-paused-in-a-row.md). **Open.**
 - [Nodes that kept restarting held up the starts and moves of others](restarts-held-up-other-nodes.md).
+- [A brief stall during another node's stop left the cluster without a majority](stall-during-a-stop.md).
 - [A full or hung disk made a neighbour's restart stop their hosts](stuck-disk-stops-a-restart.md).
 - [A node with a full disk or a slow link could not be drained](drain-waits-for-a-laggard.md).
 - [A node that was killed for memory got its replicas back again and again](crashing-node-gets-its-replicas-back.md).

@@ -87,14 +87,25 @@ its call has no locks, and it is a first attempt. That alone made things worse, 
 the budget was free again before any commit had come. So the query's share stays taken until its connection's next request that
 cannot wait, or for 50 ms.
 
-**Still open.** Reruns, calls that hold locks, and the query with which a call waits after its commit was handed back.
+**Reruns and calls that hold locks** stayed open for long.
 
 An expected failure for the reruns was deleted in `e5e1819b`, because its light calls stayed within their 2 s. We guessed that its 600 variables were too few, since it had taken
 2,048 holders of locks to delay a call by 2.6 s. That was wrong. It passed with 60 and with 1,998 variables too, and with two variables for each task among 1,998 or 4,000.
-It is back as a plain test, `a_backlog_of_reruns_delays_no_one`. Reruns still pass admission, so the known issue stays.
-`known_issue_a_backlog_of_slow_reruns_that_look_for_items_delays_no_one` shows it with bodies that read, pause for half a second and look in a bag.
+It is back as a plain test, `a_backlog_of_reruns_delays_no_one`. Reruns still passed admission.
+`a_backlog_of_slow_reruns_that_look_for_items_delays_no_one` showed it with bodies that read, pause for half a second and look in a bag.
 A light call then takes 2.5 s after an outage of 3 s, and 0.8 s if the nodes come back at once. Slow bodies that look for no item delayed it by 0.7 s at most.
 Later changes brought the two figures to 1.9 s and 0.6 s, which is just within the limit of 2 s. So the test now also fails if the backlog doubles the wait.
+
+The missing rule was that being under way is no excuse for a session that has far more requests out than its credits explain (`FloodsGoInTurn`). A running body uses no credit, so slow bodies
+can bring any number to their commits at once.
+
+| a light worker's slowest call | after an outage of 3 s | if the nodes come back at once |
+| --- | ---: | ---: |
+| before | 1.9 s | 0.6 s |
+| such a session's commits wait for the budget, and for nothing else | 0.70 s | 0.34 s |
+| and its reads at a host that is down wait too, without their locks | 0.45 s | 0.34 s |
+
+Neither rule applies until a session has 128 requests beyond its share. A commit that stores references still cannot wait, and nor does the query with which a call waits after its commit was handed back.
 
 **The tests.** In `lab/sim/tests/overload.rs`: the four whose names begin with `a_floods_backlog_delays_no_one`, and
 `a_backlog_of_commits_that_store_references_delays_no_one`. `a_backlog_of_calls_that_are_under_way_delays_no_one` has

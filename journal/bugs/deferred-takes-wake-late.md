@@ -84,3 +84,25 @@ With the fixes, on the same loaded machine, no run failed P4. The slowest wakeup
 All six **failed P6**, nearly always [at the dock](../writing-a-setting.md#what-is-left), as the runs without the fixes had.
 
 Two stories in `lab/sim/tests/stories/refused_takes.rs` fail without the rule `TakesQueueUpInReruns`.
+
+## The wakeups of over two seconds
+
+Seed 73102 still failed about two runs in four, so the cause of its 2.2 s was not the first above. A scratch build logged every input and message of every node. In one run, three takes
+went 3.0 to 3.4 s without an end or a rerun, and all had a commit at host 3. These are the times in seconds from when the links became slow.
+
+| time | event |
+| ---: | --- |
+| 0.64 | A commit of 8 MiB for hosts 1 and 3 reaches node 2, which sends the prepares. |
+| 2.53 | The large prepare has crossed to node 3, which starts to preload it. |
+| 2.54 | Its worker moves to node 1, and asks for the outcome there. Node 1 sends both hosts a status query. |
+| 2.62 | With one or two slices of 128 acknowledged, host 3 sends the commit's entry to its followers, nearly whole. |
+| 2.62 to 5.6 | Host 3 commits nothing. The rest of the slices, which are now useless, share the links with the entry. |
+| 5.63 | The entry commits, and two of the takes end. The third does at 5.83. |
+
+A status query must not overtake a commit, or it would fence that out. So the host served the commit at once when a query came, and the preload was wasted. The worker seems to have been going back to
+its first node after an earlier fault, which is why one seed met this so often. Any recovery or reconnection does the same.
+
+The query now waits with the commit (`QuestionsAwaitPreloads`). Its answer comes no later, since a yes had to wait for the entry anyway. The wrong guess of the last section, that a large entry had stalled the log, was right for these.
+`so_it_does_if_someone_asks_about_the_large_commit`, in `lab/sim/tests/stories/preloading.rs`, fails without the rule.
+
+## The runs after that

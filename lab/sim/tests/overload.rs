@@ -244,7 +244,7 @@ fn the_rate_comes_back_after_a_kill_under_overload() -> Verdict {
 
 /// The commits in each of five seconds, which begin five seconds after the hottest bin's node has come back.
 /// Also returns the rate from before it was killed.
-fn rates_around_a_kill_at_a_hot_bin(seed: u64) -> (Vec<usize>, usize) {
+fn rates_around_a_kill_at_a_hot_bin(seed: u64, reconnecting: Range<usize>) -> (Vec<usize>, usize) {
     const RATE: usize = 2600;
     let mut warehouse = Warehouse { is_skewed: true, ..Warehouse::new(SLOW_CORES).unwrap() };
     warehouse.random.seed(seed);
@@ -252,6 +252,7 @@ fn rates_around_a_kill_at_a_hot_bin(seed: u64) -> (Vec<usize>, usize) {
     warehouse.world.inflict(Fault::Kill(NodeId(1)));
     warehouse.offer(RATE, 3);
     warehouse.world.inflict(Fault::Restart(NodeId(1), Comeback::Intact));
+    reconnecting.for_each(|worker| warehouse.world.inflict(Fault::Disconnect(worker)));
     (warehouse.offer(RATE, 10).split_off(5), before)
 }
 
@@ -259,7 +260,7 @@ fn rates_around_a_kill_at_a_hot_bin(seed: u64) -> (Vec<usize>, usize) {
 const HOT_BIN_SEEDS: [u64; 11] = [0, 1, 2, 3, 20, 29, 47, 48, 55, 56, 59];
 
 fn recovers_at_a_hot_bin(seed: u64) -> bool {
-    let (after, before) = rates_around_a_kill_at_a_hot_bin(seed);
+    let (after, before) = rates_around_a_kill_at_a_hot_bin(seed, 0..0);
     println!("seed {seed}: {before}, and then {after:?}");
     after.iter().all(|&commits| commits >= before * 8 / 10)
 }
@@ -267,6 +268,14 @@ fn recovers_at_a_hot_bin(seed: u64) -> bool {
 #[test]
 fn so_does_it_if_the_node_had_a_hot_bin() {
     assert!(HOT_BIN_SEEDS.into_iter().all(recovers_at_a_hot_bin));
+}
+
+#[test]
+#[should_panic(expected = "the rate stayed low")]
+fn known_issue_so_does_it_if_every_worker_reconnects() {
+    let (after, before) = rates_around_a_kill_at_a_hot_bin(0, 0..WORKERS);
+    let recovers = after.iter().all(|&commits| commits >= before * 8 / 10);
+    assert!(recovers, "the rate stayed low: {before}, and then {after:?}");
 }
 
 /// About one seed in eight then stays low, and any change to the protocols may change which.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessel_sim::deferred::Deferred;
 use tessel_sim::rules;
 use tessel_sim::{Costs, Hardware, us};
 
@@ -86,6 +87,46 @@ fn consumers_that_pop_dozens_of_items_keep_no_one_waiting_for_long() {
     };
     let waits = [longest_wait(), rules::PopsReadAhead.broken_in(longest_wait)];
     assert!(waits[0] <= ms(2000) && waits[1] > ms(4000), "{waits:?}");
+}
+
+/// Runs of pops read ahead. They meet each other, deferred takes, pushes that span hosts, and the loss of a node.
+#[test]
+fn runs_of_pops_keep_every_promise_amid_faults() {
+    for seed in 0..100 {
+        let (world, mut random) =
+            (&mut World::ready(3, 6, seed).unwrap(), fastrand::Rng::with_seed(seed));
+        let creates = [1, 2].map(|host| Create(HostId(host), Shape::Queue { capacity: None }));
+        let queues =
+            Vec::from_iter(world.create(0, creates).unwrap().into_iter().map(Items::Queue));
+        world.complete(0, queues.repeat(30).into_iter().map(Put).collect::<Vec<_>>()).unwrap();
+        for call in 0..150 {
+            let mut part = || {
+                let (queue, count) = (queues[random.usize(..2)], random.usize(1..12));
+                let pops = vec![OrElse(vec![Pop(queue)], vec![]); count];
+                match random.u32(..10) {
+                    0..3 => vec![Put(queue); count],
+                    3..6 => pops,
+                    6 => vec![OrElse([pops, vec![Retry]].concat(), vec![])],
+                    7 => vec![Len(queue)],
+                    8 => vec![Sleep(ms(count as u64))],
+                    _ => vec![Append(C)],
+                }
+            };
+            let steps = match call % 10 {
+                9 => vec![OrElse(vec![Later(Deferred::Take(queues.clone(), vec![]))], vec![])],
+                _ => [part(), part(), part()].concat(),
+            };
+            world.call(call % 6, steps);
+            world.run_for(ms(random.u64(..12)));
+            if call % 60 == 30 {
+                let node = NodeId(random.u32(1..=3));
+                world.inflict(Fault::Kill(node));
+                world.inflict_after(ms(100), Fault::Restart(node, Comeback::Intact));
+            }
+        }
+        world.run_for(ms(5000));
+        world.judge(Fences::MayStay).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
 }
 
 /// Each consumer pops its own queue or else the last one, and a producer begins a push at each `gap`.
