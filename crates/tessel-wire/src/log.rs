@@ -237,6 +237,12 @@ impl Outcome {
         }
     }
 
+    /// Whether it is of a kind that can have any [`Self::held`].
+    #[inline]
+    pub fn may_hold(&self) -> bool {
+        matches!(self, Self::Returned(_) | Self::Holding(_))
+    }
+
     /// The variables that this record holds for the commit's results.
     pub fn held(&self) -> impl Iterator<Item = VarId> {
         let more = if let Self::Holding(holding) = self { &holding.vars[..] } else { &[] };

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tessel_base::detector::Detector;
 use tessel_base::{MachineTime, Time};
 use tessel_host::{Leader, Output, Owner, Step};
@@ -30,7 +31,7 @@ use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::overrides::Overrides;
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{
-    Ask, ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, TxId, VarId, Write,
+    ClusterMap, HostId, Key, NodeId, Part, Query, Term, Timestamp, TxId, VarId, Write,
 };
 
 use self::heat::Heat;
@@ -445,13 +446,29 @@ impl HostedReplica {
 }
 
 impl Replicas {
-    /// Starts to prefetch, into the processor's cache, the cells that these requests will use.
+    /// Starts to prefetch, into the processor's cache, the cells and outcomes that these requests will use.
     pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
-        tessel_state::prefetch(requests.flat_map(|message| {
-            let hosted = self.get(&message.host).filter(|hosted| hosted.has_leader());
-            let state = hosted.map(|hosted| hosted.replica.speculative().state());
-            cells(&message.request).filter_map(move |key| Some((state?, key)))
-        }));
+        let (mut keys, mut last) = (SmallVec::<[_; 64]>::new(), None);
+        for ToHost { host, request, .. } in requests {
+            last = last.filter(|&(it, _)| it == host).or_else(|| {
+                let hosted = self.get(host).filter(|hosted| hosted.has_leader())?;
+                Some((host, hosted.replica.speculative().state()))
+            });
+            let Some((_, state)) = last else { continue };
+            match (request, request.proposal()) {
+                (_, Some(proposal)) => {
+                    state.prefetch_outcome(proposal.id);
+                    keys.extend(cells_of(&proposal.part).map(|key| (state, key)));
+                }
+                (Request::Query(_, query), _) => {
+                    let elements = query.asks().iter().filter(|ask| ask.key.index != 0);
+                    keys.extend(elements.map(|ask| (state, ask.key)));
+                }
+                (&Request::Decide(id, _), _) => state.prefetch_outcome(id),
+                _ => {}
+            }
+        }
+        tessel_state::prefetch(keys.iter().copied());
     }
 }
 
@@ -479,18 +496,10 @@ pub fn key_count(request: &Request) -> usize {
     }
 }
 
-/// The elements that a request reads or writes, and the head of each queue that it takes from.
-fn cells(request: &Request) -> impl Iterator<Item = Key> {
-    let (asks, writes): (&[Ask], &[Write]) = match request {
-        Request::Query(_, query) => (query.asks(), &[]),
-        Request::Commit(proposal)
-        | Request::Prepare(proposal)
-        | Request::CommitLast(proposal, _) => (&[], &proposal.part.writes),
-        _ => (&[], &[]),
-    };
-    let written =
-        writes.iter().filter(|it| matches!(it, Write::TakeFirst(_)) || it.cell().index != 0);
-    asks.iter().map(|ask| ask.key).filter(|key| key.index != 0).chain(written.map(Write::cell))
+/// The elements that a part writes, and the head of each queue that it takes from.
+fn cells_of(part: &Part) -> impl Iterator<Item = Key> {
+    let is_wanted = |it: &&Write| matches!(it, Write::TakeFirst(_)) || it.cell().index != 0;
+    part.writes.iter().filter(is_wanted).map(Write::cell)
 }
 
 /// Hands a request back untouched, since its host is not led here.

@@ -63,7 +63,7 @@ impl State {
             configuration,
         );
         let hash = |bytes: Vec<u8>| XxHash64::oneshot(0, &bytes);
-        let outcomes = outcomes.into_iter().map(|outcome| hash(frame::encode(&outcome)));
+        let outcomes = outcomes.into_records().map(|outcome| hash(frame::encode(&outcome)));
         let outcomes = outcomes.chain(votes.into_iter().map(|it| hash(frame::encode(&it))));
         let lists = variables.references().clone().into_lists();
         let outcomes = outcomes.chain(lists.map(|list| hash(frame::encode(&list))));

@@ -14,6 +14,7 @@ mod heap;
 mod image;
 mod jobs;
 mod living;
+mod outcomes;
 mod payloads;
 mod purged_keys;
 mod recount;
@@ -35,14 +36,14 @@ pub use heap::{Chores, Heap};
 use heap::{Place, Referrers};
 pub use image::{Displaced, Image};
 use imbl::{OrdMap, OrdSet};
-use indexmap::IndexMap;
 pub use jobs::{QueueView, Surroundings};
 use living::Live;
+use outcomes::Outcomes;
 pub use payloads::whole;
+use prefetch_index::prefetch_index;
 pub use purged_keys::PurgedKeys;
 pub use references::References;
 pub use replay::Replayer;
-use rustc_hash::FxBuildHasher;
 pub use set::VarSet;
 pub use speculative::{Changed, FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use tessel_shapes::{Items, Table, TimerClock, Variable, page};
@@ -66,9 +67,7 @@ pub struct State {
     variables: Heap,
     timers: ArmedTimers,
     time: HostTime,
-    /// The outcomes are stored densely, so that they take little of the cache however many there
-    /// once were.
-    outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
+    outcomes: Outcomes,
     votes: BTreeMap<TxId, Timestamp>,
     subscribers: BTreeSet<NodeId>,
     timestamp_bound: Timestamp,
@@ -195,12 +194,18 @@ impl State {
 
     /// What is remembered of a transaction.
     pub fn outcome(&self, id: TxId) -> Option<&Outcome> {
-        self.outcomes.get(&id)
+        self.outcomes.get(id)
+    }
+
+    /// Starts to load that into the processor's cache.
+    #[inline]
+    pub fn prefetch_outcome(&self, id: TxId) {
+        self.outcomes.prefetch(id);
     }
 
     /// Everything remembered of transactions, in no order.
     pub fn outcomes(&self) -> impl ExactSizeIterator<Item = (TxId, &Outcome)> {
-        self.outcomes.iter().map(|(&id, outcome)| (id, outcome))
+        self.outcomes.iter()
     }
 
     /// See [`Mutation::Vote`].
@@ -341,24 +346,44 @@ impl State {
         self.exchange(mutation);
     }
 
-    /// Applies several mutations. Outcomes affect no other mutation, so they are applied first,
-    /// while the cells are being prefetched.
+    /// Applies several mutations, in passes that each prefetch what a later one needs. Outcomes affect no other
+    /// mutation, so they are applied first.
     fn apply_all(&mut self, mut mutations: Vec<Mutation>) {
-        let cell = |mutation: &Mutation| {
-            if let Mutation::Cell(key, _) = *mutation { Some(key) } else { None }
+        let element = |mutation: &Mutation| match *mutation {
+            Mutation::Cell(key, _) if key.index != 0 => Some((&*self, key)),
+            Mutation::Outcome(id, _) => {
+                self.prefetch_outcome(id);
+                None
+            }
+            _ => None,
         };
-        prefetch(
-            mutations.iter().filter_map(cell).filter(|key| key.index != 0).map(|key| (&*self, key)),
-        );
+        prefetch(mutations.iter().filter_map(element));
         for mutation in &mut mutations {
             if let Mutation::Outcome(id, outcome) = mutation {
-                self.set_outcome(*id, outcome.take());
+                *outcome = self.set_outcome(*id, outcome.take());
+                if let Some(Outcome::Prepared(to_drop)) = outcome {
+                    prefetch_index(std::slice::from_ref(&**to_drop), 0);
+                }
             }
         }
-        for mutation in mutations.into_iter().filter(|it| !matches!(it, Mutation::Outcome(..))) {
-            let undo = self.exchange(mutation);
-            self.settle(undo);
+        for mutation in mutations {
+            match mutation {
+                Mutation::Outcome(_, old) => drop(old),
+                Mutation::Cell(key, mut cell) if !self.backlog.is_in_part() => {
+                    self.swap_cell(key, &mut cell);
+                }
+                _ => {
+                    let undo = self.exchange(mutation);
+                    self.settle(undo);
+                }
+            }
         }
+    }
+
+    #[inline]
+    fn swap_cell(&mut self, key: Key, cell: &mut Cell) -> Option<()> {
+        self.index_timer(key, cell);
+        self.variables.swap_cell(key, cell)
     }
 
     fn set_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
@@ -367,7 +392,7 @@ impl State {
         }
         let old = match outcome {
             Some(new) => self.outcomes.insert(id, new),
-            None => self.outcomes.swap_remove(&id),
+            None => self.outcomes.remove(id),
         };
         if let Some(old) = &old {
             self.variables.references.remove_results(old);
@@ -378,7 +403,7 @@ impl State {
     /// The mutations that build this state from the default one. None is much larger than a transaction.
     pub fn into_mutations(self) -> impl Iterator<Item = Mutation> + Send {
         let outcomes =
-            self.outcomes.into_iter().map(|(id, kept)| Mutation::Outcome(id, Some(kept)));
+            self.outcomes.into_records().map(|(id, kept)| Mutation::Outcome(id, Some(kept)));
         [
             Mutation::TimestampBound(self.timestamp_bound),
             Mutation::Watermark(self.watermark),
@@ -412,7 +437,6 @@ impl State {
     }
 
     fn exchange(&mut self, mutation: Mutation) -> Undo {
-        self.index_timer(&mutation);
         if self.backlog.is_in_part() {
             self.record(&mutation);
         }
@@ -421,6 +445,9 @@ impl State {
             #[cfg(next_format)]
             Mutation::Packed(_) => unreachable!("an entry is expanded as it is decoded"),
             Mutation::Create(var, shape, timestamp) => {
+                if let Shape::Timer(cell) = &shape {
+                    self.timers.update(var, cell, timestamp);
+                }
                 let live =
                     Live { variable: Variable::new(shape, timestamp), born: Timestamp::NEVER };
                 // The size of a transaction bounds this work. If it were left for later, a stream
@@ -430,7 +457,7 @@ impl State {
                 return Undo::Create(var, old);
             }
             Mutation::Cell(key, mut cell) => {
-                self.variables.swap_cell(key, &mut cell).map(|()| Mutation::Cell(key, cell))
+                self.swap_cell(key, &mut cell).map(|()| Mutation::Cell(key, cell))
             }
             Mutation::JobStep(key, cell) => {
                 return self.step_job(key, cell).unwrap_or(Undo::Nothing);
@@ -562,30 +589,24 @@ impl State {
         inverse.map_or(Undo::Nothing, Undo::Mutation)
     }
 
-    /// Keeps the index of timers in step with a mutation that is about to be applied.
-    fn index_timer(&mut self, mutation: &Mutation) {
-        match mutation {
-            Mutation::Create(var, Shape::Timer(cell), version) => {
-                self.timers.update(*var, cell, *version)
+    /// Keeps the index of timers in step with a cell that is about to be written.
+    #[inline]
+    fn index_timer(&mut self, Key { var, index }: Key, Cell { content, version }: &Cell) {
+        // Most writes are ruled out without looking up their variable.
+        if let (0, Content::Value(cell)) = (index, content)
+            && (cell.weight() == 0 || Schedule::of(cell).is_some())
+            && self.variable(var).and_then(Variable::timer).is_some()
+        {
+            if cell.weight() == 0 {
+                // A timer that is no longer armed is no longer a root.
+                self.variables.references.suspect_cycle(var);
             }
-            // Most writes are ruled out without looking up their variable.
-            Mutation::Cell(
-                Key { var, index: 0 },
-                Cell { content: Content::Value(cell), version },
-            ) if (cell.weight() == 0 || Schedule::of(cell).is_some())
-                && self.variable(*var).and_then(Variable::timer).is_some() =>
-            {
-                if cell.weight() == 0 {
-                    // A timer that is no longer armed is no longer a root.
-                    self.variables.references.suspect_cycle(*var);
-                }
-                self.timers.update(*var, cell, *version)
-            }
-            _ => {}
+            self.timers.update(var, cell, *version)
         }
     }
 
     /// Notes that the mutation which `undo` would take back is now permanent.
+    #[inline]
     fn settle(&mut self, undo: Undo) {
         if let Undo::Places(old, _) = undo {
             self.variables.forget(old);

@@ -127,13 +127,21 @@ impl References {
 
     /// Counts the references in a commit's results, which keep their variables until the commit is
     /// forgotten. By then its worker has declared its own holds.
+    #[inline]
     pub(super) fn add_results(&mut self, outcome: &Outcome) {
+        if !outcome.may_hold() {
+            return;
+        }
         for var in outcome.held().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
             self.add(Source::Name, &[var], |_| false);
         }
     }
 
+    #[inline]
     pub(super) fn remove_results(&mut self, outcome: &Outcome) {
+        if !outcome.may_hold() {
+            return;
+        }
         for var in outcome.held().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
             self.remove(Source::Name, &[var]);
         }
