@@ -449,6 +449,7 @@ impl Replicas {
     /// Starts to prefetch, into the processor's cache, the cells and outcomes that these requests will use.
     pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
         let (mut keys, mut last) = (SmallVec::<[_; 64]>::new(), None);
+        let mut decided = SmallVec::<[_; 32]>::new();
         for ToHost { host, request, .. } in requests {
             last = last.filter(|&(it, _)| it == host).or_else(|| {
                 let hosted = self.get(host).filter(|hosted| hosted.has_leader())?;
@@ -464,8 +465,16 @@ impl Replicas {
                     let elements = query.asks().iter().filter(|ask| ask.key.index != 0);
                     keys.extend(elements.map(|ask| (state, ask.key)));
                 }
-                (&Request::Decide(id, _), _) => state.prefetch_outcome(id),
+                (&Request::Decide(id, _), _) => {
+                    state.prefetch_outcome(id);
+                    decided.push((state, id));
+                }
                 _ => {}
+            }
+        }
+        for &(state, id) in &decided {
+            if let Some(Outcome::Prepared(proposal)) = state.outcome(id) {
+                keys.extend(cells_of(&proposal.part).map(|key| (state, key)));
             }
         }
         tessel_state::prefetch(keys.iter().copied());

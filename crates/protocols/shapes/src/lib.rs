@@ -114,14 +114,17 @@ impl Variable {
 
 /// Starts to load these elements into the processor's cache, if they are of arrays, tables or work queues.
 pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Variable, u64)>) {
-    let mut of_tables = SmallVec::<[(&Table, u64); 64]>::new();
+    let (mut of_arrays, mut of_tables) = (SmallVec::<[_; 64]>::new(), SmallVec::<[_; 64]>::new());
     let mut of_jobs = Vec::new();
-    array::prefetch(elements.filter_map(|(variable, index)| {
-        of_tables.extend(variable.table().map(|table| (table, index)));
-        of_jobs.extend(variable.jobs().map(|jobs| (jobs, index)));
-        if let Variable::Array(array) = variable { Some((&**array, index)) } else { None }
-    }));
-    table::prefetch(of_tables.into_iter());
+    elements.for_each(|(variable, index)| match variable {
+        Variable::Array(array) => of_arrays.push((&array.pages, index as usize)),
+        _ => {
+            of_tables.extend(variable.table().map(|table| (table, index)));
+            of_jobs.extend(variable.jobs().map(|jobs| (jobs, index)));
+        }
+    });
+    array::prefetch(&of_arrays);
+    table::prefetch(of_tables.iter().copied());
     jobs::prefetch(&of_jobs);
 }
 

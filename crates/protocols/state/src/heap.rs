@@ -263,16 +263,19 @@ impl Heap {
     /// Exchanges `cell` with what `key` holds, if there is such a key.
     pub(super) fn swap_cell(&mut self, key: Key, cell: &mut Cell) -> Option<()> {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
-        let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
         let before = Pending::may_change(variable, key.index, cell).then(|| Pending::of(variable));
         let new_bytes = cell.content.weight();
-        let shared = variable.shared_refs().to_vec();
+        let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
+        let shared =
+            (new.is_some() || variable.may_refer()).then(|| variable.shared_refs().to_vec());
         variable.make_mut().swap_cell(key.index, cell)?;
-        self.references.replace(key.var, &shared, variable.shared_refs());
+        if let Some(shared) = shared {
+            self.references.replace(key.var, &shared, variable.shared_refs());
+            let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
+            self.references.replace(key.var, variable.counted(&cell.content), new);
+        }
         self.chores.note_replaced(cell.content.weight(), new_bytes);
         let alarms = before.map(|before| (before, Pending::of(variable)));
-        let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
-        self.references.replace(key.var, variable.counted(&cell.content), new);
         if let Some(displaced) = &mut self.chores.displaced {
             displaced.push(Displaced::Cell(key.var, cell.clone()));
         }

@@ -109,7 +109,12 @@ enum Undo {
 /// Prefetches each key's cell into the processor's cache. Most cells are cold, and memory can fetch
 /// many at once.
 pub fn prefetch<'a>(keys: impl Iterator<Item = (&'a State, Key)>) {
-    let element = |(state, key): (&'a State, Key)| Some((state.variable(key.var)?, key.index));
+    // Keys in a row are mostly of one variable.
+    let mut last = None;
+    let element = |(state, Key { var, index }): (&'a State, Key)| {
+        last = last.filter(|&(it, _)| it == var).or_else(|| Some((var, state.variable(var)?)));
+        Some((last?.1, index))
+    };
     tessel_shapes::prefetch(keys.filter_map(element));
 }
 

@@ -10,7 +10,7 @@ use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Refusal, Shape, Timestamp, VarId, Write, limits};
 
-pub use self::pages::PAGE_CELLS;
+pub use self::pages::{PAGE_CELLS, prefetch};
 use self::pages::{Page, Pages};
 use crate::behaviour::cell_access;
 use crate::paging::{Refers, scan_page};
@@ -24,7 +24,7 @@ pub struct Array {
     fill: Cell,
     /// If the fill has references, how many elements hold something else.
     unfilled: u64,
-    pages: Pages,
+    pub(crate) pages: Pages,
     refers: Refers,
 }
 
@@ -139,11 +139,6 @@ impl PartialEq for Array {
         (self.len, &self.fill) == (other.len, &other.fill)
             && (0..written.min(self.len as usize)).all(|index| self.get(index) == other.get(index))
     }
-}
-
-/// Starts to load these elements into the processor's cache.
-pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Array, u64)>) {
-    pages::prefetch(elements.map(|(array, index)| (&array.pages, index as usize)));
 }
 
 /// One mutation for each run of written cells. A run that would make a huge mutation is split.

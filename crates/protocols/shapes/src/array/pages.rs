@@ -35,6 +35,8 @@ pub struct Pages {
 struct Chapter {
     number: usize,
     written: [u64; CHAPTER_PAGES / WORD_BITS],
+    /// How many bits are set before each of those words.
+    earlier: [u8; CHAPTER_PAGES / WORD_BITS],
     pages: Arc<Vec<Page>>,
 }
 
@@ -61,6 +63,7 @@ impl Pages {
         (number < self.len).then_some(number)
     }
 
+    #[inline]
     pub fn get(&self, number: usize) -> Option<&Page> {
         let chapter = self.chapter(number)?;
         Some(&chapter.pages[chapter.find(number % CHAPTER_PAGES).ok()?])
@@ -79,19 +82,21 @@ impl Pages {
     /// The written pages, each with its number. The iterator drops each page as it goes, so later
     /// writes there copy nothing.
     pub fn into_written(self) -> impl Iterator<Item = (usize, Page)> + Send {
-        self.chapters.into_iter().flat_map(|Chapter { number, written, pages }| {
+        self.chapters.into_iter().flat_map(|Chapter { number, written, pages, .. }| {
             let is_written = move |it: &usize| written[it / WORD_BITS] >> (it % WORD_BITS) & 1 == 1;
             let places = (0..CHAPTER_PAGES).filter(is_written);
             places.map(move |it| number * CHAPTER_PAGES + it).zip(Arc::unwrap_or_clone(pages))
         })
     }
 
+    #[inline]
     fn chapter(&self, page: usize) -> Option<&Chapter> {
         Some(&self.chapters[self.find(page / CHAPTER_PAGES).ok()?])
     }
 
     /// Where the chapter with `number` is, or else where it belongs. No search is needed if none is
     /// missing.
+    #[inline]
     fn find(&self, number: usize) -> Result<usize, usize> {
         match self.chapters.get(number) {
             Some(chapter) if chapter.number == number => Ok(number),
@@ -102,17 +107,25 @@ impl Pages {
 
 impl Chapter {
     /// Where the page for `place` is, or else where it belongs.
+    #[inline]
     fn find(&self, place: usize) -> Result<usize, usize> {
         let (word, bit) = (self.written[place / WORD_BITS], 1 << (place % WORD_BITS));
-        let earlier = self.written[..place / WORD_BITS].iter().map(|word| word.count_ones());
-        let rank = (earlier.sum::<u32>() + (word & (bit - 1)).count_ones()) as usize;
+        let in_word = if word == u64::MAX {
+            place % WORD_BITS
+        } else {
+            (word & (bit - 1)).count_ones() as usize
+        };
+        let rank = usize::from(self.earlier[place / WORD_BITS]) + in_word;
         if word & bit != 0 { Ok(rank) } else { Err(rank) }
     }
 
     fn make_mut(&mut self, place: usize, fill: &Cell) -> &mut Page {
         let (found, pages) = (self.find(place), Arc::make_mut(&mut self.pages));
-        self.written[place / WORD_BITS] |= 1 << (place % WORD_BITS);
-        let rank = found.unwrap_or_else(|rank| insert(pages, rank, Page::new(fill)));
+        let rank = found.unwrap_or_else(|rank| {
+            self.written[place / WORD_BITS] |= 1 << (place % WORD_BITS);
+            self.earlier[place / WORD_BITS + 1..].iter_mut().for_each(|it| *it += 1);
+            insert(pages, rank, Page::new(fill))
+        });
         &mut pages[rank]
     }
 }
@@ -131,6 +144,7 @@ impl Page {
         Self { written: 0, cells: repeat_n(fill.clone(), 2).collect() }
     }
 
+    #[inline]
     pub fn get(&self, place: usize) -> Option<&Cell> {
         self.has(place).then(|| &self.cells[self.rank(place)])
     }
@@ -170,10 +184,11 @@ impl Page {
     }
 }
 
-/// Prefetches these elements into the processor's cache: first the page of each, then its cell.
-pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
-    let mut wanted = SmallVec::<[_; 64]>::new();
-    for (pages, index) in elements {
+/// Prefetches these elements into the processor's cache: first the page of each, then its cell. The loops are
+/// short, so that the processor is waiting for many elements' memory at once.
+pub fn prefetch(elements: &[(&Pages, usize)]) {
+    let mut wanted = SmallVec::<[_; 64]>::with_capacity(elements.len());
+    for &(pages, index) in elements {
         if let Some(page) = pages.get(index / PAGE_CELLS) {
             prefetch_index(std::slice::from_ref(page), 0);
             wanted.push((page, index % PAGE_CELLS));
