@@ -87,7 +87,7 @@ impl Participant {
         self.members.add(&prepared.proposal);
         self.note_undecided_freeze(&prepared);
         self.recover_at = self.recover_at.min(prepared.recovery.first_check());
-        self.intents.insert(prepared);
+        self.intents.insert(prepared.into());
     }
 
     /// Carries out an accepted part, and logs its outcome. Returns the keys that it changed or
@@ -139,7 +139,7 @@ impl Participant {
         for (host, vars) in proposal.part.registration.iter().flat_map(|it| &it.referrers) {
             step.speculative.mutation(Mutation::Referrer(*host, vars.clone()));
         }
-        let mut changed = Vec::new();
+        let mut changed = Vec::with_capacity(proposal.part.writes.len());
         let mut writes = proposal.part.writes.iter();
         let unchanged = put_back::unchanged_by(proposal, results, step.state());
         let has_effect =

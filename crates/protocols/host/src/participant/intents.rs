@@ -64,7 +64,7 @@ struct Crowd {
 #[derive(Clone, Debug, Default)]
 pub struct Intents {
     by_key: FxHashMap<Key, OnKey>,
-    prepared: BTreeMap<TxId, (u64, Prepared)>,
+    prepared: FxHashMap<TxId, (u64, Box<Prepared>)>,
     last_place: u64,
 }
 
@@ -125,17 +125,17 @@ impl Intents {
         }
     }
 
-    /// Every undecided transaction.
+    /// Every undecided transaction, in no order.
     pub fn transactions(&self) -> impl Iterator<Item = &Prepared> {
-        self.prepared.values().map(|(_, prepared)| prepared)
+        self.prepared.values().map(|(_, prepared)| &**prepared)
     }
 
     pub(super) fn transactions_mut(&mut self) -> impl Iterator<Item = &mut Prepared> {
-        self.prepared.values_mut().map(|(_, prepared)| prepared)
+        self.prepared.values_mut().map(|(_, prepared)| &mut **prepared)
     }
 
     pub(super) fn get(&self, id: TxId) -> Option<&Prepared> {
-        self.prepared.get(&id).map(|(_, prepared)| prepared)
+        self.prepared.get(&id).map(|(_, prepared)| &**prepared)
     }
 
     /// Returns an undecided transaction's vote. If it has none yet, `propose` makes it.
@@ -152,7 +152,7 @@ impl Intents {
         })
     }
 
-    pub(super) fn insert(&mut self, prepared: Prepared) {
+    pub(super) fn insert(&mut self, prepared: Box<Prepared>) {
         self.last_place += 1;
         let (id, place) = (prepared.proposal.id, self.last_place);
         for intent in prepared.accesses.iter().filter(|it| leaves_intent(it)) {
@@ -183,7 +183,7 @@ impl Intents {
         assert!(earlier.is_none(), "a transaction is prepared at most once");
     }
 
-    pub(super) fn remove(&mut self, id: TxId) -> Option<Prepared> {
+    pub(super) fn remove(&mut self, id: TxId) -> Option<Box<Prepared>> {
         let (place, prepared) = self.prepared.remove(&id)?;
         for intent in prepared.accesses.iter().filter(|it| leaves_intent(it)) {
             let Entry::Occupied(mut on_key) = self.by_key.entry(intent.key) else {

@@ -28,7 +28,7 @@ use crate::{Output, Step};
 
 /// A transaction that has just been decided, and whose intents are gone.
 pub struct Resolved {
-    pub prepared: Prepared,
+    pub prepared: Box<Prepared>,
     /// The keys that it changed if it committed, or `None` if it aborted.
     pub changed: Option<Vec<Key>>,
 }
@@ -172,7 +172,7 @@ impl Participant {
         Some(Resolved { prepared, changed: None })
     }
 
-    fn remove_prepared(&mut self, id: TxId, step: &mut Step) -> Option<Prepared> {
+    fn remove_prepared(&mut self, id: TxId, step: &mut Step) -> Option<Box<Prepared>> {
         let prepared = self.intents.remove(id)?;
         self.exposed.on_decided(id);
         assert!(

@@ -127,6 +127,7 @@ impl Participant {
                 late.push((node, prepared));
             }
         }
+        late.sort_by_key(|(_, prepared)| prepared.proposal.id);
         reminders.retain(|&node, it| it.may_go(node, detector, now));
         for (node, prepared) in
             late.into_iter().filter(|it| it.0 == me || reminders.contains_key(&it.0))
