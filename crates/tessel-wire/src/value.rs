@@ -93,8 +93,9 @@ impl Value {
 }
 
 impl Default for Value {
+    #[inline]
     fn default() -> Self {
-        Self::from(&[][..])
+        Self(Repr::Inline { len: 0, bytes: [0; INLINE_BYTES] })
     }
 }
 

@@ -413,9 +413,10 @@ impl Leader {
     }
 
     /// Dispatches again the requests that were waiting for a batch to be decided.
+    #[inline]
     fn retry_deferred(&mut self, step: &mut Step) {
-        for (asker, request) in self.participant.take_deferred() {
-            self.dispatch(asker, request, step);
+        if let Some(deferred) = self.participant.take_deferred() {
+            deferred.into_iter().for_each(|(asker, request)| self.dispatch(asker, request, step));
         }
     }
 

@@ -17,6 +17,8 @@ use crate::rules;
 pub struct Preview<'a> {
     state: &'a State,
     created: Vec<(VarId, Variable)>,
+    /// The variable that was last found in the state. Validation asks for each several times.
+    last: std::cell::Cell<Option<(VarId, &'a Variable)>>,
 }
 
 impl<'a> Preview<'a> {
@@ -25,13 +27,17 @@ impl<'a> Preview<'a> {
             |(var, shape): &(VarId, Shape)| (*var, Variable::new(shape.clone(), Timestamp::NEVER));
         let mut created: Vec<_> = part.creates.iter().map(create).collect();
         created.sort_by_key(|(var, _)| *var);
-        Self { state, created }
+        Self { state, created, last: None.into() }
     }
 
     pub(crate) fn variable(&self, var: VarId) -> Option<&Variable> {
         match self.created.binary_search_by_key(&var, |(var, _)| *var) {
             Ok(at) => Some(&self.created[at].1),
-            Err(_) => self.state.variable(var),
+            Err(_) => {
+                let last = self.last.get().filter(|&(it, _)| it == var);
+                self.last.set(last.or_else(|| Some((var, self.state.variable(var)?))));
+                Some(self.last.get()?.1)
+            }
         }
     }
 
@@ -95,7 +101,7 @@ impl<'a> Preview<'a> {
             if let Write::Hold(..) = write {
                 continue;
             }
-            match write.storing(Value::default()) {
+            match write.stored_result().and_then(|_| write.storing(Value::default())) {
                 Some(_) if !is_plain(variable) => return Err(Refusal::WrongKind(write.cell())),
                 Some(stored) => variable.add_accesses(&stored, &mut accesses)?,
                 None => variable.add_accesses(write, &mut accesses)?,

@@ -67,11 +67,9 @@ impl BatchMembers {
     }
 
     /// Takes the deferred requests, if they are worth trying again.
-    pub fn take_ready(&mut self) -> BTreeMap<Asker, Request> {
-        match std::mem::take(&mut self.is_ready) {
-            true => std::mem::take(&mut self.deferred),
-            false => BTreeMap::new(),
-        }
+    #[inline]
+    pub fn take_ready(&mut self) -> Option<BTreeMap<Asker, Request>> {
+        std::mem::take(&mut self.is_ready).then(|| std::mem::take(&mut self.deferred))
     }
 
     /// Drops the deferred requests, and returns their senders.

@@ -111,18 +111,7 @@ impl Intents {
     }
 
     fn oldest(&self, key: Key, matches: impl Fn(Access) -> bool) -> Option<TxId> {
-        let matches = |access| {
-            #[cfg(test)]
-            crate::tests::INTENTS_EXAMINED.with(|count| count.set(count.get() + 1));
-            matches(access)
-        };
-        match self.by_key.get(&key)? {
-            OnKey::One(_, id, intent) => matches(intent.access).then_some(*id),
-            OnKey::Many(crowd) => {
-                let groups = crowd.by_access.iter().filter(|(access, _)| matches(**access));
-                groups.filter_map(|(_, group)| group.first_key_value()).min().map(|(_, id)| *id)
-            }
-        }
+        self.by_key.get(&key)?.oldest(matches)
     }
 
     /// Every undecided transaction, in no order.
@@ -159,10 +148,6 @@ impl Intents {
             // A leader of release 0.3 prepared any number of pushes to one group of jobs.
             let may_conflict =
                 prepared.since.is_none() && JobKey::of(intent.key.index) == JobKey::Group;
-            assert!(
-                may_conflict || !self.conflict_with(intent.key, intent.access),
-                "intents conflict"
-            );
             let on_key = match self.by_key.entry(intent.key) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
@@ -170,6 +155,8 @@ impl Intents {
                     continue;
                 }
             };
+            let conflicts = on_key.oldest(|other| other.conflicts_with(intent.access)).is_some();
+            assert!(may_conflict || !conflicts, "intents conflict");
             if let OnKey::One(first_place, first_id, first) = *on_key {
                 let mut crowd = Box::<Crowd>::default();
                 crowd.add(first_place, &self.prepared[&first_id].1, &first);
@@ -203,6 +190,23 @@ impl Intents {
 
 fn leaves_intent(access: &KeyAccess) -> bool {
     access.access != Access::READ || rules::ReadsLeaveIntents.kept()
+}
+
+impl OnKey {
+    fn oldest(&self, matches: impl Fn(Access) -> bool) -> Option<TxId> {
+        let matches = |access| {
+            #[cfg(test)]
+            crate::tests::INTENTS_EXAMINED.with(|count| count.set(count.get() + 1));
+            matches(access)
+        };
+        match self {
+            Self::One(_, id, intent) => matches(intent.access).then_some(*id),
+            Self::Many(crowd) => {
+                let groups = crowd.by_access.iter().filter(|(access, _)| matches(**access));
+                groups.filter_map(|(_, group)| group.first_key_value()).min().map(|(_, id)| *id)
+            }
+        }
+    }
 }
 
 impl Crowd {

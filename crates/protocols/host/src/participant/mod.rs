@@ -232,7 +232,7 @@ impl Participant {
     }
 
     /// Returns the deferred requests, if a batch has been decided since they were last tried.
-    pub fn take_deferred(&mut self) -> BTreeMap<Asker, Request> {
+    pub fn take_deferred(&mut self) -> Option<BTreeMap<Asker, Request>> {
         self.members.take_ready()
     }
 

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashSet;
 use tessel_state::{State, Variable};
 use tessel_wire::deferred::Returned;
 use tessel_wire::host::Proposal;
@@ -25,7 +26,7 @@ struct Traffic<'a> {
 }
 
 /// The bags and queues that a proposal would leave as they are. In a batch, so must each member.
-pub fn unchanged_by(proposal: &Proposal, results: &[Returned], state: &State) -> BTreeSet<VarId> {
+pub fn unchanged_by(proposal: &Proposal, results: &[Returned], state: &State) -> FxHashSet<VarId> {
     let mut vars = unchanged(&proposal.part.writes, results, state);
     let mut rest = &proposal.part.writes[..];
     for member in &proposal.members {
@@ -41,9 +42,9 @@ pub fn unchanged_by(proposal: &Proposal, results: &[Returned], state: &State) ->
     vars
 }
 
-fn unchanged(writes: &[Write], results: &[Returned], state: &State) -> BTreeSet<VarId> {
+fn unchanged(writes: &[Write], results: &[Returned], state: &State) -> FxHashSet<VarId> {
     if !may_put_back(writes) {
-        return BTreeSet::new();
+        return FxHashSet::default();
     }
     let mut all = BTreeMap::<VarId, Traffic>::new();
     for write in writes {
@@ -52,7 +53,7 @@ fn unchanged(writes: &[Write], results: &[Returned], state: &State) -> BTreeSet<
             Write::Put(var, ref value) => all.entry(var).or_default().put.push(value),
             Write::PutResult(var, number) => match results.get(usize::from(number)) {
                 Some(result) => all.entry(var).or_default().put.push(&result.value),
-                None => return BTreeSet::new(),
+                None => return FxHashSet::default(),
             },
             _ => {}
         }

@@ -181,14 +181,14 @@ impl Participant {
 
     /// Checks one key access against the intents on its key.
     fn check_intents(&self, access: &KeyAccess, preview: &Preview) -> Result<(), Obstacle> {
-        let key = access.key;
-        if self.intents.conflict_with(key, access.access) {
+        let (key, margins) = (access.key, self.intents.margins(access.key));
+        if margins.is_some() && self.intents.conflict_with(key, access.access) {
             return Err(Obstacle::Wait(Wait::Queued(key, access.access)));
         }
         if access.bounds == Bounds::ANY {
             return Ok(());
         }
-        match escrow::judge(access, preview.count(key)?, self.intents.margins(key)) {
+        match escrow::judge(access, preview.count(key)?, margins) {
             Verdict::Fits => Ok(()),
             // By waiting in the queue, the part keeps out younger transactions that only rely on
             // the count.

@@ -58,10 +58,17 @@ impl WideWork {
 
 impl Scheduler {
     /// Returns a request that may be attempted in this turn. Any other waits for a later one.
-    pub fn within_turn(&mut self, mut pending: Pending, view: View) -> Option<Pending> {
+    #[inline]
+    pub fn within_turn(&mut self, pending: Pending, view: View) -> Option<Pending> {
         if key_count(&pending.work) <= SLICE_KEYS {
-            return Some(pending);
+            Some(pending)
+        } else {
+            self.pace(pending, view)
         }
+    }
+
+    #[cold]
+    fn pace(&mut self, mut pending: Pending, view: View) -> Option<Pending> {
         let (asker, WideWork { ready, locked, .. }) = (pending.asker, &mut self.wide);
         let is_open = |it: Asker| self.waiters.has(it) || it == asker && !pending.is_new_request();
         ready.retain(|&it| is_open(it));
