@@ -4,6 +4,7 @@
 //! unseeded randomness inside. A server drives them with real I/O, and the simulator with seeded
 //! faults. `docs/architecture.md` follows a transaction through them.
 
+mod boxed_map;
 pub mod budget;
 pub mod detector;
 mod pace;
@@ -16,6 +17,7 @@ pub use self::budget::Haste;
 pub use self::pace::Pace;
 pub use self::rules::Rule;
 pub use self::time::{Clock, MachineTime, Time, WallClock};
+pub use boxed_map::BoxedMap;
 
 /// One connection from a worker. The driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -150,9 +150,9 @@ impl Coordinator {
             let round = self
                 .is_in_batch(id)
                 .then(|| self.report_commit((id, batch), timestamp, transport, now));
-            let Some(round) = round.filter(|round| round.hosts.len() > 1) else { return false };
-            let phase = Phase::Deciding { missing: 1, timestamp, released: false };
-            self.rounds.insert(id, Round { phase, ..round });
+            let Some(mut round) = round.filter(|round| round.hosts.len() > 1) else { return false };
+            round.phase = Phase::Deciding { missing: 1, timestamp, released: false };
+            self.rounds.insert(id, round);
             true
         });
     }

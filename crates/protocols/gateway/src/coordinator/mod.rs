@@ -32,8 +32,7 @@ mod round;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use tessel_base::Time;
+use tessel_base::{BoxedMap, Time};
 use tessel_wire::activity::{Histogram, Stage};
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
@@ -104,7 +103,7 @@ pub struct Stats {
 /// See the [module](self). After each call that takes the transport, drain [`Self::next_event`].
 #[derive(Clone, Debug, Default)]
 pub struct Coordinator {
-    rounds: FxHashMap<TxId, Round>,
+    rounds: BoxedMap<TxId, Round>,
     /// The rounds in [`Phase::Unsent`] that are not [held](Event::Held), and when they were last checked.
     unsent: Vec<TxId>,
     unsent_checked: Time,
@@ -378,7 +377,7 @@ impl Coordinator {
         timestamp: Timestamp,
         transport: &mut Transport,
         now: Time,
-    ) -> Round {
+    ) -> Box<Round> {
         let mut round = self.rounds.remove(&id).expect("a transaction that commits has a round");
         assert!(round.phase.committed_at().is_none(), "a round commits once");
         round.cancel_requests(transport);
@@ -421,7 +420,7 @@ impl Coordinator {
             round.withdraw(id, transport, now);
         }
         round.cancel_requests(transport);
-        let Round { hosts, callers, origin, .. } = round;
+        let Round { hosts, callers, origin, .. } = *round;
         let is_unmet = matches!(response, Response::Refused(Refusal::Unmet(_)));
         self.report(Outcome::Failed { callers, response });
         if let Some(decision) = decision.filter(|_| hosts.len() > 1) {

@@ -67,7 +67,7 @@ impl Coordinator {
         transport: &mut Transport,
         now: Time,
     ) {
-        let round = self.rounds.entry(id).or_insert_with(|| {
+        let round = self.rounds.get_or_insert_with(id, || {
             let mut round = Round::unknown(hosts);
             round.query_and_fence(id, transport, now);
             round

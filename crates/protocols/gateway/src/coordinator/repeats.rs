@@ -75,7 +75,7 @@ impl Coordinator {
     fn start_repeat(&mut self, release: Release, transport: &mut Transport, now: Time) {
         let (id, hosts, timestamp) = release;
         self.forgetting.repeats.started.push(id);
-        self.rounds.entry(id).or_insert_with(|| Round::unknown(hosts));
+        self.rounds.get_or_insert_with(id, || Round::unknown(hosts));
         self.release_round(id, timestamp, transport, now);
     }
 }

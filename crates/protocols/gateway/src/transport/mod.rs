@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_base::detector::Detector;
-use tessel_base::{Clock, Haste, Time};
+use tessel_base::{BoxedMap, Clock, Haste, Time};
 use tessel_wire::deferred::Look;
 use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::leisure::Leisure;
@@ -154,7 +154,7 @@ pub struct Transport {
     /// How long a bare acknowledgement may take before it counts as late.
     pub acknowledgement_delay: Duration,
     routes: FxHashMap<HostId, Route>,
-    pending: FxHashMap<RequestId, Pending>,
+    pending: BoxedMap<RequestId, Pending>,
     /// The requests that a busy leader has handed back, and when to send each again.
     postponed: BTreeSet<(Time, RequestId)>,
     bulk: Bulk,
@@ -276,7 +276,7 @@ impl Transport {
     }
 
     fn remove(&mut self, id: RequestId) -> Option<Purpose> {
-        let Pending { host, purpose, .. } = self.pending.remove(&id)?;
+        let Pending { host, purpose, .. } = *self.pending.remove(&id)?;
         self.route(host).remove_request(purpose);
         Some(purpose)
     }
@@ -521,7 +521,7 @@ impl Transport {
     /// Sends a host's new leader every unanswered request that it does not have, oldest first.
     fn redirect(&mut self, host: HostId, leader: NodeId) {
         let mut stray = Vec::new();
-        for (&id, pending) in &mut self.pending {
+        for (&id, pending) in self.pending.iter_mut() {
             if pending.host == host && pending.holder != Some(leader) {
                 if pending.holder.is_some() {
                     pending.doubt();
@@ -624,7 +624,7 @@ impl Transport {
     /// Only queries fail. A commit that may have been delivered must wait for its outcome.
     fn fail_unreachable_queries(&mut self, now: Time) {
         let mut failed = Vec::new();
-        for (&id, &Pending { host, purpose, made, .. }) in &self.pending {
+        for (&id, &Pending { host, purpose, made, .. }) in self.pending.iter() {
             if let Purpose::Query(fetch) = purpose
                 && now - made > timing::LAST_CHANCE
                 && self.is_unreachable(host, now)

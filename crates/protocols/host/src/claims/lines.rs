@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use rustc_hash::FxHashMap;
-use tessel_base::Time;
+use tessel_base::{BoxedMap, Time};
 use tessel_state::State;
 use tessel_wire::deferred::TakeFirst;
 use tessel_wire::{Key, NodeId, Part, ReadCondition, Timestamp, TxId, VarId};
@@ -64,7 +64,7 @@ pub fn version_of(vars: impl Iterator<Item = VarId>, state: &State) -> u64 {
 
 #[derive(Clone, Debug, Default)]
 pub struct Lines {
-    standing: FxHashMap<Ticket, Standing>,
+    standing: BoxedMap<Ticket, Standing>,
     by_id: FxHashMap<TxId, Ticket>,
     by_key: FxHashMap<Key, BTreeSet<Ticket>>,
     deadlines: BTreeSet<(Time, Ticket)>,
@@ -114,7 +114,8 @@ impl Lines {
     }
 
     pub fn remove(&mut self, ticket: Ticket) -> Standing {
-        let claim = self.standing.remove(&ticket).expect("a ticket is used while its claim stands");
+        let claim =
+            *self.standing.remove(&ticket).expect("a ticket is used while its claim stands");
         for key in keys_of(&claim.commit.proposal.part) {
             if let Entry::Occupied(mut line) = self.by_key.entry(key) {
                 line.get_mut().remove(&ticket);

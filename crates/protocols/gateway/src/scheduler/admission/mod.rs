@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessel_base::{ConnId, Time};
+use tessel_base::{BoxedMap, ConnId, Time};
 use tessel_wire::worker::Request;
 use tessel_wire::*;
 
@@ -117,7 +117,7 @@ pub struct Admission {
     congestion: Congestion,
     large: LargeCommits,
     queues: Queues,
-    entries: FxHashMap<Caller, Entry>,
+    entries: BoxedMap<Caller, Entry>,
     accounts: Accounts,
     stuck: StuckRequests,
     /// The waiting requests whose last chance has just ended, each with its unreachable host.
@@ -203,16 +203,17 @@ impl Admission {
 
     /// Notes that a request has been answered or cancelled.
     pub fn on_closed(&mut self, caller: Caller, now: Time) {
-        let Some(Entry { state, usage }) = self.entries.remove(&caller) else { return };
+        let Some(mut entry) = self.entries.remove(&caller) else { return };
+        let usage = entry.usage;
         self.accounts.remove(caller.conn, usage);
         self.stuck.remove(caller);
-        match state {
+        match entry.state {
             State::Waiting(gate, place) => drop(self.queues.dequeue(gate, place)),
-            State::Started(mut started) => {
+            State::Started(ref mut started) => {
                 if started.is_resumed {
                     *self.kept.entry(caller.conn).or_default() += std::mem::take(&mut started.cost);
                 }
-                self.uncount(&mut started, |_| false, now);
+                self.uncount(started, |_| false, now);
                 started.queued_at.iter().for_each(|&node| self.congestion.node(node).reruns -= 1);
                 if usage != Use::Stuck {
                     self.moved_at.extend(started.locks.iter().map(|&key| (key, now)));
@@ -382,6 +383,7 @@ impl Admission {
         }
     }
 
+    #[inline]
     fn record(&mut self, caller: Caller, state: State, usage: Use) {
         let old = self.entries.insert(caller, Entry { state, usage }).map(|old| old.usage);
         if old != Some(usage) {

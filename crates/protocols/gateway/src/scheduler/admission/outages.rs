@@ -120,7 +120,7 @@ impl Admission {
         self.moved_at.retain(|_, &mut at| now - at <= timing::STUCK_AFTER);
         let is_outage = transport.is_searching();
         let mut waiting = Vec::new();
-        for (&caller, Entry { state, usage }) in &self.entries {
+        for (&caller, Entry { state, usage }) in self.entries.iter() {
             let State::Started(started @ Started { at, is_query, hosts, .. }) = state else {
                 continue;
             };
