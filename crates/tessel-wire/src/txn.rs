@@ -481,6 +481,13 @@ impl Part {
         created.chain(stored).copied()
     }
 
+    /// Whether it has any [`Self::refs`], or takes an item, which may have some.
+    pub fn may_store_refs(&self) -> bool {
+        let stores = |write: &Write| write.value().is_some_and(|it| !it.refs().is_empty());
+        !self.creates.is_empty()
+            || self.writes.iter().any(|it| stores(it) || matches!(it, Write::TakeFirst(_)))
+    }
+
     /// About how many bytes it takes in a message or in a log.
     pub fn weight(&self) -> usize {
         let created = self.creates.iter().map(|(_, shape)| shape.weight());

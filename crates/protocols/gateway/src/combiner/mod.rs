@@ -263,17 +263,23 @@ impl Combiner {
 
     /// Advances the due batches one at a time, so that one batch's locks are released before the
     /// next batch asks for any.
+    #[inline]
     pub fn next_event(&mut self, transport: &mut Transport, now: Time) -> Option<Event> {
-        while self.events.is_empty() {
-            let (priority, mut batch) = self.due.pop_front()?;
-            batch.is_notified = false;
-            if now < batch.deadline && self.advance(priority, &mut batch, transport, now) {
-                self.batches.insert(priority, batch);
-            } else {
-                self.finish(priority, batch, transport, now);
-            }
+        while self.events.is_empty() && !self.due.is_empty() {
+            self.advance_next_due(transport, now);
         }
         self.events.pop_front()
+    }
+
+    #[inline(never)]
+    fn advance_next_due(&mut self, transport: &mut Transport, now: Time) {
+        let Some((priority, mut batch)) = self.due.pop_front() else { return };
+        batch.is_notified = false;
+        if now < batch.deadline && self.advance(priority, &mut batch, transport, now) {
+            self.batches.insert(priority, batch);
+        } else {
+            self.finish(priority, batch, transport, now);
+        }
     }
 
     fn end_body(&mut self, priority: Priority) -> Option<&mut Running> {

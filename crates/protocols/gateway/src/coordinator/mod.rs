@@ -32,6 +32,7 @@ mod round;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tessel_base::{BoxedMap, Time};
 use tessel_wire::activity::{Histogram, Stage};
 use tessel_wire::deferred::Returns;
@@ -159,24 +160,24 @@ impl Coordinator {
     ) {
         let Commit { caller, id, call, parts } = commit;
         let hosts: Arc<[_]> = parts.iter().map(|(host, _)| *host).collect();
-        let proposal =
-            |(_, part)| Proposal { id, priority, hosts: hosts.to_vec(), part, members: Vec::new() };
-        // Report every variable that a part which stores references uses, and not only those
-        // references. The part may arm a timer, which makes the timer a root for garbage
-        // collection.
-        let storing = parts
-            .iter()
-            .filter(|(_, part)| part.refs().next().is_some() || part.takes().next().is_some());
-        let refs = storing.flat_map(|(_, part)| part.used()).collect();
         let operating = parts.iter().position(|(_, part)| part.has_operations());
         let decider = operating.filter(|_| parts.len() > 1).or_else(|| self.queues.decider(&parts));
         let claim = operating.and_then(|at| parts[at].1.claim());
         claim.inspect(|take| self.queues.note_claim(take));
         let stand = if claim.is_some() { Stand::Unasked } else { Stand::Never };
-        let placers = placers(parts.iter().filter(|_| parts.len() > 1).map(|it| (it.0, &it.1)));
-        let proposals = parts.into_iter().map(proposal).map(Arc::new).collect();
+        let others = if parts.len() > 1 { &parts[..] } else { &[] };
+        let placers = placers(others.iter().map(|it| (it.0, &it.1)));
+        let (mut proposals, mut storing) = (SmallVec::with_capacity(parts.len()), SmallVec::new());
+        for (_, part) in parts {
+            let (hosts, members) = (hosts.to_vec(), Vec::new());
+            let proposal = Arc::new(Proposal { id, priority, hosts, part, members });
+            if proposal.part.may_store_refs() {
+                storing.push(proposal.clone());
+            }
+            proposals.push(proposal);
+        }
         let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals, decider }, now);
-        let earlier = self.rounds.insert(id, Round { refs, stand, placers, ..round });
+        let earlier = self.rounds.insert(id, Round { storing, stand, placers, ..round });
         assert!(earlier.is_none(), "a transaction that has a round is not prepared again");
         match operating {
             Some(_) => self.send_operations(id, transport, now),
@@ -184,10 +185,10 @@ impl Coordinator {
         }
     }
 
-    /// The variables named by the commits that store references and whose outcome is not known yet.
+    /// The variables named by the parts that store references, in the commits whose outcome is not known yet.
+    /// The references alone would not do, since a part may arm a timer, which makes the timer a root.
     pub fn undecided_refs(&self) -> impl Iterator<Item = VarId> {
-        let undecided = self.rounds.values().filter(|round| round.phase.committed_at().is_none());
-        undecided.flat_map(|round| &round.refs).copied()
+        self.rounds.values().flat_map(|round| &round.storing).flat_map(|it| it.part.used())
     }
 
     /// As [`Self::on_vote`], for a participant that has committed a transaction with these results.
@@ -287,6 +288,7 @@ impl Coordinator {
     ///
     /// The clock reaches a commit's timestamp before the commit is reported, so whatever its worker
     /// does next is ordered after it.
+    #[inline]
     pub fn next_event(&mut self, transport: &mut Transport, now: Time) -> Option<Event> {
         if let Some(event) = self.events.pop_front() {
             if let Event::Outcome(Outcome::Committed { response, .. }) = &event
@@ -296,6 +298,14 @@ impl Coordinator {
             }
             return Some(event);
         }
+        if !self.decisions.is_empty() {
+            self.send_decisions(transport, now);
+        }
+        None
+    }
+
+    #[inline(never)]
+    fn send_decisions(&mut self, transport: &mut Transport, now: Time) {
         while let Some((id, decide, hosts)) = self.decisions.pop_front() {
             for &host in hosts.iter() {
                 let is_awaited = self.unplaced.awaits(id, host);
@@ -303,7 +313,6 @@ impl Coordinator {
                 transport.ask(host, decide.clone(), purpose, now);
             }
         }
-        None
     }
 
     /// Sends an unsent round's prepares, unless a participant seems to be down. Prepares sent then
@@ -381,6 +390,7 @@ impl Coordinator {
         let mut round = self.rounds.remove(&id).expect("a transaction that commits has a round");
         assert!(round.phase.committed_at().is_none(), "a round commits once");
         round.cancel_requests(transport);
+        round.storing.clear();
         let mut call = None;
         if let Origin::Call { priority, since } = round.origin {
             self.stats.commits += 1;

@@ -7,7 +7,7 @@ use tessel_base::Time;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Proposal, Request};
 use tessel_wire::worker::Response;
-use tessel_wire::{Format, HostId, Priority, RequestId, Timestamp, TxId, VarId, Write};
+use tessel_wire::{Format, HostId, Priority, RequestId, Timestamp, TxId, Write};
 
 use super::placing::Placers;
 use crate::ids::Caller;
@@ -22,9 +22,8 @@ pub struct Round {
     pub hosts: Arc<[HostId]>,
     pub phase: Phase,
     pub origin: Origin,
-    /// The variables named by the parts that store references. It is empty unless the worker sent
-    /// the commit to this gateway.
-    pub refs: Vec<VarId>,
+    /// The parts that may store references, if the worker sent the commit to this gateway and it has not committed.
+    pub storing: SmallVec<[Arc<Proposal>; 2]>,
     /// The workers' requests that are waiting for the outcome.
     pub callers: Callers,
     /// The prepares or status queries that have been sent in this phase.
@@ -99,7 +98,7 @@ impl Round {
             hosts,
             phase,
             origin,
-            refs: Vec::new(),
+            storing: SmallVec::new(),
             callers,
             requests,
             seek_help_at,

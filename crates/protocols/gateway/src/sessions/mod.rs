@@ -259,9 +259,13 @@ impl Sessions {
     pub fn close(&mut self, caller: Caller) -> Option<Open> {
         let conn = self.conns.get_mut(&caller.conn)?;
         let open = conn.open.remove(&caller.id)?;
-        conn.large_bytes -= conn.large.remove(&caller.id).unwrap_or(0);
+        if conn.large_bytes > 0 {
+            conn.large_bytes -= conn.large.remove(&caller.id).unwrap_or(0);
+        }
         conn.parked -= usize::from(matches!(open, Open::Park(_) | Open::Waking { .. }));
-        self.early_resolves -= usize::from(conn.early_resolves.remove(&caller.id));
+        if self.early_resolves > 0 {
+            self.early_resolves -= usize::from(conn.early_resolves.remove(&caller.id));
+        }
         Some(open)
     }
 

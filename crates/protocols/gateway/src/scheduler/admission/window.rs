@@ -117,9 +117,9 @@ impl Window {
         self.adjust(now);
         self.in_flight -= amount;
         self.finished += amount as f64;
-        // With no queue anywhere this doubles the window each round trip, as in slow start.
-        let headroom = 1.0 - self.load.max(self.mean_load()).min(1.0);
         if self.interval.was_full {
+            // With no queue anywhere this doubles the window each round trip, as in slow start.
+            let headroom = 1.0 - self.load.max(self.mean_load()).min(1.0);
             self.limit =
                 (self.limit + amount as f64 * headroom * headroom).min(self.backlog_bound());
         }
