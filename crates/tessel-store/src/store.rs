@@ -191,7 +191,7 @@ impl Store {
                     _ = self.snapshots.send(Bulk::Digest(host, check, state))
                 }
                 DiskJob::Dispose(litter) => _ = self.snapshots.send(Bulk::Litter(litter)),
-                DiskJob::Predecessors(all) => _ = self.chores.send(Chore::Predecessors(all)),
+                DiskJob::Predecessors(all) => _ = self.chores.send(Chore::Predecessors(*all)),
                 DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),
             }
         }

@@ -128,7 +128,8 @@ pub enum Message {
         question: u64,
         term: Term,
         end: Point,
-        known_replicas: KnownReplicas,
+        /// It is boxed, since every message between nodes takes the room of the largest.
+        known_replicas: Box<KnownReplicas>,
         saved_epoch: u64,
         runs: Runs,
     },

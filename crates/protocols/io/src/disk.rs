@@ -38,7 +38,7 @@ pub enum DiskJob {
     Runs(Runs),
     /// Replaces the saved predecessors atomically. Nothing waits for it, since an older file only
     /// holds up more overrides.
-    Predecessors(Predecessors),
+    Predecessors(Box<Predecessors>),
     /// Moves dormant variables out of memory, with [`Bundle::spill`]. It need not be durable.
     Spill(Arc<Bundle>),
     /// Calls [`Fetch::read`], without waiting for appends or snapshots.

@@ -81,3 +81,5 @@ pub enum Effect {
     /// [`Input::Dead`].
     Suspect(Holder),
 }
+
+const _: () = assert!(size_of::<Effect>() <= 112, "a message is moved several times on its way");

@@ -196,7 +196,7 @@ impl Node {
                 question,
                 term,
                 end,
-                known_replicas,
+                known_replicas: known_replicas.into(),
                 saved_epoch,
                 runs,
             };

@@ -60,7 +60,7 @@ impl Outbox {
     }
 
     pub fn save_predecessors(&mut self, predecessors: Predecessors) {
-        self.ready.push(Effect::Disk(DiskJob::Predecessors(predecessors)));
+        self.ready.push(Effect::Disk(DiskJob::Predecessors(predecessors.into())));
     }
 
     pub fn discard(&mut self, host: HostId) {
@@ -82,23 +82,20 @@ impl Outbox {
             effects.insert(first, Effect::Disk(DiskJob::Map(map)));
         }
         effects.append(&mut self.ready);
-        // Each reason for a packet: its receiver, its kind, and whether it is a follower's answer.
-        let ping = |to| (to, PacketKind::Ping, false);
-        let mut reasons = Vec::from_iter(detector.take_due().into_iter().map(ping));
+        let mut packets = Packets::default();
+        detector.take_due().into_iter().for_each(|to| packets.add(to, PacketKind::Ping, false));
         for effect in &effects[first..] {
             if let Effect::Peer(to, message) = effect {
-                reasons.push((*to, PacketKind::of(message), is_followers_answer(message)));
+                packets.add(*to, PacketKind::of(message), is_followers_answer(message));
             }
         }
         if self.due.is_some_and(|due| due <= now) {
             let dues = self.lingering.iter().map(|(&to, &(due, _))| (to, due));
             let overdue = dues.clone().filter(|&(_, due)| due <= now);
-            reasons.extend(overdue.map(|(to, _)| (to, PacketKind::Tidying, false)));
+            overdue.for_each(|(to, _)| packets.add(to, PacketKind::Tidying, false));
             self.due = dues.map(|(_, due)| due).filter(|&due| now < due).min();
         }
-        reasons.sort_unstable();
-        for packet in reasons.chunk_by(|a, b| a.0 == b.0) {
-            let ((to, kind, _), only_answers) = (packet[0], packet.iter().all(|it| it.2));
+        for (to, kind, only_answers) in packets.0 {
             self.sent.add(kind);
             detector.budget.earn(u32::from(!kind.is_suspicion()));
             let lingering = self.lingering.remove(&to).map(|(_, all)| all).unwrap_or_default();
@@ -113,6 +110,19 @@ impl Outbox {
 
     pub fn next_timer(&self) -> Time {
         self.due.unwrap_or(Time::NEVER)
+    }
+}
+
+/// The packets of one turn, by receiver. Each has its first kind, and whether all of it is a follower's answers.
+#[derive(Default)]
+struct Packets(Vec<(NodeId, PacketKind, bool)>);
+
+impl Packets {
+    fn add(&mut self, to: NodeId, kind: PacketKind, is_answer: bool) {
+        match self.0.binary_search_by_key(&to, |it| it.0) {
+            Ok(at) => self.0[at] = (to, kind.min(self.0[at].1), is_answer && self.0[at].2),
+            Err(at) => self.0.insert(at, (to, kind, is_answer)),
+        }
     }
 }
 

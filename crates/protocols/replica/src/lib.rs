@@ -244,7 +244,7 @@ impl Replica {
                     && self.peers.confirm(from, question)
                 {
                     self.peers.release(from).into_iter().for_each(|it| self.send(from, it));
-                    self.handle_answer(from, term, end, known_replicas);
+                    self.handle_answer(from, term, end, *known_replicas);
                 }
             }
             Message::Linked { link, term, body } => {
@@ -480,7 +480,7 @@ impl Replica {
                 question,
                 term,
                 end,
-                known_replicas,
+                known_replicas: known_replicas.into(),
                 saved_epoch,
                 runs: Runs::new(),
             },

@@ -289,7 +289,7 @@ impl World {
                 self.after_disk(id, takes, |id, life| Event::Fetched(id, life, event));
             }
             Effect::Disk(DiskJob::Predecessors(predecessors)) => {
-                self.machine(id).disk.next_predecessors = Some(predecessors);
+                self.machine(id).disk.next_predecessors = Some(*predecessors);
                 self.start_chores(id);
             }
             Effect::Disk(DiskJob::Spill(bundle)) => self.spill(&bundle),
