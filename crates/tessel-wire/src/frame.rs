@@ -8,11 +8,11 @@
 
 use std::ops::Range;
 
+use postcard::ser_flavors::Flavor;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::Format;
-use crate::codec::{Decoder, Encoder};
 
 const MAGIC: &[u8; 6] = b"TESSEL";
 pub const PREAMBLE_BYTES: usize = 8;
@@ -56,7 +56,8 @@ pub fn check_preamble(bytes: [u8; PREAMBLE_BYTES]) -> Result<Format, FrameError>
 
 /// Appends `message` to `out`, unframed.
 pub fn encode_into<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
-    Encoder::append(message, out, usize::MAX, None).expect("wire types always encode")
+    postcard::serialize_with_flavor(message, Appender(out, usize::MAX))
+        .expect("wire types always encode")
 }
 
 /// A long run of bytes that was copied into an encoding.
@@ -74,7 +75,61 @@ impl Copied {
 
 /// Like [`encode_into`], and adds to `copied` where each long run of bytes went.
 pub fn encode_noting<T: Serialize>(message: &T, out: &mut Vec<u8>, copied: &mut Vec<Copied>) {
-    Encoder::append(message, out, usize::MAX, Some(copied)).expect("wire types always encode")
+    postcard::serialize_with_flavor(message, Noter(Appender(out, usize::MAX), copied))
+        .expect("wire types always encode")
+}
+
+struct Noter<'a>(Appender<'a>, &'a mut Vec<Copied>);
+
+impl Flavor for Noter<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.try_push(byte)
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() >= Copied::MIN_BYTES {
+            let at = self.0.0.len();
+            self.1.push(Copied { address: bytes.as_ptr().addr(), to: at..at + bytes.len() });
+        }
+        self.0.try_extend(bytes)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+/// Appends to a buffer. It fails rather than copy a run of bytes that would take it past a length.
+struct Appender<'a>(&'a mut Vec<u8>, usize);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Most are numbers, too short to repay a call to `memcpy`.
+        match bytes.len() {
+            8 => self.0.extend_from_slice(&bytes[..8]),
+            ..=10 => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            size if self.0.len() + size > self.1 => Err(postcard::Error::SerializeBufferFull)?,
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
@@ -89,20 +144,10 @@ pub fn encoded_len<T: Serialize + ?Sized>(message: &T) -> usize {
 
 /// Decodes exactly one unframed message.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FrameError> {
-    let mut decoder = Decoder::new(bytes);
-    match T::deserialize(&mut decoder) {
-        Ok(message) if decoder.rest.is_empty() => Ok(message),
-        Ok(_) => Err(FrameError::Trailing(decoder.rest.len())),
-        Err(_) => Err(decoder.reason.into()),
+    match postcard::take_from_bytes(bytes)? {
+        (message, []) => Ok(message),
+        (_, rest) => Err(FrameError::Trailing(rest.len())),
     }
-}
-
-/// Decodes the unframed message that `bytes` begin with, and returns the bytes that follow it too.
-#[inline]
-pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), FrameError> {
-    let mut decoder = Decoder::new(bytes);
-    let decoded = T::deserialize(&mut decoder);
-    decoded.map(|message| (message, decoder.rest)).map_err(|_| decoder.reason.into())
 }
 
 /// Appends `message` to `out` as one frame.
@@ -116,7 +161,7 @@ pub fn put_within<T: Serialize>(message: &T, limit: usize, out: &mut Vec<u8>) ->
     let start = out.len();
     out.extend_from_slice(&[0; LENGTH_BYTES]);
     let end = out.len().saturating_add(limit);
-    if Encoder::append(message, out, end, None).is_err() || out.len() > end {
+    if postcard::serialize_with_flavor(message, Appender(out, end)).is_err() || out.len() > end {
         out.truncate(start);
         return false;
     }
