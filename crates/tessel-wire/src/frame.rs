@@ -89,7 +89,7 @@ impl Flavor for Noter<'_> {
         self.0.try_push(byte)
     }
 
-    #[inline]
+    #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         if bytes.len() >= Copied::MIN_BYTES {
             let at = self.0.0.len();
@@ -106,6 +106,22 @@ impl Flavor for Noter<'_> {
 /// Appends to a buffer. It fails rather than copy a run of bytes that would take it past a length.
 struct Appender<'a>(&'a mut Vec<u8>, usize);
 
+impl Appender<'_> {
+    #[inline(never)]
+    fn append(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Most are numbers, too short to repay a call to `memcpy`.
+        match *bytes {
+            [a, b] => self.0.extend_from_slice(&[a, b]),
+            [a, b, c] => self.0.extend_from_slice(&[a, b, c]),
+            [a, b, c, d] => self.0.extend_from_slice(&[a, b, c, d]),
+            [a, b, c, d, e] => self.0.extend_from_slice(&[a, b, c, d, e]),
+            _ if self.0.len() + bytes.len() > self.1 => Err(postcard::Error::SerializeBufferFull)?,
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+}
+
 impl Flavor for Appender<'_> {
     type Output = ();
 
@@ -115,14 +131,13 @@ impl Flavor for Appender<'_> {
         Ok(())
     }
 
-    #[inline]
+    /// The length is a constant wherever a tag or a fixed number is written.
+    #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // Most are numbers, too short to repay a call to `memcpy`.
         match bytes.len() {
+            1 => self.0.push(bytes[0]),
             8 => self.0.extend_from_slice(&bytes[..8]),
-            ..=10 => bytes.iter().for_each(|&byte| self.0.push(byte)),
-            size if self.0.len() + size > self.1 => Err(postcard::Error::SerializeBufferFull)?,
-            _ => self.0.extend_from_slice(bytes),
+            _ => return self.append(bytes),
         }
         Ok(())
     }
