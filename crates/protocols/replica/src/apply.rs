@@ -41,7 +41,12 @@ impl Replica {
                 leader_state.settle(index, &mut self.speculative)
             }
             _ => match self.unpacker.mutations(&entry.data) {
-                Ok(mutations) if !self.speculative.can_wake(&woken_by(&mutations)) => return false,
+                Ok(mutations)
+                    if self.speculative.state().heap().dormant_count() > 0
+                        && !self.speculative.can_wake(&woken_by(&mutations)) =>
+                {
+                    return false;
+                }
                 Ok(mutations) => self.speculative.follow(mutations),
                 // Entries are checked on arrival, so the disk has damaged this one. Skipping it
                 // would make the replicas differ.

@@ -159,10 +159,14 @@ impl Heap {
 
     /// Whether there is any such deadline.
     pub fn has_alarm(&self, clock: TimerClock) -> bool {
-        self.alarms
-            .deadlines
-            .get_next(&Deadline::earliest(clock))
-            .is_some_and(|it| it.clock == clock)
+        let first = || self.alarms.deadlines.get_next(&Deadline::earliest(clock));
+        self.has_alarms() && first().is_some_and(|it| it.clock == clock)
+    }
+
+    /// Whether there is one on any clock.
+    #[inline]
+    pub fn has_alarms(&self) -> bool {
+        !self.alarms.deadlines.is_empty()
     }
 
     /// Whether `bag` is a work queue that will add to its dead letters by itself, even if it is dormant.

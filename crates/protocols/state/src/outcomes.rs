@@ -12,7 +12,8 @@ use tessel_wire::TxId;
 use tessel_wire::log::Outcome;
 
 const MIN_SLOTS: usize = 16;
-/// The table shrinks once it has this many slots for each record. The records come and go in waves.
+/// The records come and go in waves. So the table shrinks only if it has more slots than both of these allow.
+const KEPT_SLOTS: usize = 1 << 14;
 const MAX_SLOTS_EACH: usize = 16;
 
 /// See the [module](self).
@@ -60,7 +61,7 @@ impl Outcomes {
             next = (next + 1) & mask;
         }
         self.len -= 1;
-        if self.slots.len() > MAX_SLOTS_EACH * self.len.max(MIN_SLOTS) {
+        if self.slots.len() > KEPT_SLOTS.max(MAX_SLOTS_EACH * self.len) {
             self.resize(self.slots.len() / 2);
         }
         Some(outcome)
@@ -131,8 +132,8 @@ mod tests {
     fn it_acts_as_a_map_while_it_grows_and_shrinks() {
         let (mut table, mut plain) = (Outcomes::default(), BTreeMap::new());
         let mut rng = fastrand::Rng::with_seed(1);
-        for (keys, inserts_in_100) in [(12, 50), (3000, 90), (3000, 1), (40, 50), (3000, 0)] {
-            for step in 0..40_000 {
+        for (keys, inserts_in_100) in [(12, 50), (20_000, 90), (20_000, 1), (40, 50), (20_000, 0)] {
+            for step in 0..300_000 {
                 let (id, new) = (id(rng.u64(..keys)), Outcome::Committed(Timestamp(step)));
                 assert_eq!(table.get(id), plain.get(&id));
                 match rng.u32(..100) < inserts_in_100 {
@@ -142,7 +143,7 @@ mod tests {
             }
             assert_eq!(BTreeMap::from_iter(table.iter().map(|(id, it)| (id, it.clone()))), plain);
         }
-        assert_eq!((table.len, table.slots.len()), (0, MAX_SLOTS_EACH * MIN_SLOTS));
+        assert_eq!((table.len, table.slots.len()), (0, KEPT_SLOTS));
     }
 
     #[test]

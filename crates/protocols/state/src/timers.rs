@@ -106,7 +106,8 @@ impl ArmedTimers {
     /// Whether any timer that goes by `clock` is still to come due when that shows `now_us`.
     pub fn awaits(&self, clock: TimerClock, now_us: u64) -> bool {
         let later = Deadline { at_us: now_us.saturating_add(1), ..Deadline::earliest(clock) };
-        self.by_deadline.get_next(&later).is_some_and(|next| next.clock == clock)
+        !self.by_deadline.is_empty()
+            && self.by_deadline.get_next(&later).is_some_and(|next| next.clock == clock)
     }
 
     /// The first deadline in the order, on whichever clock.

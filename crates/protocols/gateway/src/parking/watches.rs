@@ -314,6 +314,9 @@ impl Watches {
 
     /// Sends each host the watches, subscriptions and withdrawals that are ready.
     pub fn poll(&mut self, transport: &mut Transport, now: Time) {
+        if now < self.next_timer() && self.withdrawn.is_empty() {
+            return;
+        }
         for (host, HostRequests { watch, subscribe }) in self.review(now) {
             for watch in watch.chunks(limits::BATCH) {
                 let id = transport.ask(host, Request::Watch(watch.into()), Purpose::Watch, now);

@@ -101,6 +101,10 @@ impl Leader {
 
     /// Works out when there is next a slice to start. It comes last in a turn.
     pub(crate) fn set_alarms(&mut self, step: &Step) {
+        if !step.state().heap().has_alarms() && self.alarms.resting.is_empty() {
+            self.alarms.next = Time::NEVER;
+            return;
+        }
         let (alarms, clocks) = (&self.alarms, &self.participant.timer_clocks);
         let first = |clock| step.state().heap().alarms(clock).find(|it| alarms.is_idle(&it.timer));
         let due = TimerClock::ALL.into_iter().filter_map(first).map(|it| clocks.reaches(it));

@@ -231,8 +231,10 @@ impl Consensus {
 
     /// The last entry, whether or not the disk has been handed it.
     pub fn end(&self) -> Point {
-        let log = &self.raft.raft_log;
-        Point { term: Term(log.last_term()), index: log.last_index() }
+        match self.raft.raft_log.unstable_entries().last() {
+            Some(last) => Point { term: Term(last.term), index: last.index },
+            None => self.log().end(),
+        }
     }
 
     /// The term of the base, or of an entry that is still in memory, flushed or not.
