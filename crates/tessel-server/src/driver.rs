@@ -132,7 +132,7 @@ impl Driver {
                 self.network.stay_awake();
             }
             self.network.wait(wake_at)?;
-            self.network.receive(|input, now| self.core.handle(input, time(now)))?;
+            self.network.receive(|inputs, now| self.core.handle_all(inputs, time(now)))?;
         }
     }
 

@@ -42,9 +42,10 @@ struct Machine {
     from_disk: Vec<DiskEvent>,
 }
 
-/// What one turn has sent and logged.
+/// What one turn has received, sent and logged.
 #[derive(Default)]
-struct Sent {
+struct Traffic {
+    inputs: Vec<Input>,
     effects: Vec<Effect>,
     to_peers: Frames,
     to_workers: Frames,
@@ -55,7 +56,7 @@ pub struct Cluster {
     machines: Vec<Machine>,
     pub now: Time,
     pub turn_length: Duration,
-    sent: Sent,
+    traffic: Traffic,
     digest: XxHash64,
     /// The time that the measured turns have taken, and their number.
     measured: Option<(Duration, u64)>,
@@ -76,8 +77,8 @@ impl Cluster {
             Machine { node, from_workers, from_peers, from_disk }
         };
         let machines = map.members.keys().map(start).collect();
-        let (now, sent, digest, measured) = Default::default();
-        let mut cluster = Self { machines, now, turn_length, sent, digest, measured };
+        let (now, traffic, digest, measured) = Default::default();
+        let mut cluster = Self { machines, now, turn_length, traffic, digest, measured };
         while cluster.now < Time(1_000_000) {
             cluster.turn(|_, _| {});
         }
@@ -97,15 +98,15 @@ impl Cluster {
     pub fn turn(&mut self, mut respond: impl FnMut(ConnId, ToWorker)) {
         self.now = self.now + self.turn_length;
         for at in 0..self.machines.len() {
-            let (machine, sent) = (&mut self.machines[at], &mut self.sent);
+            let (machine, traffic) = (&mut self.machines[at], &mut self.traffic);
             if let Some((busy, turns)) = &mut self.measured {
                 let began = Instant::now();
-                measured_turn(machine, sent, self.now);
+                measured_turn(machine, traffic, self.now);
                 (*busy, *turns) = (*busy + began.elapsed(), *turns + 1);
             } else {
-                machine.turn(sent, self.now);
+                machine.turn(traffic, self.now);
             }
-            for job in sent.jobs.drain(..) {
+            for job in traffic.jobs.drain(..) {
                 machine.from_disk.extend(match job {
                     DiskJob::Append { host, number, records } => {
                         self.digest.write(&frame::encode(&records));
@@ -115,13 +116,13 @@ impl Cluster {
                     _ => None,
                 });
             }
-            self.digest.write(&sent.to_peers.bytes);
-            self.digest.write(&sent.to_workers.bytes);
-            sent.to_peers.drain(|to, message| {
+            self.digest.write(&traffic.to_peers.bytes);
+            self.digest.write(&traffic.to_workers.bytes);
+            traffic.to_peers.drain(|to, message| {
                 let frames = &mut self.machines[to as usize - 1].from_peers;
                 frames.put(at as u64 + 1, |bytes| frame::put_raw(&[message], bytes));
             });
-            sent.to_workers.drain(|to, it| respond(ConnId(to), frame::decode(it).unwrap()));
+            traffic.to_workers.drain(|to, it| respond(ConnId(to), frame::decode(it).unwrap()));
         }
     }
 
@@ -149,30 +150,34 @@ impl Cluster {
 
 /// A profiler finds the measured work by this function's name.
 #[inline(never)]
-fn measured_turn(machine: &mut Machine, sent: &mut Sent, now: Time) {
-    machine.turn(sent, now);
-    std::hint::black_box(sent);
+fn measured_turn(machine: &mut Machine, traffic: &mut Traffic, now: Time) {
+    machine.turn(traffic, now);
+    std::hint::black_box(traffic);
 }
 
 impl Machine {
     /// Does what a node's driver does.
     #[inline(never)]
-    fn turn(&mut self, sent: &mut Sent, now: Time) {
-        let node = &mut self.node;
-        self.from_disk.drain(..).for_each(|event| node.handle(Input::Disk(event), now));
+    fn turn(&mut self, traffic: &mut Traffic, now: Time) {
+        let (node, inputs) = (&mut self.node, &mut traffic.inputs);
+        inputs.extend(self.from_disk.drain(..).map(Input::Disk));
         self.from_peers.drain(|from, message| {
-            node.handle(Input::Peer(NodeId(from as u32), frame::decode(message).unwrap()), now)
+            inputs.push(Input::Peer(NodeId(from as u32), frame::decode(message).unwrap()))
         });
+        node.handle_all(inputs, now);
         self.from_workers.drain(|from, message| {
-            node.handle(Input::Worker(ConnId(from), frame::decode(message).unwrap()), now)
+            inputs.push(Input::Worker(ConnId(from), frame::decode(message).unwrap()))
         });
+        node.handle_all(inputs, now);
         node.set_machine_time(MachineTime { wall: WallTime(1 + now.0), boot: now, at: now });
-        node.poll(now, &mut sent.effects);
-        for effect in sent.effects.drain(..) {
+        node.poll(now, &mut traffic.effects);
+        for effect in traffic.effects.drain(..) {
             match effect {
-                Effect::Peer(to, it) => sent.to_peers.put(to.0.into(), |out| frame::put(&it, out)),
-                Effect::Worker(to, it) => sent.to_workers.put(to.0, |out| frame::put(&it, out)),
-                Effect::Disk(job) => sent.jobs.push(job),
+                Effect::Peer(to, it) => {
+                    traffic.to_peers.put(to.0.into(), |out| frame::put(&it, out))
+                }
+                Effect::Worker(to, it) => traffic.to_workers.put(to.0, |out| frame::put(&it, out)),
+                Effect::Disk(job) => traffic.jobs.push(job),
                 Effect::Expect(_) | Effect::Suspect(_) => {}
             }
         }

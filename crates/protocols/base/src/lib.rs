@@ -6,6 +6,7 @@
 
 mod boxed_map;
 pub mod budget;
+pub mod cache;
 pub mod detector;
 mod pace;
 pub mod pieces;

@@ -28,6 +28,7 @@ mod collection;
 mod combiner;
 mod coordinator;
 mod events;
+mod expect;
 pub mod holds;
 mod ids;
 mod introductions;

@@ -242,6 +242,23 @@ impl Node {
         self.machine_time = time;
     }
 
+    /// Takes in these inputs in order. That is quicker than one at a time, since it prefetches for many at once.
+    pub fn handle_all(&mut self, inputs: &mut Vec<Input>, now: Time) {
+        let mut rest = inputs.drain(..);
+        while !rest.as_slice().is_empty() {
+            let next = rest.as_slice().iter().take(Gateway::EXPECTED_AT_ONCE);
+            self.gateway.expect_replies(next.clone().filter_map(|input| match input {
+                Input::Peer(_, PeerMessage::FromHost(reply)) => Some(reply),
+                _ => None,
+            }));
+            self.gateway.expect_requests(next.filter_map(|input| match input {
+                Input::Worker(conn, request) => Some((*conn, request)),
+                _ => None,
+            }));
+            rest.by_ref().take(Gateway::EXPECTED_AT_ONCE).for_each(|input| self.handle(input, now));
+        }
+    }
+
     /// Takes in one input.
     pub fn handle(&mut self, input: Input, now: Time) {
         self.load_meter.inputs += 1;
@@ -593,6 +610,9 @@ impl Node {
     }
 
     fn serve_first(&mut self, count: usize, now: Time) {
+        if count == 0 {
+            return;
+        }
         let mut requests = std::mem::take(&mut self.requests);
         self.replicas.expect(requests.range(..count).map(|(_, message)| message));
         for (from, message) in requests.drain(..count) {
@@ -639,6 +659,12 @@ impl Node {
         overrides.into_iter().for_each(|(them, is_new)| self.hear_of_overrides(&them, is_new));
         self.gateway.take_outgoing(now, &mut messages);
         messages.append(&mut self.snapshots.out);
+        if !messages.is_empty() {
+            self.gateway.expect_replies(messages.iter().filter_map(|it| match &it.message {
+                PeerMessage::FromHost(reply) if it.to == self.id => Some(reply),
+                _ => None,
+            }));
+        }
         for Outgoing { to, message, urgent } in messages.drain(..) {
             any_local |= to == self.id;
             match (to == self.id, urgent) {

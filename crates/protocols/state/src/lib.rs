@@ -40,7 +40,6 @@ pub use jobs::{QueueView, Surroundings};
 use living::Live;
 use outcomes::Outcomes;
 pub use payloads::whole;
-use prefetch_index::prefetch_index;
 pub use purged_keys::PurgedKeys;
 pub use references::References;
 pub use replay::Replayer;
@@ -367,8 +366,13 @@ impl State {
             if let Mutation::Outcome(id, outcome) = mutation {
                 *outcome = self.set_outcome(*id, outcome.take());
                 if let Some(Outcome::Prepared(to_drop)) = outcome {
-                    prefetch_index(std::slice::from_ref(&**to_drop), 0);
+                    tessel_base::cache::prefetch(&**to_drop);
                 }
+            }
+        }
+        for mutation in &mutations {
+            if let Mutation::Outcome(_, Some(Outcome::Prepared(to_drop))) = mutation {
+                tessel_base::cache::prefetch(&to_drop.part.writes[..]);
             }
         }
         for mutation in mutations {

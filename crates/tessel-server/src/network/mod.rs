@@ -36,6 +36,8 @@ use crate::reactor::{Owner, Reactor};
 
 /// How long a turn may spend on reading from workers, and again on writing to them.
 const WORKERS_SLICE: Duration = Duration::from_millis(1);
+/// Workers are read until they have sent this many requests, so that the node can prefetch for them together.
+const INPUTS_AT_ONCE: usize = 32;
 
 /// This many workers are a crowd. With fewer, the rate of commits depends more on how soon each is
 /// answered than on the CPU time that it takes.
@@ -138,12 +140,13 @@ impl Network {
 
     /// Passes `handle` each input that has arrived, with the time. Returns an error if the node
     /// must stop.
-    pub fn receive(&mut self, mut handle: impl FnMut(Input, Instant)) -> Result<(), NodeError> {
+    pub fn receive(
+        &mut self,
+        mut handle: impl FnMut(&mut Vec<Input>, Instant),
+    ) -> Result<(), NodeError> {
         let mut hand_over = |inputs: &mut Vec<Input>| {
             self.reactor.workload.note_inputs(inputs.len());
-            let now = Instant::now();
-            inputs.drain(..).for_each(|input| handle(input, now));
-            now
+            handle(inputs, Instant::now());
         };
         let now = Instant::now();
         for mail in self.reactor.mailbox.collect() {
@@ -166,10 +169,14 @@ impl Network {
         let until = Instant::now() + WORKERS_SLICE;
         for _ in 0..self.workers.readers() {
             self.workers.read_next(&mut self.inputs);
-            if hand_over(&mut self.inputs) >= until {
+            if self.inputs.len() >= INPUTS_AT_ONCE {
+                hand_over(&mut self.inputs);
+            }
+            if Instant::now() >= until {
                 break;
             }
         }
+        hand_over(&mut self.inputs);
         Ok(())
     }
 

@@ -130,6 +130,10 @@ impl Coordinator {
         self.rounds.contains_key(&id)
     }
 
+    pub fn round(&self, id: TxId) -> Option<&Round> {
+        self.rounds.get(&id)
+    }
+
     pub fn stats(&self) -> &Stats {
         &self.stats
     }

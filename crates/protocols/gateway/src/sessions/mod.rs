@@ -13,6 +13,7 @@ mod tests;
 use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_base::cache::prefetch_any;
 use tessel_base::{ConnId, Time};
 use tessel_placement as placement;
 use tessel_wire::demand;
@@ -203,6 +204,14 @@ impl Sessions {
 
     pub fn get(&self, caller: Caller) -> Option<Open> {
         self.conns.get(&caller.conn)?.open.get(&caller.id).copied()
+    }
+
+    /// Starts to load what is kept of these requests and their connections.
+    pub fn prefetch(&self, callers: &[Caller]) {
+        callers.iter().for_each(|caller| prefetch_any(self.conns.get(&caller.conn)));
+        for caller in callers {
+            prefetch_any(self.conns.get(&caller.conn).and_then(|conn| conn.open.get(&caller.id)));
+        }
     }
 
     /// The open requests of one connection.

@@ -124,10 +124,10 @@ pub struct Outgoing {
 
 /// A request that has not been answered.
 #[derive(Clone, Debug)]
-struct Pending {
+pub struct Pending {
     host: HostId,
-    request: Request,
-    purpose: Purpose,
+    pub request: Request,
+    pub purpose: Purpose,
     made: Time,
     /// The replica to which the request was last sent.
     holder: Option<NodeId>,
@@ -224,6 +224,10 @@ impl Transport {
         }
         self.pending.insert(self.last_id, Pending { host, request, purpose, made: now, holder });
         self.last_id
+    }
+
+    pub fn pending(&self, id: RequestId) -> Option<&Pending> {
+        self.pending.get(&id)
     }
 
     pub fn cancel(&mut self, id: RequestId) {

@@ -80,7 +80,7 @@ impl Rig {
     fn turn(&mut self) -> &mut Self {
         self.network.flush(Instant::now());
         self.network.wait(Some(Instant::now() + Duration::from_millis(1))).unwrap();
-        self.network.receive(|input, _| self.inputs.push(input)).unwrap();
+        self.network.receive(|inputs, _| self.inputs.append(inputs)).unwrap();
         self
     }
 

@@ -110,6 +110,10 @@ impl Accounts {
         self.stalled -= usize::from(usage == Use::Stalled && account.stalled == 0);
     }
 
+    pub fn prefetch(&self, conn: ConnId) {
+        tessel_base::cache::prefetch_any(self.accounts.get(&conn));
+    }
+
     /// How many sessions have a request that is being worked on, or waits for the budget.
     pub fn active(&self) -> usize {
         self.active

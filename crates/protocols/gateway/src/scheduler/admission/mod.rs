@@ -38,6 +38,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use tessel_base::cache::prefetch_any;
 use tessel_base::{BoxedMap, ConnId, Time};
 use tessel_wire::worker::Request;
 use tessel_wire::*;
@@ -221,6 +222,12 @@ impl Admission {
                 started.large.inspect(|&it| self.large.remove(it));
             }
         }
+    }
+
+    /// Starts to load what is kept of these requests and their sessions.
+    pub fn prefetch(&self, callers: &[Caller]) {
+        callers.iter().for_each(|caller| prefetch_any(self.entries.get(caller)));
+        callers.iter().for_each(|caller| self.accounts.prefetch(caller.conn));
     }
 
     pub fn on_left(&mut self, conn: ConnId) {
