@@ -50,7 +50,8 @@ use tessel_wire::log::Arrival;
 use tessel_wire::overrides::Overrides;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
-    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Refusal, Term, Timestamp, TxId, VarId,
+    Answer, ClusterMap, HostId, Key, NodeId, Part, Priority, Query, Refusal, SessionId, Term,
+    Timestamp, TxId, VarId,
 };
 
 use self::claims::Claims;
@@ -152,6 +153,17 @@ impl Leader {
         self.retry_ready(step);
     }
 
+    /// Starts to load what is kept of a session, for one of its commits.
+    #[inline]
+    pub fn prefetch_session(&self, session: SessionId) {
+        self.participant.enrolments.prefetch(session);
+    }
+
+    /// Starts to load what is kept of these transactions, and passes on the part of each that is prepared here.
+    pub fn prefetch_prepared(&self, ids: impl Iterator<Item = TxId>, visit: impl FnMut(&Part)) {
+        self.participant.intents.prefetch(ids, visit);
+    }
+
     /// Notes that messages to or from `node` may have been lost.
     pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
         self.watches.on_broken_link(node, now);
@@ -199,6 +211,7 @@ impl Leader {
     /// leadership is being transferred.
     pub fn release(&mut self, confirmed: u64, step: &Step, out: &mut Vec<Output>) {
         out.extend(self.participant.voiding.news.take());
+        self.participant.prefetch_durable_votes(step);
         while let Some(vote) = self.participant.next_durable_vote(step) {
             let may_vote = |prepared: &_| self.scheduler.may_vote(vote, prepared, step.now);
             self.participant.send_vote(vote, step, may_vote);

@@ -22,7 +22,7 @@ use tessel_host::{Leader, Output, Owner, Step};
 use tessel_io::disk::{DiskEvent, DiskJob, Litter};
 use tessel_io::{Effect, Fullness};
 use tessel_replica::{Lead, Replica};
-use tessel_state::Fetched;
+use tessel_state::{Fetched, State};
 use tessel_wire::activity::{Awaited, Hot};
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::capacity::Shortage;
@@ -448,34 +448,37 @@ impl HostedReplica {
 impl Replicas {
     /// Starts to prefetch, into the processor's cache, the cells and outcomes that these requests will use.
     pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
-        let (mut keys, mut last) = (SmallVec::<[_; 64]>::new(), None);
+        let mut keys = SmallVec::<[_; 64]>::new();
+        let mut last: Option<(&HostId, &Leader, &State)> = None;
         let mut decided = SmallVec::<[_; 32]>::new();
         for ToHost { host, request, .. } in requests {
-            last = last.filter(|&(it, _)| it == host).or_else(|| {
-                let hosted = self.get(host).filter(|hosted| hosted.has_leader())?;
-                Some((host, hosted.replica.speculative().state()))
+            last = last.filter(|&(it, ..)| it == host).or_else(|| {
+                let hosted = self.get(host)?;
+                Some((host, hosted.leader.as_ref()?, hosted.replica.speculative().state()))
             });
-            let Some((_, state)) = last else { continue };
+            let Some((_, leader, state)) = last else { continue };
             match (request, request.proposal()) {
                 (_, Some(proposal)) => {
                     state.prefetch_outcome(proposal.id);
-                    keys.extend(cells_of(&proposal.part).map(|key| (state, key)));
+                    leader.prefetch_session(proposal.id.session);
+                    cells_of(&proposal.part).for_each(|key| keys.push((state, key)));
                 }
                 (Request::Query(_, query), _) => {
                     let elements = query.asks().iter().filter(|ask| ask.key.index != 0);
-                    keys.extend(elements.map(|ask| (state, ask.key)));
+                    elements.for_each(|ask| keys.push((state, ask.key)));
                 }
                 (&Request::Decide(id, _), _) => {
                     state.prefetch_outcome(id);
-                    decided.push((state, id));
+                    decided.push((leader, state, id));
                 }
                 _ => {}
             }
         }
-        for &(state, id) in &decided {
-            if let Some(Outcome::Prepared(proposal)) = state.outcome(id) {
-                keys.extend(cells_of(&proposal.part).map(|key| (state, key)));
-            }
+        for same_host in decided.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+            let (leader, state, _) = same_host[0];
+            leader.prefetch_prepared(same_host.iter().map(|it| it.2), |part| {
+                cells_of(part).for_each(|key| keys.push((state, key)))
+            });
         }
         tessel_state::prefetch(keys.iter().copied());
     }

@@ -13,10 +13,12 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tessel_base::Time;
+use tessel_base::cache::{prefetch, prefetch_any};
 use tessel_wire::host::Proposal;
 use tessel_wire::jobs::JobKey;
-use tessel_wire::{Access, Key, Timestamp, TxId};
+use tessel_wire::{Access, Key, Part, Timestamp, TxId};
 
 use super::access::KeyAccess;
 use super::escrow::{Margins, Totals};
@@ -125,6 +127,27 @@ impl Intents {
 
     pub(super) fn get(&self, id: TxId) -> Option<&Prepared> {
         self.prepared.get(&id).map(|(_, prepared)| &**prepared)
+    }
+
+    /// Starts to load the undecided transactions among these, and their intents. It passes on the part of each.
+    pub(crate) fn prefetch(&self, ids: impl Iterator<Item = TxId>, mut visit: impl FnMut(&Part)) {
+        /// Later ones would push the first out of the cache again.
+        const MAX_KEYS: usize = 8;
+        let mut found = SmallVec::<[_; 32]>::new();
+        for prepared in ids.filter_map(|id| self.get(id)) {
+            prefetch(prepared);
+            found.push(prepared);
+        }
+        for prepared in &found {
+            prefetch(&*prepared.proposal);
+            prefetch(&prepared.accesses[..]);
+        }
+        for prepared in &found {
+            prefetch(&prepared.proposal.part.writes[..]);
+            let keys = prepared.accesses.iter().take(MAX_KEYS);
+            keys.for_each(|intent| prefetch_any(self.by_key.get(&intent.key)));
+        }
+        found.iter().for_each(|prepared| visit(&prepared.proposal.part));
     }
 
     /// Returns an undecided transaction's vote. If it has none yet, `propose` makes it.

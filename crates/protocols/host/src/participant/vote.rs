@@ -42,6 +42,15 @@ impl Participant {
         vote.needs_log.then_some(vote)
     }
 
+    /// Starts to load what is kept of the transactions whose votes are about to be sent.
+    pub fn prefetch_durable_votes(&self, step: &Step) {
+        let durable =
+            self.unflushed_votes.iter().take_while(|it| it.0 <= step.speculative.durable());
+        if durable.clone().nth(1).is_some() {
+            self.intents.prefetch(durable.map(|(_, vote)| vote.id), |_| {});
+        }
+    }
+
     /// The next vote whose records are durable. Voting on it makes no mutation.
     pub fn next_durable_vote(&mut self, step: &Step) -> Option<OwedVote> {
         let is_durable =

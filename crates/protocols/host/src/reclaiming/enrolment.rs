@@ -56,6 +56,11 @@ pub struct Enrolments {
 }
 
 impl Enrolments {
+    #[inline]
+    pub fn prefetch(&self, session: SessionId) {
+        tessel_base::cache::prefetch_any(self.direct.get(&session));
+    }
+
     fn remove_direct(&mut self, session: SessionId) {
         self.firm.remove(&session);
         if let Some(direct) = self.direct.remove(&session) {
