@@ -235,6 +235,7 @@ impl Coordinator {
         }
         match vote {
             Vote::Yes(proposed) | Vote::YesWithoutJobs(proposed) => {
+                assert!(*missing > usize::from(last.is_some()), "a decider votes only when asked");
                 (*missing, *timestamp) = (*missing - 1, proposed.max(*timestamp));
                 if let Some((host, proposal)) = last.take_if(|_| *missing == 1) {
                     let request = Request::CommitLast(proposal, *timestamp);

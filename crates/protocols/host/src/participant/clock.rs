@@ -145,6 +145,7 @@ impl HostClock {
     pub fn settle(&mut self, durable: Position) {
         while self.unflushed.pop_front_if(|(at, _)| *at <= durable).is_some() {}
         while let Some((_, bound)) = self.pending_bounds.pop_front_if(|(at, _)| *at <= durable) {
+            assert!(bound > self.durable_bound, "the durable bound only rises");
             self.durable_bound = bound;
         }
     }

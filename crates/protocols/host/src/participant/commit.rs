@@ -57,6 +57,7 @@ impl Participant {
         let reading = self.accept(&valid, step);
         let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
         let id = proposal.id;
+        assert!(proposal.hosts.len() > 1, "only a part with other participants is left undecided");
         step.speculative.begin_transaction(proposal.part.weight());
         step.mark(|| Edit::Accepted(id.seal, Some(self.acceptance(reading))));
         step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));

@@ -199,10 +199,15 @@ impl Intents {
             let Entry::Occupied(mut on_key) = self.by_key.entry(intent.key) else {
                 unreachable!("only a decision removes an intent")
             };
-            if let OnKey::Many(crowd) = on_key.get_mut() {
-                crowd.remove(place, &prepared, intent);
-                if !crowd.by_access.is_empty() {
-                    continue;
+            match on_key.get_mut() {
+                OnKey::One(_, owner, _) => {
+                    assert!(*owner == id, "a decision removes its own intents")
+                }
+                OnKey::Many(crowd) => {
+                    crowd.remove(place, &prepared, intent);
+                    if !crowd.by_access.is_empty() {
+                        continue;
+                    }
                 }
             }
             on_key.remove();
@@ -241,7 +246,7 @@ impl Crowd {
 
     fn remove(&mut self, place: u64, owner: &Prepared, intent: &KeyAccess) {
         let group = self.by_access.get_mut(&intent.access).expect("the intent was added");
-        group.remove(&place);
+        assert!(group.remove(&place).is_some(), "a decision removes its own intents");
         if group.is_empty() {
             self.by_access.remove(&intent.access);
         }

@@ -62,7 +62,12 @@ impl Outbox {
 
     /// Sends the reply once everything logged so far is durable.
     pub fn when_durable(&mut self, asker: Asker, reply: Reply, step: &Step) {
-        self.for_disk.push_back((step.speculative.head(), (asker, reply)));
+        let head = step.speculative.head();
+        assert!(
+            self.for_disk.back().is_none_or(|it| it.0 <= head),
+            "replies wait in the log's order"
+        );
+        self.for_disk.push_back((head, (asker, reply)));
     }
 
     /// Sends the reply once `position` is durable, and a read index round that begins after this
