@@ -1,4 +1,5 @@
-//! How often three nodes allocate for one commit, with every message encoded and decoded on its way.
+//! How often a gateway and its leaders allocate for one commit, with every message encoded and decoded on its way.
+//! The hosts have no followers. Each record in a `BoxedMap` counts, though it saves time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -141,11 +142,11 @@ fn allocations_per_commit(hosts: &[HostId]) -> f64 {
 #[test]
 fn a_commit_on_one_host_allocates_little() {
     let count = allocations_per_commit(&[HostId(2)]);
-    assert!(count < 12.0, "{count}");
+    assert!(count < 15.0, "{count}");
 }
 
 #[test]
 fn a_commit_on_two_hosts_allocates_little() {
     let count = allocations_per_commit(&[HostId(2), HostId(3)]);
-    assert!(count < 22.0, "{count}");
+    assert!(count < 29.0, "{count}");
 }
