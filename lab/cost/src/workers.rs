@@ -29,10 +29,12 @@ enum Call {
     Other,
 }
 
+/// An open request, with its id and hosts if it is a commit.
+type Open = (Call, Option<(TxId, Vec<HostId>)>);
+
 pub struct Workers {
     all: Vec<Worker>,
-    /// Each open request, with its id and hosts if it is a commit.
-    open: HashMap<RequestId, (Call, Option<(TxId, Vec<HostId>)>)>,
+    open: HashMap<RequestId, Open>,
     /// The bins that calls have named.
     used: HashSet<Key>,
     last_id: u64,
@@ -217,13 +219,7 @@ impl Workers {
         );
     }
 
-    fn ask(
-        &mut self,
-        cluster: &mut Cluster,
-        worker: u32,
-        request: Request,
-        open: (Call, Option<(TxId, Vec<HostId>)>),
-    ) {
+    fn ask(&mut self, cluster: &mut Cluster, worker: u32, request: Request, open: Open) {
         self.last_id += 1;
         self.open.insert(RequestId(self.last_id), open);
         self.post(cluster, worker, RequestId(self.last_id), request);
