@@ -47,6 +47,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [snapshots](snapshots.md) | reading one state without locks, and rerunning slow readers on it | current |
 | [ordered-maps](ordered-maps.md) | trees beside a hash table, inboxes for ascending keys, and waiting on a range | current |
+| [altering-maps](altering-maps.md) | changing an ordered map's indexes and layout while it is in use | current |
 | [partitions](partitions.md) | a range that uses one host, and one that reads only some fields | current |
 | [listed-keys](listed-keys.md) | checking that each listed key finds its own entry | current |
 | [old-orders](old-orders.md) | refusing the ranges that the order of 0.3 would spoil, and rebuilding a map in place | current |

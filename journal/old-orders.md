@@ -25,7 +25,7 @@ Bounds are written in the present order, so a far year bounds an ordinary map ri
 
 ## Rebuilding
 
-A rebuild reuses the freeze of `tessel spread`, on the trees alone. The records stay, so consumers of the feed see nothing. To delete the old trees turns away every worker that remembers the old layout, even one of 0.4.
+This was the first design, which [alterations](altering-maps.md) have replaced. A rebuild reused the freeze of `tessel spread`, on the trees alone. The records stay, so consumers of the feed see nothing. To delete the old trees turns away every worker that remembers the old layout, even one of 0.4.
 
 - The last commit must use two hosts, since a commit on one is shown before it is durable. The directory was tried as the second, and refuses such writes. A cluster with one host gets another.
 - A write that edits no old tree is not held. That matters if its entries would change in the new order. So such a write to an old map reads a cell of a tree, and a number cannot be made text again.
@@ -52,4 +52,3 @@ that validates its input. The same look showed that a bound of `5` was compared 
 ## What is left
 
 - A client of 0.4 neither refuses a range nor raises the counters. If it adds the first doubtful value to an order, a connection that has checked that order notices only once a range finds the value.
-- If a client of 0.4 respells a time in another zone and changes no index, just during or after a rebuild, a prefix may miss that record.

@@ -360,6 +360,7 @@ FUNCTIONS = {
     "get_many": get_many,
     "insert_many": lambda tx, map, entries: map.insert_many(tx, entries),
     "load": load,
+    "alter": lambda _, map, options: Driver.t.alter(map, **options),
     "schema": lambda _, *parts: dict(
         zip(("indexes", "counters", "numbers", "partition_by"), parts, strict=False)
     ),

@@ -15,8 +15,8 @@ type OrderedMap[K, V any] struct{ RecordMap[K, V] }
 
 func (OrderedMap[K, V]) kind() string { return "ordered-map" }
 
-// A Schema has the indexes and the counter fields of an [OrderedMap], which never change. A field is
-// named as it is stored.
+// A Schema has the indexes and the counter fields of a new [OrderedMap]. A field is named as
+// it is stored.
 type Schema struct {
 	// Indexes has the fields that each index sorts by, under its name.
 	Indexes map[string][]string

@@ -213,6 +213,20 @@ impl Connection {
         })
     }
 
+    /// See [`tessel_ffi::alter::alter`].
+    fn alter(
+        &self,
+        map: &Reference,
+        more: Vec<Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Task> {
+        let more = more.iter().map(values::from_python).collect::<PyResult<_>>()?;
+        let args = [vec![map.handle.to_dynamic()], more].concat().into();
+        self.ask(timeout, |tessel| async move {
+            Ok(Reply::Value(tessel_ffi::alter::alter(tessel, args).await?))
+        })
+    }
+
     fn import_(&self, text: String) -> PyResult<Task> {
         self.ask(None, |tessel| async move {
             Ok(Reply::Handle(tessel.import::<AnyHandle>(&text).await?))

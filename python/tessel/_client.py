@@ -14,7 +14,7 @@ import sys
 import threading
 import weakref
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
 from . import _arrival, _native
@@ -24,6 +24,7 @@ from ._handle import Handle, reference_of
 from ._kinds import Delay
 from ._running import in_body, running
 from ._typing import Any, Concatenate, ParamSpec, TypeVar
+from ._values.keys import decimal_fields, stored_fields
 from ._variables import Variables
 
 P = ParamSpec("P")
@@ -75,6 +76,39 @@ class Client(Variables):
     def new_host(self) -> Any:
         """Makes a new, empty host, for variables that are used together. It is never deleted."""
         return self._wait(self._connection().new_host())
+
+    def alter(
+        self,
+        map: Handle,
+        *,
+        add_indexes: Mapping[str, Sequence[str]] | None = None,
+        drop_indexes: Sequence[str] = (),
+        rebuild_indexes: Sequence[str] = (),
+        numbers: Sequence[str] = (),
+        bytes: bool = False,
+        resume: bool = False,
+        cancel: bool = False,
+        timeout: float | None = None,
+    ) -> Any:
+        """Changes an ordered map while it is in use, and returns whether there was anything to do.
+
+        `add_indexes` and `numbers` are as in `ordered_map`. `bytes` says that no indexed value of
+        16 bytes is an integer of Rust's. If a record does not fit, `Misuse` names it, and the map
+        stays as it was. After any other error the alteration may still be under way. Then make the
+        same call again, or give only `resume` or `cancel`.
+        """
+        options = {
+            "add_indexes": dict(add_indexes or {}),
+            "drop_indexes": drop_indexes,
+            "rebuild_indexes": rebuild_indexes,
+            "numbers": numbers,
+            "bytes": bytes,
+            "resume": resume,
+            "cancel": cancel,
+        }
+        reference, records = reference_of(map), map._type(1)
+        more = [options, decimal_fields(records), stored_fields(records)]
+        return self._wait(self._connection().alter(reference, more, timeout))
 
     def delay(self, seconds: float) -> Delay:
         """The same as `Delay(seconds)`."""

@@ -453,6 +453,7 @@ impl<'a> Place<'a> {
             "load" => {
                 nil(load(args.handle()?, args.number()?, args.number()?, &values[3..]).await?)
             }
+            "alter" => tessel_ffi::alter::alter(tessel(), args).await?,
             "lookup_bag" => {
                 self.tx().lookup::<TBag<Dynamic>>(&args.text()?).await?.erase().to_dynamic()
             }

@@ -228,6 +228,11 @@ const functions: Table = {
     numbers,
     partitionBy,
   }),
+  alter({ signal }, map, options) {
+    const camelCase = (name: string) => name.replace(/_(.)/g, (_, it) => it.toUpperCase());
+    const changes = Object.entries(options).map(([name, value]) => [camelCase(name), value]);
+    return tessel.alter(map, Object.fromEntries(changes), { signal });
+  },
   range: (_, options) => options,
   only: (_, map, fields) => map.only(...fields),
   "ordered-map.first": ({ tx }, map, range) => found(map.first(tx, range)),

@@ -10,6 +10,7 @@ import type { TMap } from "./maps.js";
 import { Later, type Results, itemOf, received } from "./later.js";
 import { load } from "./load.js";
 import { Connection, askProcess } from "./native.js";
+import type { Alteration, TOrderedMap } from "./ordered.js";
 import { runs } from "./run.js";
 import type { Body } from "./tx.js";
 import { withSpellings } from "./spellings.js";
@@ -142,6 +143,24 @@ export class Tessel {
       );
     };
     return load(entries, store, options?.progress);
+  }
+
+  /**
+   * Changes an ordered map while it is in use, and resolves to whether there was anything to do.
+   *
+   * If a record does not fit, `Misuse` names it, and the map stays as it was. After any other error
+   * the alteration may still be under way. Then make the same call again, or resume or cancel it.
+   */
+  async alter<K, V>(
+    map: TOrderedMap<K, V>,
+    alteration: Alteration<V>,
+    options?: Options,
+  ): Promise<boolean> {
+    refuseNesting();
+    const given = Object.entries(alteration).filter(([, value]) => value !== undefined);
+    const snakeCase = (name: string) => name.replace(/[A-Z]/g, (it) => `_${it.toLowerCase()}`);
+    const changes = Object.fromEntries(given.map(([name, value]) => [snakeCase(name), value]));
+    return this.#ask<boolean>(options, "alter", map, changes);
   }
 
   /**

@@ -14,5 +14,5 @@ export { TBoundedBag, TCopied, TSpreadArray, TTimer } from "./kinds.js";
 export type { Due, Target } from "./kinds.js";
 export { type Guard, Later } from "./later.js";
 export { type CounterOf, type Cursor, TMap, TRecordMap } from "./maps.js";
-export { type Only, type Range, type Schema, TOrderedMap } from "./ordered.js";
+export { type Alteration, type Only, type Range, type Schema, TOrderedMap } from "./ordered.js";
 export { type Body, Delay, type Reason, Tx } from "./tx.js";

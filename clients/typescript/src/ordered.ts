@@ -4,7 +4,7 @@ import { type CounterOf, TRecordMap } from "./maps.js";
 import { scopeOf } from "./scope.js";
 import type { Tx } from "./tx.js";
 
-/** The indexes and the counter fields of an ordered map, which never change. */
+/** The indexes and the counter fields of a new ordered map. */
 export interface Schema<V> {
   /** The fields that each index sorts by, under its name. */
   indexes?: Record<string, (string & keyof V)[]>;
@@ -17,6 +17,24 @@ export interface Schema<V> {
    * items involves only that host.
    */
   partitionBy?: number;
+}
+
+/** Some changes to an ordered map, which `Tessel.alter` makes together. */
+export interface Alteration<V> {
+  /** As `indexes` in a `Schema`. To give an index other fields, drop it too. */
+  addIndexes?: Schema<V>["indexes"];
+  /** The names of the indexes to drop. */
+  dropIndexes?: string[];
+  /** The names of the indexes to build anew. The old ones answer until then. */
+  rebuildIndexes?: string[];
+  /** As in a `Schema`. Any index that has sorted such a field as text is rebuilt. */
+  numbers?: Schema<V>["numbers"];
+  /** Says that no indexed value of 16 bytes is an integer of Rust's. */
+  bytes?: boolean;
+  /** Finishes the alteration that is under way, if one is. It goes alone. */
+  resume?: boolean;
+  /** Calls off the alteration that is under way, if one is. It goes alone. */
+  cancel?: boolean;
 }
 
 /** Some of an ordered map's entries, in some order. Each bound narrows it, unless it is undefined. */

@@ -276,8 +276,7 @@ impl Page {
             Kind::OrderedMap => {
                 if let Some(layout) = binding::OrderedLayout::stored_in(value) {
                     found.push(of.part(layout.records));
-                    let trees = layout.orders.iter().flat_map(|order| &order.trees);
-                    found.extend(trees.map(|&tree| of.part(id(Kind::OrderedMap, tree, 0))));
+                    found.extend(layout.trees().map(|tree| of.part(id(Kind::OrderedMap, tree, 0))));
                 }
             }
             Kind::Copied => {

@@ -3,6 +3,7 @@
 //! Results go to standard output and everything else to standard error. A command that fails ends
 //! with one sentence that says what to do, and a non-zero exit.
 
+mod alter;
 mod backup;
 mod certs;
 mod client;
@@ -23,11 +24,11 @@ mod membership;
 mod memory;
 mod moment;
 mod node;
+mod old_maps;
 mod overrule;
 mod path;
 mod place;
 mod rebalance;
-mod rebuild;
 mod refound;
 mod replicas;
 mod settings;
@@ -113,7 +114,9 @@ enum Command {
     /// Spread a map or array anew, over the hosts that the cluster has now
     Spread(spread::Spread),
     /// Give an ordered map of release 0.3 the present order, or make one of its fields a number
-    Rebuild(rebuild::Rebuild),
+    Rebuild(alter::Rebuild),
+    /// Add, drop or rebuild an ordered map's indexes while it is in use
+    Alter(alter::Alter),
     /// Make a node the home of a host
     Move(rebalance::Move),
     /// Keep the balancer from giving a host another home
@@ -161,6 +164,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Init(init) => init.run(),
         Command::Rebalance(rebalance) => rebalance.run(),
         Command::Rebuild(rebuild) => rebuild.run(),
+        Command::Alter(alter) => alter.run(),
         Command::Spread(spread) => spread.run(),
         Command::Move(order) => order.run(),
         Command::Pin(host) => host.set_pinned(true),

@@ -206,6 +206,14 @@ async fn ordered_map(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value
             Err(why) => json!({ "fields": index.fields, UNORDERED: why }),
         };
     }
+    if let Some((layout, pending)) = layout.as_ref().and_then(|it| Some((it, it.pending.as_ref()?)))
+    {
+        let indexes = pending.new_orders(&layout.orders).filter(|it| !it.name.is_empty());
+        let building =
+            serde_json::Map::from_iter(indexes.map(|it| (it.name.clone(), json!(it.fields))));
+        let step = if pending.is_published() { "checking" } else { "building" };
+        shown["alteration"] = json!({ "step": step, "indexes": building });
+    }
     Ok(shown)
 }
 

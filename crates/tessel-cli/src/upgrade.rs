@@ -129,7 +129,7 @@ fn members(survey: &Survey) -> impl Iterator<Item = NodeId> {
 }
 
 fn print_status(survey: &Survey, client: &Client) -> Result<()> {
-    let (old_maps, has_all_maps) = crate::rebuild::old_maps(survey, client.timeout);
+    let (old_maps, has_all_maps) = crate::old_maps::old_maps(survey, client.timeout);
     let (stage, format) = (Stage::of(survey), survey.map.formats.in_use);
     let nodes = members(survey).map(|node| {
         (node, &survey.map.members[&node].address, survey.report(node).map(|it| &it.release))
@@ -159,7 +159,7 @@ fn print_status(survey: &Survey, client: &Client) -> Result<()> {
         None => format!("{node}\t{address}\tdown\t-"),
     });
     table(["node\taddress\trelease\tnewest format".to_owned()].into_iter().chain(rows))?;
-    crate::rebuild::print_old_maps(&old_maps, has_all_maps)?;
+    crate::old_maps::print_old_maps(&old_maps, has_all_maps)?;
     let advice = stage.advice().unwrap_or_else(|| "There is nothing to finalise.".to_owned());
     Ok(say(format_args!("\n{advice}"))?)
 }

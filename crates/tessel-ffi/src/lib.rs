@@ -17,6 +17,7 @@
 //! The upper layer, `abi`, runs those futures behind six C functions, for Go, Java and TypeScript.
 //! `docs/abi.md` specifies it.
 
+pub mod alter;
 mod arguments;
 pub mod bulk;
 mod call;

@@ -96,7 +96,7 @@ fn range(mut options: Vec<(String, Arguments)>) -> Result<Range, Error> {
 }
 
 /// The entries of a map whose keys are text. Nil has none.
-fn named(map: Dynamic) -> Result<Vec<(String, Arguments)>, Error> {
+pub(crate) fn named(map: Dynamic) -> Result<Vec<(String, Arguments)>, Error> {
     let entries = match map {
         Dynamic::Map(entries) => entries,
         Dynamic::Nil => Vec::new(),

@@ -513,6 +513,14 @@ impl Part {
         let sources = self.takes().flat_map(|take| &take.sources).map(|source| source.var);
         self.conditions.iter().map(|condition| condition.key().var).chain(written).chain(sources)
     }
+
+    /// The tables whose [epochs](Shape::EPOCH) it names, each with its condition.
+    pub fn epochs(&self) -> impl Iterator<Item = (VarId, Bounds)> {
+        self.conditions.iter().filter_map(|condition| match *condition {
+            ReadCondition::Within(Key { var, index: Shape::EPOCH }, bounds) => Some((var, bounds)),
+            _ => None,
+        })
+    }
 }
 
 /// A request to one host that changes no variable, and so may be repeated.

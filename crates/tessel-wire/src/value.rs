@@ -221,6 +221,11 @@ impl Shape {
     /// Where a [record table](Self::RecordTable) has the counts of its records' fields. Such a count
     /// takes no room while it is zero, like a value that is empty.
     pub const FIELD_COUNTS: std::ops::Range<u64> = 1 << 62..1 << 63;
+    /// The index of a record table's epoch. While that is not zero, a commit that changes a record or a count there
+    /// must have the condition that it is what it is. Since format 0.5.
+    pub const EPOCH: u64 = Self::FIELD_COUNTS.start - 1;
+    /// The index of a record table's counter whose changes wait for the undecided commits that lack that condition.
+    pub const DRAINS: u64 = Self::EPOCH - 1;
 
     /// The index of a table's first value. All the elements before it are counters.
     pub fn first_value(&self) -> u64 {

@@ -16,8 +16,8 @@ pub use crate::key::listed::{Extent, check as check_listed, check_in_feed as che
 pub use crate::key::orders::may_lose_key;
 pub use crate::key::sorting::Collation;
 pub use crate::key::{Mark, Placing};
-pub use crate::kinds::ordered_map::layout::{Order, OrderedLayout};
-pub use crate::kinds::ordered_map::rebuild::{Choices, Findings, rebuild};
+pub use crate::kinds::ordered_map::alter::Findings;
+pub use crate::kinds::ordered_map::layout::{Order, OrderedLayout, Pending};
 pub use crate::kinds::record_map::fields::check_fields;
 pub use crate::kinds::record_map::layout::RecordLayout;
 pub use crate::kinds::respread::{Respread, parts_of_spread, respread};

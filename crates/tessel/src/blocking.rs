@@ -168,6 +168,16 @@ impl Tessel {
         self.engine.run(self.inner.load(map, entries, progress))
     }
 
+    /// See [`crate::Tessel::alter`].
+    pub fn alter<K, V: DeserializeOwned>(
+        &self,
+        map: &TOrderedMap<K, V>,
+        alteration: &crate::Alteration,
+        progress: impl FnMut(crate::Progress),
+    ) -> Result<bool> {
+        self.engine.run(self.inner.alter(map, alteration, progress))
+    }
+
     /// The same connection, in the form that async code takes.
     pub fn as_async(&self) -> &crate::Tessel {
         &self.inner

@@ -207,6 +207,10 @@ impl Abort {
         self.0.is::<E>()
     }
 
+    pub(crate) fn is_invalid(&self) -> bool {
+        matches!(self.0.downcast_ref(), Some(Error::Invalid(_)))
+    }
+
     /// The retry or the conflict that this is, if it is not a failure.
     pub(crate) fn stop(&self) -> Option<&Stop> {
         self.0.downcast_ref()

@@ -272,7 +272,9 @@ impl TreeLoad {
         let were_there =
             Vec::from_iter(tx.read_many(&cells).await?.iter().map(|it| !it.bytes().is_empty()));
         let changed = || (0..keys.len()).filter(|&at| were_there[at] != is_there);
-        tx.apply_plan(tx.plan_edits(changed().map(|at| edit(&keys[at])).collect()).await?)?;
+        tx.apply_plan(
+            tx.plan_edits(changed().map(|at| edit(&keys[at])).collect(), |_| false).await?,
+        )?;
         changed()
             .try_for_each(|at| tx.write(cells[at], Value::from(&[1][..usize::from(is_there)])))?;
         let deed = |(&key, was_there)| Deed::Set {

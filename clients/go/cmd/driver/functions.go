@@ -125,6 +125,13 @@ func (p place) functions() map[string]any {
 			_, err := tessel.Map[int, any]{Handle: untyped(m)}.Load(p.ctx, client, entries, func(loaded int) { note(loaded) })
 			return err
 		},
+		"alter": func(v any, options map[any]any) (bool, error) {
+			m, err := tessel.As[tessel.OrderedMap[any, any]](untyped(v))
+			if err != nil {
+				return false, err
+			}
+			return m.Alter(p.ctx, client, makeAlteration(options))
+		},
 		"timer.arm": func(timer tessel.Timer, target, item any, due tessel.Due) error {
 			target, _ = typed(untyped(target).Kind(), target)
 			return tessel.Arm(p.tx, timer, target.(tessel.Target[any]), item, due)

@@ -26,6 +26,18 @@ func makeRange(options map[any]any) (r tessel.Range) {
 	return r
 }
 
+func makeAlteration(options map[any]any) (a tessel.Alteration) {
+	for name, given := range options {
+		if indexes, ok := given.(map[any]any); ok {
+			a.AddIndexes = makeSchema(indexes, nil).Indexes
+		} else {
+			field := reflect.ValueOf(&a).Elem().FieldByName(methodName(name.(string)))
+			field.Set(convert(given, field.Type()))
+		}
+	}
+	return a
+}
+
 func only(v any, fields []string) (any, error) {
 	m, err := tessel.As[tessel.OrderedMap[any, any]](untyped(v))
 	return tessel.Only[any](m, fields...), err

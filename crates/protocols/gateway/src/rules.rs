@@ -51,6 +51,8 @@ tessel_base::rules! {
     DoomedCommitsAreNotSent,
     /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,
+    /// The members of a batch name the same epochs, since a host would take one member's word for them all.
+    BatchesShareEpochs,
     /// A batch validates all that it has shown beside a speculative value, even to a call that left it.
     BatchValidatesWhatItShows,
     /// If the hosts have no record of a batch, each member is recovered by itself.

@@ -210,6 +210,10 @@ tessel_base::rules! {
     FrozenVariablesRefuse,
     /// A freeze is renewed only once every transaction that uses its variables has been decided.
     FreezesAwaitIntents,
+    /// A table that has an epoch refuses the writers that name none.
+    WritersNameTheirEpoch,
+    /// A commit that drains a table waits for its undecided writers that named no epoch.
+    DrainsAwaitWriters,
     /// A frozen variable is not read while the commit that may delete it is undecided.
     ReadsAwaitDeletion,
     /// When a freeze ends, the renewals that have waited for it get a while to commit before anything expires.

@@ -10,7 +10,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tessel_wire::VarId;
+use tessel_wire::{Value, VarId};
 
 use super::snapshot::Source;
 use super::tx::State;
@@ -61,6 +61,15 @@ impl Tx {
             }
             _ => Ok(None),
         })
+    }
+
+    /// Reads the variable that holds a layout.
+    pub async fn read_layout(&self, var: VarId) -> Result<Value, Stop> {
+        self.with(|state| {
+            state.locks.note_layout(var.head());
+            Ok(())
+        })?;
+        self.read(var.head()).await
     }
 
     /// Ends a generation, one of whose layouts differs from what the attempt has read.

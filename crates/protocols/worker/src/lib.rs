@@ -19,6 +19,7 @@ mod changes;
 mod copied;
 mod deferred;
 mod doubt;
+mod epochs;
 mod error;
 mod expiry;
 mod feed;

@@ -66,6 +66,8 @@ struct History {
     steady_copies: Vec<Copies>,
     /// The version of each of their keys that a rerun has read.
     copy_versions: FxHashMap<Key, Timestamp>,
+    /// The [layouts](crate::layouts) that it has read.
+    layouts: FxHashSet<Key>,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
     /// The keys that the body has read in this attempt, in order, if it takes locks.
@@ -131,6 +133,16 @@ impl Locks {
         if self.attempt == 1 && !readings.is_empty() && rules::SteadyCopiesAreNotLocked.kept() {
             self.history().steady_copies = readings.iter().map(|it| it.copies().clone()).collect();
         }
+    }
+
+    /// Notes that `key` holds a layout, which is locked only to be written. A reader that kept a lock on it while
+    /// it waited for a freeze would hold up the commit that ends the freeze.
+    pub fn note_layout(&mut self, key: Key) {
+        self.history().layouts.insert(key);
+    }
+
+    fn is_layout(&self, key: Key) -> bool {
+        self.history.as_ref().is_some_and(|it| it.layouts.contains(&key))
     }
 
     fn is_steady_copy(&self, key: Key) -> bool {
@@ -220,6 +232,7 @@ impl Locks {
             (..SOLE_CHANGES_FROM, Want::Jobs(_)) => Lock::Shared,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
             (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE) | Want::Item { .. }) => Lock::Shared,
+            (_, Want::Exact) if self.is_layout(key) && !self.has_changed(key) => Lock::None,
             (_, Want::Exact) if self.is_steady_copy(key) && !self.may_write(key) => Lock::None,
             (_, Want::Exact | Want::Listing(_)) if !self.may_write(key) => Lock::Shared,
             // Two calls that share a lock and then both write the key would only conflict again.

@@ -47,6 +47,8 @@ tessel_base::rules! {
     DrainsShutInboxes,
     /// A reader of an inbox checks that the entries which it has found account for all the room that is gone.
     InboxesAreWeighed,
+    /// An edit of a tree that is being built first looks whether its entry is there.
+    InexactTreesAreSearched,
     /// A call that is parked on a range reruns only if reading the range again gives other entries.
     RangesAreReadAgain,
 

@@ -70,8 +70,14 @@ fn of_value(value: &Value) -> Option<Need> {
     if RecordLayout::stored_in(value).is_some_and(|it| it.prefix_len > 0) {
         return Some((Format::V0_5, "the records of a partitioned map"));
     }
-    if OrderedLayout::stored_in(value).is_some_and(|it| it.orders[0].collation == Collation::V0_4) {
-        return Some((Format::V0_4, "an ordered map with the order of release 0.4"));
+    match OrderedLayout::stored_in(value) {
+        Some(it) if it.is_altered() => {
+            return Some((Format::V0_5, "an ordered map that has been altered"));
+        }
+        Some(it) if it.orders[0].collation == Collation::V0_4 => {
+            return Some((Format::V0_4, "an ordered map with the order of release 0.4"));
+        }
+        _ => {}
     }
     handles_in(value).into_iter().filter_map(|id| of_kind(id.kind())).max()
 }

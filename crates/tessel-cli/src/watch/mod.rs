@@ -27,7 +27,7 @@ const ALERT: Duration = Duration::from_millis(300);
 const REST: Duration = Duration::from_secs(1);
 const SILENT: &str = "some host did not answer";
 const MOVED: &str = "the path has come to lead to another variable";
-const REBUILT: &str = "the map has been rebuilt in another order";
+const REBUILT: &str = "the map is being altered or rebuilt";
 
 #[derive(clap::Args)]
 pub struct Watch {

@@ -1,6 +1,7 @@
 //! The shipped binary and the public library, on real processes, sockets and disks.
 
 mod addresses;
+mod altering;
 mod backup;
 mod bad_input;
 mod browser;

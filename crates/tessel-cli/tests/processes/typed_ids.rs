@@ -187,5 +187,5 @@ async fn watch_stops_when_its_map_is_rebuilt() {
     let mut watcher = rig.tessel(&["watch", "lots", "--json", "--timeout", "50"]);
     watcher.line();
     rig.tessel(&["rebuild", "lots", "--number", "price"]).ok();
-    watcher.fails_with("rebuilt in another order; add `--latest`");
+    watcher.fails_with("altered or rebuilt; add `--latest`");
 }

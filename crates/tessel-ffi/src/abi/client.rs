@@ -130,7 +130,8 @@ impl Client {
                 let question = limit.clone().run_resolving(id, resolving);
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
             }
-            "connect" | "hosts" | "new_host" | "load" | "load_new" | "export" | "import" => {
+            "connect" | "hosts" | "new_host" | "load" | "load_new" | "alter" | "export"
+            | "import" => {
                 let limit = self.limit(&mut args)?;
                 let question = limit.clone().run(self.question(verb, args)?);
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
@@ -164,6 +165,7 @@ impl Client {
             "load" | "load_new" => {
                 crate::bulk::load(tessel, args, verb == "load").map(|reply| Ok(reply?)).boxed()
             }
+            "alter" => crate::alter::alter(tessel, args).map(|reply| Ok(reply?)).boxed(),
             "export" => {
                 let (handle, life) = (args.handle()?, args.seconds()?);
                 async move { Ok(operations::export(&tessel, &handle, life).await?.into()) }.boxed()

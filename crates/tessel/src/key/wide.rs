@@ -84,6 +84,14 @@ pub(crate) fn may_be_one(stored: &Dynamic) -> bool {
     has_bytes(stored, |bits| bits.cast_signed() < 0 || u64::try_from(bits).is_ok())
 }
 
+/// The same, unless those bytes have the version and the variant of a UUID.
+pub(crate) fn may_be_one_and_no_uuid(stored: &Dynamic) -> bool {
+    has_bytes(stored, |bits| {
+        let is_uuid = (1..=8).contains(&(bits >> 76 & 0xf)) && bits >> 62 & 3 == 2;
+        !is_uuid && may_be_one(&bytes(bits))
+    })
+}
+
 fn has_bytes(stored: &Dynamic, is_such: fn(u128) -> bool) -> bool {
     match stored {
         Dynamic::Array(items) => items.iter().any(|item| has_bytes(item, is_such)),

@@ -24,7 +24,7 @@ pub(crate) struct Directories {
     pub(super) undoubted: Mutex<Undoubted>,
 }
 
-/// The contents of some variables that change only when their collections are spread anew or rebuilt.
+/// The contents of some variables that change only when their collections are spread anew or altered.
 pub(super) struct Remembered<T: ?Sized>(Mutex<HashMap<VarId, Memory<T>>>);
 
 struct Memory<T: ?Sized> {
@@ -54,7 +54,7 @@ impl<T: ?Sized> Remembered<T> {
         {
             return Ok(known);
         }
-        let stored = Box::pin(tx.core.read(var.head())).await?;
+        let stored = Box::pin(tx.core.read_layout(var)).await?;
         let content =
             self.find(var, |it| it.stored == stored).map_or_else(|| decode(&stored), Ok)?;
         let mut known = self.0.lock();

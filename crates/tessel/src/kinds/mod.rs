@@ -31,7 +31,7 @@ pub(crate) use directories::Directories;
 pub use jobs::{JobCounts, JobCursor, JobInfo, JobOptions, JobState};
 pub use map::{AsKey, Cursor, TMap};
 pub use mvar::TMVar;
-pub use ordered_map::{Bookmark, Only, Range, Schema, TOrderedMap};
+pub use ordered_map::{Alteration, Bookmark, Only, Progress, Range, Schema, Step, TOrderedMap};
 pub use queue::TQueue;
 pub use record_map::TRecordMap;
 pub use sem::TSem;

@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize, Serializer};
-use tessel::binding::{Choices, rebuild};
-use tessel::{Bytes, Cursor, Dynamic, Range, Schema, TOrderedMap, TVar, Tessel, Tx};
+use tessel::{Alteration, Bytes, Cursor, Dynamic, Range, Schema, TOrderedMap, TVar, Tessel, Tx};
 
 use crate::support::*;
 
@@ -97,20 +96,20 @@ where
     assert!(why.contains("order of release 0.3") && why.contains("`tessel rebuild`"), "{why}");
 }
 
-fn numbers() -> Choices {
-    Choices { numbers: vec!["it".into()], ..Choices::default() }
+fn numbers() -> Alteration {
+    Alteration::new().number("it")
 }
 
 #[tokio::test]
 async fn a_range_that_the_order_of_release_0_3_would_spoil_is_refused_until_a_rebuild() {
     let (t, _folder) = alone().await;
-    let as_text = Choices { texts: vec!["it".into()], ..Choices::default() };
+    let as_text = Alteration::new().text("it");
     for (ascending, choices) in [
         (["9.5", "10"], numbers()),
         (["-2", "-1"], numbers()),
         (["10", "9"], as_text),
-        (["2031-05-01", "+10000-01-01"], Choices::default()),
-        (["07:00:00+09:00", "00:00:00Z"], Choices::default()),
+        (["2031-05-01", "+10000-01-01"], Alteration::new()),
+        (["07:00:00+09:00", "00:00:00Z"], Alteration::new()),
     ] {
         let map = with_texts(&t, &ascending).await;
         assert_refused(&t, &map, Range::by("it")).await;
@@ -121,13 +120,13 @@ async fn a_range_that_the_order_of_release_0_3_would_spoil_is_refused_until_a_re
             Ok(map.page(tx, Cursor::default()).await?.0.len())
         };
         assert_eq!(t.atomically(rewrite).await.unwrap(), 2);
-        if !choices.numbers.is_empty() {
-            let why = rebuild(&t, &map.erase(), &Choices::default()).await.unwrap_err();
+        if !choices.fields().is_empty() {
+            let why = t.alter(&map, &Alteration::new(), drop).await.unwrap_err();
             assert!(why.to_string().contains("--number it"), "{why}");
         }
-        assert!(rebuild(&t, &map.erase(), &choices).await.unwrap().is_some());
+        assert!(t.alter(&map, &choices, drop).await.unwrap());
         assert_eq!(keys(&t, &map, Range::by("it")).await, [0, 1], "{ascending:?}");
-        assert!(rebuild(&t, &map.erase(), &choices).await.unwrap().is_none());
+        assert!(!t.alter(&map, &choices, drop).await.unwrap());
     }
     assert_refused(&t, &with_texts(&t, &["10", "11"]).await, Range::by("it").start("9")).await;
 }
@@ -149,7 +148,7 @@ async fn negative_wide_integers_of_release_0_3_are_refused_and_never_rebuilt_by_
     assert_refused(&t, &map, Range::all().start(-5_i128)).await;
     t.load(&map, [(-5, Holds { it: 1 })], drop).await.unwrap();
     assert_refused(&t, &map, Range::all()).await;
-    assert!(rebuild(&t, &map.erase(), &Choices::default()).await.is_err());
+    assert!(t.alter(&map, &Alteration::new(), drop).await.is_err());
     assert_eq!(t.atomically(async |tx| map.wait_for(tx, -5).await).await.unwrap().it, 1);
 }
 
@@ -169,7 +168,7 @@ async fn so_are_those_that_look_like_uuids() {
     t.load(&indexed, [(1, Holds { it: (1, -1 << 100) })], drop).await.unwrap();
     assert_refused(&t, &indexed, Range::by("it")).await;
     assert_eq!(keys(&t, &indexed, Range::all()).await, [0, 1]);
-    assert!(rebuild(&t, &indexed.erase(), &Choices::default()).await.is_err());
+    assert!(t.alter(&indexed, &Alteration::new(), drop).await.is_err());
 }
 
 #[tokio::test]
@@ -207,8 +206,8 @@ async fn a_bookmark_is_refused_once_a_rebuild_has_declared_any_of_its_fields_a_n
             assert_eq!(keys(&t, &map, next.clone()).await, rest);
             stale.push(next);
         }
-        let choices = Choices { numbers: vec![field.into()], ..Choices::default() };
-        rebuild(&t, &map.erase(), &choices).await.unwrap();
+        let choices = Alteration::new().number(field);
+        t.alter(&map, &choices, drop).await.unwrap();
         for range in stale {
             let why = page(range).await.expect_err("the range went on").to_string();
             assert!(why.contains("start the range again"), "{why}");
@@ -223,7 +222,7 @@ async fn a_rebuild_loses_no_write_and_leaves_no_call_parked() {
     let map = with_texts(&t, &Vec::from_iter(texts.iter().map(String::as_str))).await;
     let is_rebuilt = std::cell::Cell::new(false);
     let rebuilding = async {
-        rebuild(&t, &map.erase(), &numbers()).await.unwrap();
+        t.alter(&map, &numbers(), drop).await.unwrap();
         is_rebuilt.set(true);
     };
     let writing = async {

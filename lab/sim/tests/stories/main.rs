@@ -8,6 +8,7 @@ mod busy_queues;
 mod copied;
 mod crowds;
 mod deciders;
+mod epochs;
 mod expiry;
 mod faults;
 mod filling;

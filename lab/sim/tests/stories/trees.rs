@@ -22,7 +22,8 @@ async fn append(worker: Worker, tree: VarId, flip: u32, counts: Rc<Counts>) {
     while let number @ ..KEYS = counts.begun.replace(counts.begun.get() + 1) {
         let edit =
             Edit { tree, entry: (number ^ flip).to_be_bytes()[..].into(), is_removal: false };
-        let insert = async |tx: &Tx| tx.apply_plan(tx.plan_edits(vec![edit.clone()]).await?);
+        let insert =
+            async |tx: &Tx| tx.apply_plan(tx.plan_edits(vec![edit.clone()], |_| false).await?);
         let outcome = worker.atomically(insert, std::future::pending()).await;
         outcome.result.unwrap();
         counts.done.update(|done| done + 1);

@@ -24,6 +24,8 @@ pub struct Snapshot {
     changes: FxHashMap<Key, Change>,
     /// For each host, the end of its answers' validity intervals, and its term.
     hosts: FxHashMap<HostId, (Timestamp, Term)>,
+    /// The [epochs](Shape::EPOCH) that every member names, once there is a member.
+    epochs: Option<Vec<(VarId, Bounds)>>,
 }
 
 /// What the members so far have done to one key.
@@ -54,8 +56,8 @@ impl Snapshot {
     /// Builds a snapshot from the hosts' answers. It leaves out the keys that were locked, and the
     /// keys that changed after some host had answered. Also returns whether no key was left out.
     pub fn of(parts: impl Iterator<Item = (Vec<Ask>, Answer)>) -> Option<(Self, bool)> {
-        let (read, changes, hosts) = Default::default();
-        let mut snapshot = Self { read, changes, hosts };
+        let (read, changes, hosts, epochs) = Default::default();
+        let mut snapshot = Self { read, changes, hosts, epochs };
         for (asks, answer) in parts {
             let Answer::Read { seen, clock, term } = answer else { return None };
             snapshot.hosts.insert(asks.first()?.key.host(), (clock, term));
@@ -111,6 +113,11 @@ impl Snapshot {
     /// batch cannot. Returns the read conditions that the hosts must check instead of its own.
     pub fn commit(&mut self, id: TxId, parts: &[(HostId, Part)]) -> Option<Vec<ReadCondition>> {
         let (mut conditions, mut changed) = (Vec::new(), FxHashMap::default());
+        let epochs = Vec::from_iter(parts.iter().flat_map(|(_, part)| part.epochs()));
+        if self.epochs.as_ref().is_some_and(|it| *it != epochs) && rules::BatchesShareEpochs.kept()
+        {
+            return None;
+        }
         for (host, part) in parts {
             let is_small =
                 part.conditions.len().max(part.writes.len()) <= limits::BATCH_MEMBER_KEYS;
@@ -139,6 +146,7 @@ impl Snapshot {
             }
         }
         self.changes.extend(changed);
+        self.epochs = Some(epochs);
         Some(conditions)
     }
 

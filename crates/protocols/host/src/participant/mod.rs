@@ -20,6 +20,7 @@ mod batch;
 mod clock;
 mod commit;
 mod decider;
+mod epochs;
 mod escrow;
 mod evaluate;
 mod extremes;

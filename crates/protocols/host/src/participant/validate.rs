@@ -100,6 +100,7 @@ impl Participant {
             return Err(Refusal::Conflict.into());
         }
         self.check_freeze(part)?;
+        self.check_epochs(part, state)?;
         let preview = Preview::new(state, part);
         let mut accesses = preview.accesses(part).map_err(|it| self.unless_being_created(it))?;
         if !commit.is_prepare() {

@@ -252,6 +252,9 @@ fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
     if attempt.view.hosts().next().is_some() {
         add_read_conditions(&attempt.view, parts);
     }
+    if attempt.trees.is_some() {
+        attempt.name_epochs(parts);
+    }
     for &room in &attempt.job_use.rooms {
         cold_path();
         parts.entry(room.key().host()).or_default().conditions.push(room);

@@ -29,6 +29,7 @@ use tessel_wire::calls::Phase;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
 
+pub(crate) use self::commit::Parts;
 use self::slow::Cuts;
 pub use self::slow::Stopwatch;
 use self::unchecked::Unchecked;

@@ -128,7 +128,6 @@ impl<'a> Copier<'a> {
                 Cells::Elements { ref fill, .. } => {
                     self.read_elements(snapshot, place, from, fill).await?
                 }
-                Cells::Derived { .. } => (Vec::new(), None),
                 Cells::Entries { has_counts, place } => {
                     self.read_entries(snapshot, part.at(from), &mut values, has_counts, place)
                         .await?

@@ -1,7 +1,7 @@
 //! Giving a spread collection new parts on other hosts, while programs use it.
 //!
 //! 1. The old parts are copied from snapshots, again and again while that brings the copy closer.
-//! 2. Their hosts [freeze](Freeze) them. Calls that would change them wait, and the last changes are copied.
+//! 2. Their hosts [freeze](Freezer) them. Calls that would change them wait, and the last changes are copied.
 //! 3. One commit lists the new parts in the collection's own variable, and deletes the old ones. Workers
 //!    then find those missing, and read the list again.
 //!
@@ -10,6 +10,7 @@
 //! fails leaves only garbage, and a backup has the collection either wholly as before or wholly as after.
 
 mod copy;
+mod freezer;
 mod write;
 
 use std::collections::BTreeMap;
@@ -19,9 +20,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tessel_wire::{Content, Freeze, HostId, Key, Shape, Value, VarId};
+use tessel_wire::{Content, Key, Shape, Value, VarId};
 
 use self::copy::Copier;
+pub use self::freezer::{Freezer, Stage};
 use crate::{Error, Failure, Stop, Tx, Worker, rules};
 
 /// The parts are frozen once a pass has found no more changes than this, or has not halved them.
@@ -64,11 +66,6 @@ pub enum Cells<'a> {
         /// The place of the new part for the entry that is in this cell of an old part.
         place: &'a dyn Fn(Key, &Value) -> Result<usize, Error>,
     },
-    /// The new parts are no copies. The caller [fills](Plan::run_frozen) them.
-    Derived {
-        /// A host other than the collection's own. It takes part in the last commit, so that no worker sees that too soon.
-        second_host: HostId,
-    },
 }
 
 /// What spreading a collection anew has taken.
@@ -78,14 +75,6 @@ pub struct Respread {
     pub copied: u64,
     /// For how long the calls that change the collection had to wait.
     pub frozen: Duration,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Stage<'a> {
-    Freeze,
-    Renew,
-    /// It has the number of entries in each new table.
-    Replace(&'a BTreeMap<VarId, i64>),
 }
 
 impl Plan<'_> {
@@ -109,22 +98,8 @@ impl Plan<'_> {
         }
         let began = worker.0.driver.now();
         copied += self.while_frozen(worker, sleep, copier.pass(Some(began))).await?;
-        self.commit(worker, Stage::Replace(&copier.lengths())).await?;
+        self.commit(worker, Stage::Delete, &copier.lengths()).await?;
         Ok(Respread { copied, frozen: worker.0.driver.now() - began })
-    }
-
-    /// As [`Self::run`], if the new parts are [derived](Cells::Derived). The old ones are frozen while `fill`
-    /// writes them. Returns how long that took.
-    pub async fn run_frozen(
-        &self,
-        worker: &Worker,
-        sleep: impl AsyncFn(Duration),
-        fill: impl Future<Output = Result<(), Error>>,
-    ) -> Result<Duration, Error> {
-        let began = worker.0.driver.now();
-        self.while_frozen(worker, sleep, fill).await?;
-        self.commit(worker, Stage::Replace(&BTreeMap::new())).await?;
-        Ok(worker.0.driver.now() - began)
     }
 
     async fn while_frozen<T>(
@@ -133,9 +108,8 @@ impl Plan<'_> {
         sleep: impl AsyncFn(Duration),
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        self.commit(worker, Stage::Freeze).await?;
-        // This commits only once every host has the freeze, and has decided the commits from before it.
-        self.commit(worker, Stage::Renew).await?;
+        self.commit(worker, Stage::Freeze, &BTreeMap::new()).await?;
+        self.commit(worker, Stage::Renew, &BTreeMap::new()).await?;
         match select(pin!(work), pin!(self.keep_renewing(worker, sleep))).await {
             Either::Left((done, _)) => done,
             Either::Right((Err(error), _)) => Err(error),
@@ -154,30 +128,24 @@ impl Plan<'_> {
     ) -> Result<Infallible, Error> {
         loop {
             sleep(RENEW_EVERY).await;
-            self.commit(worker, Stage::Renew).await?;
+            self.commit(worker, Stage::Renew, &BTreeMap::new()).await?;
         }
     }
 
-    async fn commit(&self, worker: &Worker, stage: Stage<'_>) -> Result<(), Error> {
-        // The new parts' hosts learn from this write how long their copies have been true.
-        let new = self.new.vars.iter().filter(|_| matches!(stage, Stage::Replace(_)));
-        let mut keys =
-            Vec::from_iter(self.old.vars.iter().chain(new).map(|it| Freeze::key(it.host)));
-        if let (&Cells::Derived { second_host }, Stage::Replace(_)) = (&self.cells, stage) {
-            keys.push(Freeze::key(second_host));
-        }
-        keys.sort();
-        keys.dedup();
+    /// The last commit is given the number of entries in each new table.
+    async fn commit(
+        &self,
+        worker: &Worker,
+        stage: Stage,
+        lengths: &BTreeMap<VarId, i64>,
+    ) -> Result<(), Error> {
+        let freezer = self.freezer();
         let body = async |tx: &Tx| {
-            for (&key, stored) in keys.iter().zip(tx.read_many(&keys).await?) {
-                let mut record = Freeze::stored_in(&stored).unwrap_or_default();
-                self.advance(&mut record, key.host(), stage)?;
-                tx.write(key, record.to_value())?;
-            }
+            freezer.write(tx, stage).await??;
             if tx.read(self.whole.head()).await? != self.old.list {
                 return Err(Error::Invalid("it has been spread anew meanwhile".into()).into());
             }
-            if let Stage::Replace(lengths) = stage {
+            if stage == Stage::Delete {
                 for (table, len) in lengths {
                     tx.add(table.at(Shape::TURNOVER), len + 2 * held())?;
                 }
@@ -188,39 +156,19 @@ impl Plan<'_> {
         transact(worker, body).await
     }
 
-    fn advance(&self, record: &mut Freeze, host: HostId, stage: Stage<'_>) -> Result<(), Error> {
-        let own = Vec::from_iter(self.old.vars.iter().copied().filter(|var| var.host == host));
-        let fail = |why| Err(Error::Invalid(format!("{why}, so nothing was changed; try again")));
-        // No other spread has the same new parts.
-        let token = self.new.vars[0].maker.rotate_left(32) ^ u64::from(self.new.vars[0].serial);
-        record.writes += 1;
-        match stage {
-            _ if own.is_empty() => {}
-            Stage::Freeze if !record.frozen.is_empty() => {
-                return fail("another collection is being spread or rebuilt");
-            }
-            Stage::Freeze => {
-                (record.frozen, record.token) = (own, token);
-                record.forward = Some(match &self.cells {
-                    Cells::Elements { forward: Some(it), .. }
-                        if rules::FirstPartsForward.kept() =>
-                    {
-                        it.clone()
-                    }
-                    _ => Value::default(),
-                });
-            }
-            _ if record.frozen != own || record.token != token => {
-                return fail("a host did not hear from this process in time");
-            }
-            Stage::Renew => {}
-            Stage::Replace(_) => {
-                record.deleted.drain(..record.deleted.len().saturating_sub(Freeze::DELETIONS_KEPT));
-                record.deleted.append(&mut record.frozen);
-                record.forward = None;
-            }
+    fn freezer(&self) -> Freezer {
+        Freezer {
+            vars: self.old.vars.clone(),
+            new_hosts: self.new.vars.iter().map(|var| var.host).collect(),
+            // No other spread has the same new parts.
+            token: self.new.vars[0].maker.rotate_left(32) ^ u64::from(self.new.vars[0].serial),
+            forward: match &self.cells {
+                Cells::Elements { forward, .. } if rules::FirstPartsForward.kept() => {
+                    forward.clone()
+                }
+                _ => None,
+            },
         }
-        Ok(())
     }
 }
 

@@ -10,7 +10,7 @@ use super::inbox::{Inbox, Mail, rotates};
 use super::page::{ENTRY_BYTES, Entry, Page, Span};
 use crate::attempt::Halt;
 use crate::error::check_size;
-use crate::{Finish, Stop, Tx};
+use crate::{Finish, Stop, Tx, rules};
 
 /// An attempt that has made more edits than this writes to the leaves themselves, which costs less for each.
 const MAX_POSTS: usize = 256;
@@ -24,7 +24,7 @@ const MAX_LEAF_BYTES: usize = 128 << 10;
 /// One change to one tree.
 ///
 /// The caller knows from a cell of its own whether an entry is there. It inserts only entries that are absent,
-/// and removes only entries that are present.
+/// and removes only entries that are present, unless it says that the tree is [inexact](Tx::plan_edits).
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Edit {
     /// The record table that the tree is in.
@@ -80,13 +80,18 @@ impl Tx {
         }
     }
 
-    /// Reads all that these edits need, and changes nothing.
-    pub async fn plan_edits(&self, mut edits: Vec<Edit>) -> Result<Plan, Stop> {
+    /// Reads all that these edits need, and changes nothing. A tree that `is_inexact` may have an entry that is to be
+    /// inserted, or lack one that is to be removed.
+    pub async fn plan_edits(
+        &self,
+        mut edits: Vec<Edit>,
+        is_inexact: impl Fn(VarId) -> bool,
+    ) -> Result<Plan, Stop> {
         edits.iter().try_for_each(|edit| check_size(edit.entry.len(), ENTRY_BYTES))?;
         edits.sort_unstable();
         let trees = Vec::from_iter(edits.chunk_by(|a, b| a.tree == b.tree).map(|it| it[0].tree));
         loop {
-            match self.in_passes(&trees, |pass| pass.edit_all(&edits)).await? {
+            match self.in_passes(&trees, |pass| pass.edit_all(&edits, &is_inexact)).await? {
                 Ok(plan) => return Ok(Plan { edits, ..plan }),
                 Err(rotation) => Box::pin(self.rotate_apart(rotation)).await?,
             }
@@ -154,9 +159,19 @@ impl Tx {
 }
 
 impl Pass<'_> {
-    fn edit_all(&mut self, edits: &[Edit]) -> Result<Result<Plan, Rotation>, Pause> {
+    fn edit_all(
+        &mut self,
+        edits: &[Edit],
+        is_inexact: impl Fn(VarId) -> bool,
+    ) -> Result<Result<Plan, Rotation>, Pause> {
         let may_post = self.notes.edited.len() + edits.len() <= MAX_POSTS;
         for Edit { tree, entry, is_removal } in edits {
+            if is_inexact(*tree)
+                && rules::InexactTreesAreSearched.kept()
+                && unless_waiting(self.has(*tree, entry))? != Some(*is_removal)
+            {
+                continue;
+            }
             let step = match is_removal {
                 true => self.remove(*tree, entry).map(|()| None),
                 false => self.insert(*tree, entry, may_post),
@@ -166,6 +181,17 @@ impl Pass<'_> {
             }
         }
         self.finish().map(Ok)
+    }
+
+    /// Whether a tree has an entry. The attempt then relies on that.
+    fn has(&mut self, tree: VarId, entry: &Entry) -> Result<bool, Pause> {
+        let (leaf, _) = self.find(tree, entry, 0)?;
+        let page = self.firm_page(leaf)?;
+        let mut is_there = page.entries.binary_search(entry).is_ok();
+        for inbox in page.inboxes.iter().filter(|it| it.span.has(entry)) {
+            is_there |= self.rely_on(inbox.cell_for(tree, entry))?.bytes() == &entry[..];
+        }
+        Ok(is_there)
     }
 
     fn finish(&mut self) -> Result<Plan, Pause> {

@@ -53,6 +53,11 @@ impl Inbox {
         tree.at(FIRST_LABEL | self.number << CELL_BITS)
     }
 
+    /// The only cell of it that can have this entry.
+    pub fn cell_for(&self, tree: VarId, entry: &[u8]) -> Key {
+        tree.at(self.label(tree).index | XxHash64::oneshot(0, entry) >> CELL_BITS | 1)
+    }
+
     fn label_value(&self) -> Value {
         let mut bytes = Vec::new();
         self.span.write(&mut bytes);
@@ -130,7 +135,7 @@ impl Pass<'_> {
     /// Puts `entry` in an inbox. Returns false if that has no place for it, or has been drained.
     pub fn post(&mut self, tree: VarId, inbox: &Inbox, entry: &Entry) -> Result<bool, Pause> {
         let (label, attempt) = (inbox.label(tree), &self.state.attempt);
-        let cell = tree.at(label.index | XxHash64::oneshot(0, entry) >> CELL_BITS | 1);
+        let cell = inbox.cell_for(tree, entry);
         let earlier = self.mail.posted.iter().filter(|(cell, _)| label_of(**cell) == label);
         let wanted = weight(entry) + earlier.map(|(_, entry)| weight(entry)).sum::<i64>();
         let is_presumed = attempt.may_presume && attempt.view.known(room_of(label)).is_none();

@@ -34,6 +34,7 @@ use self::page::Page;
 pub use self::page::{ENTRY_BYTES, Entry, Span};
 pub(crate) use self::range::RangeRead;
 pub use self::shape::build;
+use crate::small_map::SmallMap;
 
 /// What one attempt knows of trees, besides what is in its view.
 #[derive(Default)]
@@ -44,6 +45,8 @@ pub(crate) struct Notes {
     /// The entries that it has inserted or removed, in any branch.
     pub edited: FxHashSet<Entry>,
     pub has_removed: bool,
+    /// The [epochs](crate::epochs) that it has named, by their record tables.
+    pub epochs: SmallMap<VarId, i64>,
     /// The pages that it has fetched without relying on them.
     glimpsed: FxHashMap<Key, Value>,
     /// The value that each page was last decoded from or encoded to, with that page.

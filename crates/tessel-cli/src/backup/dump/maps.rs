@@ -30,6 +30,8 @@ pub struct Maps {
     trees: BTreeMap<VarId, Vec<tree::Entry>>,
     /// The pages of the latest tree that have yet to be given.
     pages: Vec<(Key, Value)>,
+    /// The epochs that have yet to be given.
+    epochs: Vec<(VarId, i64)>,
 }
 
 #[derive(Default)]
@@ -39,9 +41,9 @@ struct Map {
 }
 
 impl Maps {
-    pub fn new(values: Values) -> Self {
+    pub fn new(values: Values, outline: &Outline) -> Self {
         let (maps, vacated, added, trees, pages) = Default::default();
-        Self { values, maps, vacated, added, trees, pages }
+        Self { values, maps, vacated, added, trees, pages, epochs: outline.epochs() }
     }
 
     /// Creates a map, unless that has been done for an entry which came before the map's own line.
@@ -121,7 +123,7 @@ impl Maps {
             let table = layout.table_for(hash);
             if let Some(orders) = outline.orders_of(var) {
                 ensure!(due.is_none(), "an ordered map's entries cannot expire");
-                for (tree, entry) in orders.entries_for(&placing.key, hash, &record)? {
+                for (tree, entry) in orders.entries_of(&placing.key, hash, &record)? {
                     ensure!(
                         matches!(outline.get(tree), Some((_, Room::Tree))),
                         "its index {tree} is not created"
@@ -169,8 +171,12 @@ impl Maps {
         self.pages.pop()
     }
 
-    /// The length of one more map, once every entry has been added.
-    pub fn next_length(&mut self) -> Option<Mutation> {
+    /// The length or the epoch of one more map, once every entry has been added.
+    pub fn next_count(&mut self) -> Option<Mutation> {
+        if let Some((table, epoch)) = self.epochs.pop() {
+            let epoch = Cell { version: FIRST, content: Content::Count(epoch) };
+            return Some(Mutation::Cell(table.at(Shape::EPOCH), epoch));
+        }
         let (var, map) =
             std::iter::from_fn(|| self.maps.pop_first()).find(|it| it.1.entries > 0)?;
         let length = Cell { version: FIRST, content: Content::Count(map.entries) };

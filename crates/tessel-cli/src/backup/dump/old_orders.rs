@@ -37,13 +37,13 @@ pub fn findings_in(
     all
 }
 
-/// Adds the names of its number fields to the layout of such a map.
-pub fn declare(shape: &mut Shape, numbers: &[String], values: Values) -> Result<()> {
+/// Adds an empty list of number fields to the layout of such a map.
+pub fn declare(shape: &mut Shape, values: Values) -> Result<()> {
     if let Shape::One(Content::Value(root)) = shape
         && let Some(Dynamic::Array(mut layout)) = binding::decode(root)
     {
         layout.truncate(2);
-        layout.push(numbers.iter().map(String::as_str).collect());
+        layout.push(Dynamic::Array(Vec::new()));
         *root = values.encode(&to_json(&layout.into()), &[])?;
     }
     Ok(())

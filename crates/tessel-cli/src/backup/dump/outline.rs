@@ -31,8 +31,8 @@ pub struct Outline {
     record_maps: HashMap<VarId, Arc<RecordLayout>>,
     /// The layout of the ordered map whose records a table has.
     ordered_maps: HashMap<VarId, Arc<OrderedLayout>>,
-    /// The ordered maps that are given the present order, each with its number fields.
-    pub renewed: HashMap<VarId, Vec<String>>,
+    /// The ordered maps that are given the present order.
+    pub renewed: HashSet<VarId>,
     /// A digest of each lone variable's content, by which the copies of a copied variable are compared.
     digests: HashMap<VarId, u64>,
     vouched_for: HashSet<VarId>,
@@ -126,7 +126,7 @@ impl Outline {
             {
                 self.ordered_maps
                     .extend(records.parts.iter().map(|it| (it.variable(), layout.clone())));
-                trees.extend(layout.orders.iter().flat_map(|order| order.trees.clone()));
+                trees.extend(layout.trees());
             }
         }
         for tree in trees {
@@ -146,21 +146,22 @@ impl Outline {
         for (root, (_, room)) in &self.variables {
             if let Room::Orders(layout) = room
                 && layout.orders[0].collation == Collation::V0_3
+                && !layout.is_altered()
                 && self.vouched_for.contains(root)
             {
                 let findings = findings.get(&layout.records.variable()).unwrap_or(&none);
-                let Some(numbers) = findings.evident_numbers(layout) else {
+                if !findings.leave_no_doubt(layout) {
                     note(format_args!(
                         "the ordered map {} keeps the order of release 0.3, since its values do not show their \
                          types; some ranges are refused until you run `tessel rebuild` on it",
                         inspector::id(Kind::OrderedMap, *root, 0)
                     ));
                     continue;
-                };
-                let renewed = Arc::new(layout.with_numbers(&numbers));
+                }
+                let renewed = Arc::new(layout.with_numbers(&[]));
                 let own = self.ordered_maps.values_mut().filter(|it| Arc::ptr_eq(it, layout));
                 own.for_each(|it| *it = renewed.clone());
-                self.renewed.insert(*root, numbers);
+                self.renewed.insert(*root);
             }
         }
     }
@@ -241,6 +242,16 @@ impl Outline {
         self.ordered_maps.get(&table).map(Arc::as_ref)
     }
 
+    /// The record tables whose epochs are not zero, with those.
+    pub fn epochs(&self) -> Vec<(VarId, i64)> {
+        let epochs = self.ordered_maps.iter().map(|(&table, layout)| (table, layout.epoch));
+        epochs
+            .filter(|&(table, epoch)| {
+                epoch != 0 && matches!(self.get(table), Some((_, Room::Records)))
+            })
+            .collect()
+    }
+
     /// Whether some handle in the dump fits the whole of this variable. If so, the variable is as
     /// it was meant to be, and a handle that does not fit may have been stored so, from text.
     pub fn is_vouched_for(&self, var: VarId) -> bool {
@@ -283,7 +294,7 @@ impl Outline {
             }
         }
         if let (Kind::OrderedMap, Room::Orders(layout)) = (id.kind(), room) {
-            for &tree in layout.orders.iter().flat_map(|order| &order.trees) {
+            for tree in layout.trees() {
                 let is_tree = matches!(self.get(tree), Some((_, Room::Tree)));
                 ensure!(is_tree, "{id} needs {tree} to be created with the kind `records`");
             }

@@ -82,9 +82,9 @@ impl Reader {
             lines,
             has_ended: false,
             clock: FIRST.max(Timestamp(outline.latest_place)),
+            maps: Maps::new(Values(cluster), &outline),
             outline,
             queues: Queues::default(),
-            maps: Maps::new(Values(cluster)),
             elements: HashMap::new(),
             lengths: HashMap::new(),
             dangling: HashMap::new(),
@@ -110,7 +110,7 @@ impl Reader {
             }
             return Ok(Some(part));
         }
-        part.extend(std::iter::from_fn(|| self.maps.next_length()).take(LENGTHS_PER_PART));
+        part.extend(std::iter::from_fn(|| self.maps.next_count()).take(LENGTHS_PER_PART));
         while bytes < PART_BYTES
             && let Some((key, page)) = self.maps.next_page()
         {
@@ -190,8 +190,8 @@ impl Reader {
             self.refer_to(shape.refs());
         }
         value_in(&shape).map(|value| self.check_handles(&value)).transpose()?;
-        if let Some(numbers) = self.outline.renewed.get(&var) {
-            old_orders::declare(&mut shape, numbers, self.values())?;
+        if self.outline.renewed.contains(&var) {
+            old_orders::declare(&mut shape, self.values())?;
         }
         if let Shape::Timer(cell) = &mut shape
             && let Some(Delivery { schedule, target, item }) = Delivery::of(cell)

@@ -10,25 +10,53 @@
 
 use std::collections::BTreeSet;
 
-use tessel_wire::{Value, VarId};
+use tessel_wire::VarId;
 use tessel_worker::tree::Entry;
 
+use super::alter::Choices;
 use crate::key::sorting::{Collation, END, SORTED_BYTES, TUPLE, write_number};
 use crate::kinds::spread::place_of;
-use crate::{Dynamic, Error, Id, Kind, Result, binding};
+use crate::{Dynamic, Error, Id, Result};
 
 /// What an alias begins with. Every entry is less.
 pub(super) const ALIAS: u8 = 127;
 /// How many bytes of a spelling an alias has. A shorter spelling is filled up with zeros.
 const SPELLED_BYTES: usize = 32;
 
-/// What an ordered map's own variable holds. Only a [rebuild](super::rebuild) changes it.
-#[derive(Debug, PartialEq)]
+/// What an ordered map's own variable holds. Only an [alteration](super::alter) changes it.
+#[derive(Clone, Debug, PartialEq)]
 pub struct OrderedLayout {
     /// The record map that has the entries.
     pub records: Id,
     /// The order of the keys, and then the indexes.
     pub orders: Vec<Order>,
+    /// The [epoch](tessel_wire::Shape::EPOCH) of its record tables.
+    pub epoch: i64,
+    /// The alteration that is under way.
+    pub pending: Option<Pending>,
+    /// The new orders of that, once it has been published. Writers edit them too, but they may be inexact.
+    pub(super) building: Vec<Order>,
+}
+
+/// An alteration that is under way.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Pending {
+    pub(super) id: u32,
+    /// All the orders that the map will have. The new ones have no trees until it has been published.
+    pub orders: Vec<Order>,
+    pub(super) choices: Choices,
+}
+
+impl Pending {
+    /// Whether writers have to keep its orders.
+    pub fn is_published(&self) -> bool {
+        self.orders.iter().all(|order| !order.trees.is_empty())
+    }
+
+    /// The orders that it builds, for a map that has the `present` ones.
+    pub fn new_orders(&self, present: &[Order]) -> impl Iterator<Item = &Order> {
+        self.orders.iter().filter(|new| present.iter().all(|old| old.trees != new.trees))
+    }
 }
 
 /// One order of a map's entries.
@@ -38,38 +66,35 @@ pub struct Order {
     pub name: String,
     /// The fields that the index sorts by. That of the keys has none.
     pub fields: Vec<String>,
-    /// The tables that the trees are in, of which there is at least one.
+    /// The tables that the trees are in. Each part of the map has one.
     pub trees: Vec<VarId>,
     /// How it sorts. All the orders of a map have the same.
     pub collation: Collation,
     /// The map's fields that are declared numbers.
     pub numbers: Vec<String>,
+    /// Whether an alteration added it. An earlier index may then have had its name.
+    pub is_added: bool,
 }
 
 impl OrderedLayout {
-    /// The layout that `value` holds, if it holds one.
-    pub fn stored_in(value: &Value) -> Option<Self> {
-        type Stored = (String, Vec<String>, Vec<Dynamic>);
-        #[derive(serde::Deserialize)]
-        struct Layout(Dynamic, Vec<Stored>, #[serde(default)] Option<Vec<String>>);
+    pub(super) fn new(
+        records: Id,
+        orders: Vec<Order>,
+        epoch: i64,
+        pending: Option<Pending>,
+    ) -> Self {
+        let published = pending.iter().filter(|it| it.is_published());
+        let building = published.flat_map(|it| it.new_orders(&orders)).cloned().collect();
+        Self { records, orders, epoch, pending, building }
+    }
 
-        let Layout(records, orders, numbers) = crate::value::parse(value).ok()?;
-        let collation = if numbers.is_some() { Collation::V0_4 } else { Collation::V0_3 };
-        let order = |(name, fields, trees): Stored| {
-            let trees = trees.iter().map(|tree| Some(binding::unheld(tree)?.id().var));
-            let trees = trees.collect::<Option<Vec<_>>>().filter(|trees| !trees.is_empty())?;
-            Some(Order {
-                name,
-                fields,
-                trees,
-                collation,
-                numbers: numbers.clone().unwrap_or_default(),
-            })
-        };
-        let records =
-            Some(binding::unheld(&records)?.id()).filter(|id| id.kind == Kind::RecordMap)?;
-        let orders = orders.into_iter().map(order).collect::<Option<Vec<_>>>()?;
-        (!orders.is_empty()).then_some(Self { records, orders })
+    pub(super) fn with_pending(&self, pending: Option<Pending>) -> Self {
+        Self::new(self.records, self.orders.clone(), self.epoch, pending)
+    }
+
+    /// The layout with these orders, and no alteration.
+    pub(super) fn with_orders(&self, orders: &[Order]) -> Self {
+        Self::new(self.records, orders.into(), self.epoch, None)
     }
 
     /// The same trees in the present order, with these fields declared numbers.
@@ -79,7 +104,7 @@ impl OrderedLayout {
             numbers: numbers.into(),
             ..it.clone()
         };
-        Self { records: self.records, orders: self.orders.iter().map(order).collect() }
+        self.with_orders(&Vec::from_iter(self.orders.iter().map(order)))
     }
 
     /// The fields that any index sorts by.
@@ -87,8 +112,57 @@ impl OrderedLayout {
         self.orders.iter().flat_map(|order| &order.fields).map(String::as_str).collect()
     }
 
-    /// The entries and aliases that a record has in all the orders, with their trees. `hash` is that of its key.
-    pub fn entries_for(
+    /// Whether it is beyond release 0.4, because an alteration has built something or is about to.
+    pub fn is_altered(&self) -> bool {
+        self.epoch != 0 || self.pending.is_some()
+    }
+
+    /// The orders that writers keep.
+    pub(super) fn kept_orders(&self) -> impl Iterator<Item = &Order> {
+        self.orders.iter().chain(&self.building)
+    }
+
+    /// The trees of all those.
+    pub fn trees(&self) -> impl Iterator<Item = VarId> {
+        self.kept_orders().flat_map(|order| &order.trees).copied()
+    }
+
+    pub(super) fn is_building(&self, tree: VarId) -> bool {
+        self.building.iter().any(|order| order.trees.contains(&tree))
+    }
+
+    /// The index that readers know by this name.
+    pub(super) fn index(&self, name: &str) -> Result<&Order, String> {
+        let is_named = |order: &&Order| order.name == name;
+        let mut coming = self.pending.iter().flat_map(|it| &it.orders[1..]);
+        self.orders[1..].iter().find(is_named).ok_or_else(|| match coming.find(is_named) {
+            Some(_) => format!(
+                "the index `{name}` is still being built; if nothing is building it, run `tessel alter` with --resume \
+                 or --cancel"
+            ),
+            None => {
+                let names = Vec::from_iter(self.orders[1..].iter().map(|order| &order.name));
+                format!("the map has no index `{name}`; its indexes are {names:?}")
+            }
+        })
+    }
+
+    /// The entries and aliases that a new record has in all the orders, with their trees. `hash` is that of its key.
+    pub(super) fn entries_for(
+        &self,
+        key: &Dynamic,
+        hash: u64,
+        record: &Dynamic,
+    ) -> Result<Vec<(VarId, Entry)>> {
+        let mut entries = Vec::with_capacity(self.orders.len());
+        for order in self.kept_orders() {
+            order.add_entries(key, hash, record, |tree, entry| entries.push((tree, entry)))?;
+        }
+        Ok(entries)
+    }
+
+    /// The same for a record that is stored already. It may not fit an order that is being built, and has none there.
+    pub fn entries_of(
         &self,
         key: &Dynamic,
         hash: u64,
@@ -96,21 +170,35 @@ impl OrderedLayout {
     ) -> Result<Vec<(VarId, Entry)>> {
         let mut entries = Vec::with_capacity(self.orders.len());
         for order in &self.orders {
-            let (tree, entry) = order.entry_for(key, hash, record)?;
-            let text = order.leading(key, record).as_str().filter(|_| order.has_aliases());
-            if let Some(mut alias) = text.filter(|it| order.collation.moves(it)).map(start_of_alias)
-            {
-                alias.resize(1 + SPELLED_BYTES, 0);
-                alias.extend_from_slice(&entry);
-                entries.push((tree, alias));
-            }
-            entries.push((tree, entry));
+            order.add_entries(key, hash, record, |tree, entry| entries.push((tree, entry)))?;
+        }
+        for order in &self.building {
+            _ = order.add_entries(key, hash, record, |tree, entry| entries.push((tree, entry)));
         }
         Ok(entries)
     }
 }
 
 impl Order {
+    /// Gives `add` a record's entry and any alias, with their tree.
+    pub(super) fn add_entries(
+        &self,
+        key: &Dynamic,
+        hash: u64,
+        record: &Dynamic,
+        mut add: impl FnMut(VarId, Entry),
+    ) -> Result<()> {
+        let (tree, entry) = self.entry_for(key, hash, record)?;
+        let text = self.leading(key, record).as_str().filter(|_| self.has_aliases());
+        if let Some(mut alias) = text.filter(|it| self.collation.moves(it)).map(start_of_alias) {
+            alias.resize(1 + SPELLED_BYTES, 0);
+            alias.extend_from_slice(&entry);
+            add(tree, alias);
+        }
+        add(tree, entry);
+        Ok(())
+    }
+
     /// The entry that a record has in this order, with its tree.
     pub fn entry_for(&self, key: &Dynamic, hash: u64, record: &Dynamic) -> Result<(VarId, Entry)> {
         let mut entry = match &self.fields[..] {

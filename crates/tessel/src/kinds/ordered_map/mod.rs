@@ -1,12 +1,14 @@
 //! Maps that are sorted by their keys, and by any indexes on their records' fields.
 
+pub(crate) mod alter;
+mod counts;
 pub(crate) mod layout;
 pub(super) mod old_order;
 mod only;
 mod range;
-pub(crate) mod rebuild;
 mod search;
 mod spans;
+mod stored;
 mod uuids;
 mod writing;
 
@@ -20,6 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::{Content, HostId, Shape, Value};
 
+pub use self::alter::{Alteration, Progress, Step};
 use self::layout::OrderedLayout;
 pub use self::only::Only;
 pub use self::range::{Bookmark, Range};
@@ -31,8 +34,8 @@ use crate::key::listed::Extent;
 use crate::key::marking::marked;
 use crate::key::sorting::{Collation, SORTED_BYTES};
 use crate::{
-    AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result, TRecordMap,
-    Tessel, Tx,
+    Abort, AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result,
+    TRecordMap, Tessel, Tx,
 };
 
 /// The most indexes on one map.
@@ -48,8 +51,8 @@ type RangePage<K, V> = (Vec<(K, V)>, Option<Bookmark>);
 /// A key is text, bytes, a number, a time or a tuple of those. Reading a [`Range`] is serializable like any other
 /// read: it conflicts with a key that is added to the range, and a transaction can [retry](Tx::retry) until one is.
 ///
-/// Indexes are declared when the map is created, and every change to an entry updates them in the same commit. A map
-/// may also have counter fields, as a [`TRecordMap`] does.
+/// Indexes are declared when the map is created or [altered](Tessel::alter), and every change to an entry updates them
+/// in the same commit. A map may also have counter fields, as a [`TRecordMap`] does.
 ///
 /// ```
 /// use tessel::{Range, Schema};
@@ -83,7 +86,7 @@ pub struct TOrderedMap<K, V> {
 
 typed_handle!([K, V] TOrderedMap<K, V>, Kind::OrderedMap);
 
-/// The indexes, the counter fields and the partitioning of a [`TOrderedMap`]. They are fixed when the map is created.
+/// The indexes, the counter fields and the partitioning of a [`TOrderedMap`].
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Schema {
@@ -159,15 +162,14 @@ impl Schema {
     }
 }
 
-/// Defines the methods that only read, or only change a counter field, and so are those of the record map. `spell`
+/// Defines the methods that only read, and so are those of the record map. `spell`
 /// gives their key or keys as that map has them.
 macro_rules! as_in_a_record_map {
     ($spell:ident: $(
-        $(#[$attribute:meta])? $name:ident $(<$T:ident: $bound:ident $(+ $more:ident)?>)?
+        $name:ident $(<$T:ident: $bound:ident $(+ $more:ident)?>)?
         ($key:ident: $given:ty $(, $arg:ident: $type:ty)*) -> $result:ty;
     )*) => {$(
         #[doc = concat!("See [`TRecordMap::", stringify!($name), "`].")]
-        $(#[$attribute])?
         pub fn $name$(<$T: $bound $(+ $more)?>)?(
             &self, tx: &Tx, $key: $given, $($arg: $type),*
         ) -> impl Future<Output = Attempt<$result>> {
@@ -195,10 +197,6 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
     as_in_a_record_map! { key:
         get(key: impl AsKey<K>) -> Option<V>;
         wait_for(key: impl AsKey<K>) -> V;
-        add(key: impl AsKey<K>, field: &str, amount: i64) -> ();
-        #[doc(hidden)] add_within(key: impl AsKey<K>, field: &str, amount: i64, most: i64) -> ();
-        take(key: impl AsKey<K>, field: &str, amount: i64) -> ();
-        deduct(key: impl AsKey<K>, field: &str, amount: i64) -> ();
         check_field<N: Integer>(key: impl AsKey<K>, field: &str, range: impl RangeBounds<N>) -> ();
         field<T: Serialize + DeserializeOwned>(key: impl AsKey<K>, field: &str) -> T;
     }
@@ -331,7 +329,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
             let order = range.order(&layout)?;
             Ok((entries, last.map(|it| range.bookmark_at(it, order))))
         };
-        Box::pin(tx.listing("`TOrderedMap::range`", read)).await
+        let page = Box::pin(tx.listing("`TOrderedMap::range`", read)).await;
+        tx.unless_outdated(&self.any, &layout, page).await
     }
 }
 
@@ -381,6 +380,26 @@ impl Tx {
             OrderedLayout::stored_in(stored).map(Arc::new).ok_or(Error::Mislabelled(var.head()))
         };
         self.directories.orders.get(self, var, decode).await
+    }
+
+    /// Gives `result`, unless that is an error which may come of remembering an old layout. The attempt then runs again.
+    async fn unless_outdated<T>(
+        &self,
+        map: &AnyHandle,
+        layout: &OrderedLayout,
+        result: Attempt<T>,
+    ) -> Attempt<T> {
+        if result.as_ref().is_err_and(Abort::is_invalid)
+            && self.core.stopped().is_none()
+            && let Some(generation) = self.core.layout_generation()?
+            && OrderedLayout::stored_in(&Box::pin(self.core.read_layout(map.id().var)).await?)
+                .as_ref()
+                != Some(layout)
+        {
+            self.core.end_layout_generation(generation);
+            return Err(self.core.rerun().into());
+        }
+        result
     }
 }
 

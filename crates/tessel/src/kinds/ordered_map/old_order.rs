@@ -1,5 +1,5 @@
 //! Ranges of a map that has the [order of release 0.3](Collation::V0_3). One answers only where that order is the
-//! order of its values, and is otherwise refused until the map has been [rebuilt](super::rebuild).
+//! order of its values, and is otherwise refused until the map has been [rebuilt](super::alter).
 //!
 //! Only a *doubtful* value can be out of place: an unusual time, a negative wide integer, or text in an index that
 //! may be a decimal. A range reads the whole order to find out, unless that is known to have no such value:
@@ -97,7 +97,7 @@ pub(super) async fn search<K: Serialize + DeserializeOwned, V: Serialize + Deser
     let mut range = range.clone();
     for bound in range.bounds.iter_mut().filter_map(|(_, bound)| bound.as_mut().ok()) {
         if wide::has_negative(bound) {
-            return Err(refusal(super::rebuild::COPY_INTEGERS).into());
+            return Err(refusal(super::alter::COPY_INTEGERS).into());
         }
         let marked = bound.clone();
         wide::settle(Collation::V0_3, &marked, bound);
@@ -133,7 +133,7 @@ pub(super) async fn search<K: Serialize + DeserializeOwned, V: Serialize + Deser
     let mut sixteens = Sixteens::default();
     sixteens.learn(tx, (order, tables, records), &all).await?;
     if sixteens.has_negative {
-        return Err(refusal(super::rebuild::COPY_INTEGERS).into());
+        return Err(refusal(super::alter::COPY_INTEGERS).into());
     }
     let found = find(&sixteens).await?;
     if !all.iter().any(|entry| order.is_doubtful(entry)) {
@@ -153,7 +153,7 @@ fn disorder(layout: &OrderedLayout, range: &Range, all: &[Entry]) -> Result<Opti
     let order = range.order(layout)?;
     let rows = Vec::from_iter(all.iter().map(|entry| order.values_in(entry)));
     if rows.iter().flatten().any(wide::may_be_negative) {
-        return Ok(Some(super::rebuild::COPY_INTEGERS));
+        return Ok(Some(super::alter::COPY_INTEGERS));
     }
     if rows.iter().flatten().any(has_misplaced_time) {
         return Ok(Some(REMEDY));
@@ -225,17 +225,5 @@ impl OrderedLayout {
             Vec::from_iter(edits.iter().filter(is_doubtful).map(|it| it.tree))
         };
         old.flat_map(of_order).collect()
-    }
-
-    /// Has a write that makes these edits use a tree, if the map has the old order. To spell a time in another zone
-    /// edits no tree of that order, but changes an alias in the present one. So a rebuild must hold that write too.
-    pub(super) async fn use_a_tree(&self, tx: &Tx, edits: &[Edit]) -> Attempt<()> {
-        if let [_, index, ..] = &self.orders[..]
-            && index.collation == Collation::V0_3
-            && edits.is_empty()
-        {
-            tx.core.count(index.trees[0].at(Shape::REMOVALS)).await?;
-        }
-        Ok(())
     }
 }

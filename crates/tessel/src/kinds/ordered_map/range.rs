@@ -1,6 +1,7 @@
 //! Saying which of an ordered map's entries to read.
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash64;
 
 use super::layout::{Order, OrderedLayout};
 use crate::key::marking::with_marks;
@@ -127,23 +128,25 @@ impl Range {
         Bookmark(place.into())
     }
 
-    /// What its bookmarks end with. A rebuild changes the sort form of each field that it declares a number, and
-    /// never takes a declaration back. So their count tells the orders apart.
+    /// What its bookmarks end with, so that no other order takes them. A field that has been declared a number stays
+    /// one, so their count tells an index from what it was. One that has been added may share only its name with another.
     pub(super) fn stamp(&self, order: &Order) -> Vec<u8> {
-        match (0..order.fields.len()).filter(|&nth| order.is_number(nth)).count() {
+        let count = (0..order.fields.len()).filter(|&nth| order.is_number(nth)).count() as u64;
+        let hash_field = |seed, (nth, name): (usize, &String)| {
+            XxHash64::oneshot(seed ^ u64::from(order.is_number(nth)), name.as_bytes())
+        };
+        match if order.is_added {
+            order.fields.iter().enumerate().fold(0, hash_field)
+        } else {
+            count
+        } {
             0 => Vec::new(),
-            count => [&(count as u64).to_be_bytes()[..], &[self.is_reverse.into()]].concat(),
+            stamp => [&stamp.to_be_bytes()[..], &[self.is_reverse.into()]].concat(),
         }
     }
 
-    pub(super) fn order<'a>(
-        &self,
-        OrderedLayout { orders, .. }: &'a OrderedLayout,
-    ) -> Result<&'a Order> {
-        let Some(name) = &self.index else { return Ok(&orders[0]) };
-        orders[1..].iter().find(|order| order.name == *name).ok_or_else(|| {
-            let names = Vec::from_iter(orders[1..].iter().map(|order| &order.name));
-            Error::Invalid(format!("the map has no index `{name}`; its indexes are {names:?}"))
-        })
+    pub(super) fn order<'a>(&self, layout: &'a OrderedLayout) -> Result<&'a Order> {
+        let Some(name) = &self.index else { return Ok(&layout.orders[0]) };
+        layout.index(name).map_err(Error::Invalid)
     }
 }

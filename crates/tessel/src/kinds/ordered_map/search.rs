@@ -55,7 +55,7 @@ impl<'a> Search<'a> {
             lacks_aliases: false,
         };
         if range.bookmark.as_ref().is_some_and(|it| !it.0.ends_with(&range.stamp(order))) {
-            let why = "that bookmark is of another range, of release 0.4, or from before the map was rebuilt; \
+            let why = "that bookmark is of another range, of release 0.4, or from before the map was altered; \
                 start the range again";
             return Err(Error::Invalid(why.into()));
         }

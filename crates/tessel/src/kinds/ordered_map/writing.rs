@@ -19,7 +19,7 @@ use crate::key::sorting::Collation;
 use crate::key::wide;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::record_map::slot::Slot;
-use crate::{AnyMap, Attempt, Dynamic, Result, Tx, exact, value};
+use crate::{Abort, AnyMap, Attempt, Dynamic, Error, Result, Tx, exact, value};
 
 /// A key, and what is to become of its record.
 struct Change {
@@ -49,13 +49,14 @@ impl Change {
         let mut record = value::decode(&encoded, layout.records)?;
         let mut has_negative = false;
         if let Dynamic::Map(fields) = &mut record
-            && layout.orders.len() > 1
+            && layout.orders.len() + layout.building.len() > 1
             && !exact::is_untyped::<V>()
         {
             let marked = marked(new)?;
-            let indexed = || layout.orders.iter().flat_map(|order| &order.fields);
+            let indexed = || layout.kept_orders().flat_map(|order| &order.fields);
             for (name, field) in fields {
                 if let Some(name) = indexed().find(|it| name.as_str() == Some(it)) {
+                    layout.check_wide_integers(&marked[&name[..]])?;
                     has_negative |= wide::has_negative(&marked[&name[..]]);
                     wide::settle(collation, &marked[&name[..]], field);
                 }
@@ -67,7 +68,7 @@ impl Change {
 
     /// The edits that it makes, if the key has this record now.
     fn edits(&self, layout: &OrderedLayout, old: Option<&Dynamic>) -> Result<Vec<Edit>> {
-        let old = old.map(|record| layout.entries_for(&self.key, self.hash, record));
+        let old = old.map(|record| layout.entries_of(&self.key, self.hash, record));
         let old = old.transpose()?.unwrap_or_default();
         let gone =
             old.iter().filter(|it| !self.entries.contains(it)).map(|it| edit(it.clone(), true));
@@ -88,6 +89,23 @@ impl Change {
     }
 }
 
+impl OrderedLayout {
+    /// Has hosts refuse a change to this slot, unless the map still has this layout.
+    pub(super) fn name_epoch(&self, tx: &Tx, slot: &Slot) -> Attempt<()> {
+        if self.epoch == 0 { Ok(()) } else { Ok(tx.core.name_epoch(slot.table(), self.epoch)?) }
+    }
+
+    /// A wide integer has one form in the order of release 0.3, and another in the present one.
+    fn check_wide_integers(&self, marked: &Dynamic) -> Result<()> {
+        let has_both = self.orders[0].collation == Collation::V0_3 && !self.building.is_empty();
+        if has_both && wide::has_any(marked) {
+            let why = "a map of release 0.3 cannot sort by an `i128` or a `u128` while it is being rebuilt";
+            return Err(Error::Invalid(why.into()));
+        }
+        Ok(())
+    }
+}
+
 fn edit((tree, entry): (VarId, Entry), is_removal: bool) -> Edit {
     Edit { tree, entry, is_removal }
 }
@@ -104,10 +122,12 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         let slots = Slot::all_to_write(tx, &records.erase(), &keys).await?;
         let changes =
             slots.iter().zip(entries).map(|(slot, it)| Change::new(tx, &layout, slot, it.1));
-        let changes = changes.collect::<Result<Vec<_>>>()?;
+        let changes = changes.collect::<Result<Vec<_>>>().map_err(Abort::from);
+        let changes = tx.unless_outdated(&self.any, &layout, changes).await?;
         let mut negatives = HashSet::new();
         if layout.orders[0].collation == Collation::V0_3 {
             for (change, (key, _)) in changes.iter().zip(entries) {
+                layout.check_wide_integers(&marked(key)?)?;
                 if change.has_negative || wide::has_negative(&marked(key)?) {
                     negatives.extend(change.entries.iter().map(|it| it.1.clone()));
                 }
@@ -125,9 +145,8 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
             {
                 edits.append(&mut change.edits(&layout, slot.reload()?.record()?.as_ref())?);
             }
-            layout.use_a_tree(tx, &edits).await?;
             let doubted = layout.doubted_by(&edits, &negatives);
-            Ok((tx.core.plan_edits(edits).await?, doubted))
+            Ok((tx.core.plan_edits(edits, |tree| layout.is_building(tree)).await?, doubted))
         });
         let (plan, doubted) = plan.await?;
         for slot in &slots {
@@ -136,6 +155,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
             }
         }
         tx.all_or_nothing(|| {
+            slots.iter().try_for_each(|slot| layout.name_epoch(tx, slot))?;
             let mut old = Vec::with_capacity(slots.len());
             for ((slot, change), &(_, new)) in slots.iter().zip(changes).zip(entries) {
                 // The old record is decoded first, so that a write which would drop its fields is refused.

@@ -85,11 +85,7 @@ impl<K, V> TRecordMap<K, V> {
     {
         tx.operation("`TRecordMap::add`", async move {
             let slot = Slot::of(tx, &self.any, &key).await?;
-            let most = match width::most_in::<V>(field) {
-                Some(most) => most,
-                None => Box::pin(slot.most_in::<V>(field)).await?,
-            };
-            slot.change(field, FieldChange::Add(amount), most).await
+            slot.change(field, FieldChange::Add(amount), slot.most_in::<V>(field).await?).await
         })
     }
 

@@ -160,6 +160,10 @@ impl<'a> Slot<'a> {
         self.key.place.index
     }
 
+    pub fn table(&self) -> VarId {
+        self.cell.var
+    }
+
     /// The cells that [`Self::load`] reads.
     pub fn cells(&self) -> Result<Vec<Key>> {
         Ok(self.counters()?.into_iter().chain([self.cell]).collect())
@@ -190,8 +194,15 @@ impl<'a> Slot<'a> {
         if exists { Ok(()) } else { Err(self.missing().into()) }
     }
 
-    /// The largest count with which the stored record would still be a `V`.
+    /// The largest count with which the record would still be a `V`.
     pub async fn most_in<V: DeserializeOwned>(&self, name: &str) -> Attempt<i64> {
+        match width::most_in::<V>(name) {
+            Some(most) => Ok(most),
+            None => Box::pin(self.most_in_stored::<V>(name)).await,
+        }
+    }
+
+    async fn most_in_stored<V: DeserializeOwned>(&self, name: &str) -> Attempt<i64> {
         let (counter, cluster) = (self.counter(name)?.index, self.tx.welcome.cluster);
         let (stored, _) = self.tx.core.read_record(self.cell, &[]).await?;
         let (_, record) = self.parse(&stored)?.0.ok_or_else(|| self.missing())?;

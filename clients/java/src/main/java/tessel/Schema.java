@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The indexes and the counter fields of a {@link TOrderedMap}, which never change. A field is named
- * as it is stored.
+ * The indexes and the counter fields of a new {@link TOrderedMap}. A field is named as it is
+ * stored.
  */
 public record Schema(
     Map<String, List<String>> indexes,

@@ -225,6 +225,20 @@ public final class Tessel implements AutoCloseable {
     return loaded;
   }
 
+  /**
+   * Changes an ordered map while it is in use, and returns whether there was anything to do.
+   *
+   * <p>If a record does not fit, {@link TesselException.Kind#MISUSE} names it, and the map stays as
+   * it was. After any other failure the alteration may still be under way. Then make the same call
+   * again, or {@linkplain Alteration#resume resume} or {@linkplain Alteration#cancel cancel} it.
+   */
+  public boolean alter(TOrderedMap<?, ?> map, Alteration alteration) {
+    Class<?> records = Decoder.raw(map.content(1));
+    List<String> decimals = new Schema().numbersIn(records);
+    return ask(
+        Boolean.class, "alter", map, alteration.options(), decimals, Schema.namesIn(records));
+  }
+
   /** Stores one chunk of a load, and returns how many entries the next should have. */
   private int store(TMap<?, ?> map, List<Map.Entry<Encoded, Encoded>> chunk) {
     try {

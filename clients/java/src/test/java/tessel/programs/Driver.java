@@ -281,6 +281,7 @@ public final class Driver {
           new Schema((Map) first, (List) args[1], args.length > 2 ? (List) args[2] : List.of())
               .partitionBy(args.length > 3 ? ((Number) args[3]).intValue() : 0);
       case "range" -> range((Map) first);
+      case "alter" -> tessel.alter((TOrderedMap) first, Alterations.of((Map) args[1]));
       case "only" ->
           ((TOrderedMap) first).only(Object.class, ((List<String>) args[1]).toArray(String[]::new));
       case "new.ordered_map" -> tx.orderedMap(Object.class, Object.class, (Schema) first);

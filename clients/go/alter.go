@@ -1,0 +1,29 @@
+package tessel
+
+import "context"
+
+// An Alteration is some changes that [OrderedMap.Alter] makes together.
+type Alteration struct {
+	// AddIndexes and Numbers are as in a [Schema]. To give an index other fields, drop it too.
+	AddIndexes map[string][]string
+	Numbers    []string
+	// DropIndexes and RebuildIndexes have the names of indexes.
+	DropIndexes, RebuildIndexes []string
+	// Bytes says that no indexed value of 16 bytes is an integer of Rust's.
+	Bytes bool
+	// Resume finishes the alteration that is under way, and Cancel calls it off. Either goes alone.
+	Resume, Cancel bool
+}
+
+// Alter changes the map while it is in use, and reports whether there was anything to do.
+//
+// If a record does not fit, [ErrMisuse] names it, and the map stays as it was. After any other error
+// the alteration may still be under way. Then make the same call again, or resume or cancel it.
+func (m OrderedMap[K, V]) Alter(ctx context.Context, c *Client, a Alteration) (changed bool, err error) {
+	options := map[string]any{
+		"add_indexes": a.AddIndexes, "drop_indexes": a.DropIndexes, "rebuild_indexes": a.RebuildIndexes,
+		"numbers": a.Numbers, "bytes": a.Bytes, "resume": a.Resume, "cancel": a.Cancel,
+	}
+	err = c.ask(ctx, &changed, "alter", m.Handle, options, numbersOf[V](Schema{}), namesOf[V]())
+	return changed, err
+}

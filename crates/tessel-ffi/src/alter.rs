@@ -1,0 +1,59 @@
+//! Altering an ordered map.
+
+use rmpv::ext::from_value;
+use tessel::{Alteration, Dynamic, Error, TOrderedMap, Tessel};
+
+use crate::Arguments;
+use crate::ordered::{check_fields, named};
+
+/// [Alters](Tessel::alter) a map by some options, and replies whether there was anything to do. The options may be
+/// followed by the names of the records' fields that hold decimals, and by those of all their fields.
+pub async fn alter(tessel: Tessel, mut args: Arguments) -> Result<Dynamic, Error> {
+    let map: TOrderedMap<Dynamic, Dynamic> = args.handle()?.cast()?;
+    let mut alteration = Alteration::new();
+    for (name, given) in named(args.value())? {
+        alteration = with_option(alteration, &name, given)?;
+    }
+    let mut decimals = texts(&mut args)?;
+    decimals.retain(|field| alteration.indexes_by(field));
+    alteration = decimals.iter().fold(alteration, |it, field| it.number(field));
+    check_fields(&alteration.fields(), args)?;
+    Ok(tessel.alter(&map, &alteration, drop).await?.into())
+}
+
+fn with_option(
+    mut alteration: Alteration,
+    name: &str,
+    mut given: Arguments,
+) -> Result<Alteration, Error> {
+    let each = |alteration, mut given, add: fn(Alteration, &str) -> Alteration| {
+        Ok(texts(&mut given)?.iter().fold(alteration, |it, text| add(it, text)))
+    };
+    let when = |alteration, mut given: Arguments, set: fn(Alteration) -> Alteration| {
+        let wrong = |_| Error::Invalid(format!("an alteration's `{name}` is true or false"));
+        let is_set: Option<bool> = from_value(given.value()).map_err(wrong)?;
+        Ok(if is_set == Some(true) { set(alteration) } else { alteration })
+    };
+    match name {
+        "add_indexes" => {
+            for (name, mut fields) in named(given.value())? {
+                let fields = texts(&mut fields)?;
+                alteration =
+                    alteration.add_index(&name, &Vec::from_iter(fields.iter().map(String::as_str)));
+            }
+            Ok(alteration)
+        }
+        "drop_indexes" => each(alteration, given, Alteration::drop_index),
+        "rebuild_indexes" => each(alteration, given, Alteration::rebuild_index),
+        "numbers" => each(alteration, given, Alteration::number),
+        "bytes" => when(alteration, given, Alteration::bytes),
+        "resume" => when(alteration, given, Alteration::resume),
+        "cancel" => when(alteration, given, Alteration::cancel),
+        _ => Err(Error::Invalid(format!("an alteration has no `{name}`"))),
+    }
+}
+
+/// The next argument, which is a list of names or nil.
+fn texts(args: &mut Arguments) -> Result<Vec<String>, Error> {
+    Ok(args.optional(|it| it.list()?.rest(Arguments::text))?.unwrap_or_default())
+}

@@ -1,0 +1,328 @@
+//! Altering an ordered map while it is in use, as PostgreSQL's `CREATE INDEX CONCURRENTLY` does.
+//!
+//! 1. **Plan.** The layout says what is to be built. Writers take no notice of that.
+//! 2. **Build.** The new trees are [written in bulk](trees) from snapshots. So they lack the changes made meanwhile.
+//! 3. **Publish.** One commit lists them, and gives the record tables a new [epoch](tessel_wire::Shape::EPOCH). From
+//!    then on every writer edits them too. More commits wait until the last earlier writer has been decided.
+//! 4. **Check.** The trees are compared with the records, and a transaction mends each difference.
+//! 5. **Switch.** One commit lets readers use them, and [deletes](Freezer) the trees that are no longer listed. A
+//!    worker that remembers those finds them missing, and reads the layout again.
+//!
+//! Call an entry *wrong* if a tree has it and no record should, or the reverse. These invariants make an index exact:
+//!
+//! - After step 3, a writer makes right each entry that it edits, and changes the truth of no other. So does a
+//!   mending. An entry that is wrong has therefore been wrong since step 3, in the same way.
+//! - So step 4 sees every wrong entry, even if it reads the records and the trees from different snapshots.
+//! - A tree that a layout has let readers use is exact for as long as it exists.
+//!
+//! Only the layout records how far an alteration has come, and each step commits only if that is unchanged. So any
+//! number of processes may carry one out, or cancel it, or die.
+
+mod findings;
+mod request;
+mod run;
+mod trees;
+
+use std::panic;
+
+use futures_util::future::{Either, select};
+use serde::de::DeserializeOwned;
+use tessel_wire::{Format, Value, VarId};
+use tessel_worker::respread::{Freezer, Stage};
+use tokio::runtime;
+use tokio::sync::mpsc;
+
+pub(super) use self::findings::COPY_INTEGERS;
+pub use self::findings::{Choices, Findings};
+pub use self::request::Alteration;
+use self::run::{Patience, Run};
+pub use self::run::{Progress, Step};
+use super::TOrderedMap;
+use super::layout::{Order, OrderedLayout, Pending};
+use crate::blocking::in_runtime;
+use crate::kinds::record_map::fields::check_fields_of;
+use crate::kinds::record_map::layout::RecordLayout;
+use crate::kinds::respread::read_layout;
+use crate::link::random;
+use crate::{AnyHandle, Attempt, Error, Result, Tessel, Tx};
+
+impl Tessel {
+    /// Adds, drops or rebuilds an ordered map's indexes while programs go on using it. Returns false if there was
+    /// nothing to do. Now and then it tells `progress` how far it has come.
+    ///
+    /// Every handle keeps working. A range of a new index fails until that is complete. If a record does not fit, the
+    /// error names it, and the map is left as it was. After any other error, or if the future is dropped, make the same
+    /// call again, or [resume](Alteration::resume) or [cancel](Alteration::cancel) the alteration from any process.
+    ///
+    /// ```
+    /// use std::collections::BTreeMap;
+    ///
+    /// use tessel::{Alteration, Range, Schema};
+    ///
+    /// # #[tokio::main(flavor = "current_thread")]
+    /// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    /// # let folder = tempfile::tempdir()?;
+    /// # let tessel = tessel::Tessel::open(folder.path()).await?;
+    /// let lots = tessel.ordered_map(&Schema::new()).await?;
+    /// let lot = |n: u32| (n, BTreeMap::from([("day".to_owned(), 100 - n)]));
+    /// tessel.load(&lots, (0..100).map(lot), drop).await?;
+    /// tessel.alter(&lots, &Alteration::new().add_index("expiry", &["day"]), drop).await?;
+    /// let oldest = tessel.atomically(async |tx| lots.first(tx, Range::by("expiry")).await).await?;
+    /// assert_eq!(oldest, Some(lot(99)));
+    /// # Ok(()) }
+    /// ```
+    pub async fn alter<K, V: DeserializeOwned>(
+        &self,
+        map: &TOrderedMap<K, V>,
+        alteration: &Alteration,
+        mut progress: impl FnMut(Progress),
+    ) -> Result<bool> {
+        check_fields_of::<V>(&alteration.fields())?;
+        if !alteration.has_one_aim() {
+            return Err(Error::Invalid(
+                "to resume or cancel an alteration, give nothing else".into(),
+            ));
+        }
+        if self.link().worker.format_in_use().await.map_err(Error::from_core)? < Format::V0_5 {
+            let why =
+                "a map can be altered only once the upgrade to release 0.5 has been finalised";
+            return Err(Error::Invalid(why.into()));
+        }
+        let (reports, mut reported) = mpsc::unbounded_channel();
+        let (run, alteration) = (Run::new(self.clone(), map.erase(), reports), alteration.clone());
+        // Sorting millions of entries would hold up the program's other tasks.
+        let work = move || {
+            runtime::Handle::current().block_on(async {
+                match select(Box::pin(run.carry_out(&alteration)), Box::pin(run.abandoned())).await
+                {
+                    Either::Left((result, _)) => result,
+                    Either::Right(_) => Err(Error::Cancelled),
+                }
+            })
+        };
+        let working = in_runtime(|| tokio::task::spawn_blocking(work));
+        while let Some(report) = reported.recv().await {
+            progress(report);
+        }
+        match working.await.map_err(|failure| failure.try_into_panic()) {
+            Ok(result) => result,
+            Err(Ok(panic)) => panic::resume_unwind(panic),
+            Err(Err(_runtime_ended)) => Err(Error::Closed),
+        }
+    }
+}
+
+/// A map as one transaction has found it.
+struct Found {
+    stored: Value,
+    layout: OrderedLayout,
+    tables: RecordLayout,
+}
+
+/// Why a step has not been completed.
+enum Setback {
+    /// The records do not allow the alteration.
+    Misfit(String),
+    Error(Error),
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl Run {
+    /// Takes one step after another. Each begins from the stored layout, and ends if someone else changes that.
+    async fn carry_out(&self, alteration: &Alteration) -> Result<bool> {
+        if alteration.cancels {
+            return self.cancel(None).await;
+        }
+        let Some((before, mut own)) = self.begin(alteration).await? else { return Ok(false) };
+        loop {
+            let found = self.find().await?;
+            let Some(pending) = found.layout.pending.as_ref().filter(|it| it.id == own.id) else {
+                return match own.has_led_to(&found.layout, &before) {
+                    true => Ok(true),
+                    false => Err(Error::Invalid("the alteration has been cancelled".into())),
+                };
+            };
+            own = pending.clone();
+            let (step, change) = (self.advance(&found, pending), self.await_change(&found));
+            match select(Box::pin(step), Box::pin(change)).await.factor_first().0 {
+                Ok(()) => {}
+                Err(Setback::Misfit(why)) => {
+                    self.cancel(Some(own.id)).await?;
+                    return Err(Error::Invalid(format!(
+                        "the map has not been altered, since {why}"
+                    )));
+                }
+                Err(Setback::Error(_)) if self.find().await?.stored != found.stored => {}
+                Err(Setback::Error(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// Records the plan, unless it has been recorded or has nothing to build. Returns it, with the orders so far.
+    async fn begin(&self, alteration: &Alteration) -> Result<Option<(Vec<Order>, Pending)>> {
+        loop {
+            let found = self.find().await?;
+            let Found { layout, tables, .. } = &found;
+            let before = layout.orders.clone();
+            if alteration.resumes {
+                return Ok(layout.pending.clone().map(|pending| (before, pending)));
+            }
+            let plan = alteration.plan(layout, tables).map_err(Error::Invalid)?;
+            let is_recorded = match &layout.pending {
+                _ if plan.orders == before => return Ok(None),
+                Some(pending) if pending.is_as_planned(&plan, &before) => {
+                    return Ok(Some((before, pending.clone())));
+                }
+                Some(_) => {
+                    let why =
+                        "another alteration of the map is under way; resume or cancel that first";
+                    return Err(Error::Invalid(why.into()));
+                }
+                None if plan.is_published() => {
+                    self.switch(&found, layout.with_orders(&plan.orders)).await?
+                }
+                None => self.switch(&found, layout.with_pending(Some(plan.clone()))).await?,
+            };
+            if is_recorded {
+                return Ok(Some((before, plan)));
+            }
+        }
+    }
+
+    async fn advance(&self, found: &Found, pending: &Pending) -> Result<(), Setback> {
+        let Found { layout, tables, .. } = found;
+        if !pending.is_published() {
+            let (_held, built) = self.build(found, pending).await?;
+            let published =
+                OrderedLayout { epoch: new_epoch(), ..layout.with_pending(Some(built)) };
+            return Ok(self.switch(found, published).await.map(drop)?);
+        }
+        for part in &tables.parts {
+            self.commit(async |tx| Ok(tx.core.drain_writers(part.var, layout.epoch)?)).await?;
+        }
+        self.check(found, pending).await?;
+        let complete = OrderedLayout { epoch: new_epoch(), ..layout.with_orders(&pending.orders) };
+        Ok(self.switch(found, complete).await.map(drop)?)
+    }
+
+    /// Calls off the alteration that has this id, or else any. Returns whether there was one.
+    async fn cancel(&self, id: Option<u32>) -> Result<bool> {
+        loop {
+            let found = self.find().await?;
+            if found.layout.pending.as_ref().is_none_or(|it| id.is_some_and(|id| id != it.id)) {
+                return Ok(false);
+            }
+            let epoch =
+                if found.layout.building.is_empty() { found.layout.epoch } else { new_epoch() };
+            if self
+                .switch(&found, OrderedLayout { epoch, ..found.layout.with_pending(None) })
+                .await?
+            {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Stores a new layout, and deletes what only the old one lists. Returns false if the map is no longer as found.
+    async fn switch(&self, found: &Found, new: OrderedLayout) -> Result<bool> {
+        let (stored, kept) =
+            (new.to_value(&self.map, self.tessel.cluster())?, Vec::from_iter(new.trees()));
+        let has_new_orders = new.orders != found.layout.orders;
+        let freezer = Freezer {
+            vars: found.layout.trees().filter(|tree| !kept.contains(tree)).collect(),
+            new_hosts: kept.iter().filter(|_| has_new_orders).map(|tree| tree.host).collect(),
+            token: random(),
+            forward: None,
+        };
+        let write = async |tx: &Tx, stage| {
+            if self.stored(tx).await? != found.stored {
+                return Ok(Ok(false));
+            }
+            if let Err(why) = freezer.write(&tx.core, stage).await? {
+                return Ok(Err(why));
+            }
+            if stage == Stage::Delete {
+                let tables = found.tables.parts.iter().filter(|_| new.epoch != found.layout.epoch);
+                let set = tables.map(|part| tx.core.set_epoch(part.var, new.epoch));
+                futures_util::future::try_join_all(set).await?;
+                tx.core.write(self.root().head(), stored.clone())?;
+            }
+            Ok(Ok(true))
+        };
+        let mut patience = Patience::new();
+        loop {
+            let frozen = match freezer.vars.is_empty() {
+                true => Ok(true),
+                false => self.commit(async |tx| write(tx, Stage::Freeze).await).await?,
+            };
+            let deleted = match frozen {
+                Ok(true) => self.commit(async |tx| write(tx, Stage::Delete).await).await?,
+                other => other,
+            };
+            match deleted {
+                Ok(is_switched) => return Ok(is_switched),
+                Err(why) => patience.wait(Error::from_core(why)).await?,
+            }
+        }
+    }
+
+    async fn find(&self) -> Result<Found> {
+        self.commit(async |tx| {
+            let stored = self.stored(tx).await?;
+            let layout =
+                OrderedLayout::stored_in(&stored).ok_or(Error::Mislabelled(self.root().head()))?;
+            let tables = read_layout(tx, &self.map.part(layout.records)).await?;
+            Ok(Found { stored, layout, tables })
+        })
+        .await
+    }
+
+    async fn await_change(&self, found: &Found) -> Result<(), Setback> {
+        Ok(self.commit(async |tx| tx.check(self.stored(tx).await? != found.stored)).await?)
+    }
+
+    async fn stored(&self, tx: &Tx) -> Attempt<Value> {
+        Ok(tx.core.read_layout(tx.admit(&self.map)?.var).await?)
+    }
+
+    fn root(&self) -> VarId {
+        self.map.id().var
+    }
+}
+
+impl Pending {
+    /// Whether it is `plan` at some stage, for a map that has the orders `before`.
+    fn is_as_planned(&self, plan: &Self, before: &[Order]) -> bool {
+        are_as_planned(&self.orders, &plan.orders, before)
+    }
+
+    /// Whether it has been completed, for a map that had the orders `before`.
+    fn has_led_to(&self, layout: &OrderedLayout, before: &[Order]) -> bool {
+        are_as_planned(&layout.orders, &self.orders, before)
+    }
+}
+
+/// Whether these are the `planned` orders, with new trees or none wherever those have none.
+fn are_as_planned(orders: &[Order], planned: &[Order], before: &[Order]) -> bool {
+    let as_planned = |(order, planned): (&Order, &Order)| {
+        let is_new = before.iter().all(|old| old.trees != order.trees);
+        let trees =
+            if is_new && planned.trees.is_empty() { Vec::new() } else { order.trees.clone() };
+        Order { trees, ..order.clone() } == *planned
+    };
+    orders.len() == planned.len() && orders.iter().zip(planned).all(as_planned)
+}
+
+/// Epochs are drawn at random, since a worker may remember one from a commit that a failover has lost.
+fn new_epoch() -> i64 {
+    (random() >> 2) as i64 + 1
+}
+
+fn handles_of(tables: &[AnyHandle]) -> Vec<VarId> {
+    tables.iter().map(|table| table.id().var).collect()
+}

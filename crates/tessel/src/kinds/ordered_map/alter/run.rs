@@ -1,0 +1,154 @@
+//! What the steps of an alteration share: reporting their progress, and outlasting a node's failure.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use tessel_wire::snapshot::Contents;
+use tessel_wire::{Value, VarId};
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::kinds::map::len_of;
+use crate::kinds::record_map::layout::RecordLayout;
+use crate::{AnyHandle, Attempt, Error, Result, Tessel, Tx};
+
+/// An alteration gives up once it has been held up for this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+const TRY_EVERY: Duration = Duration::from_millis(250);
+
+/// How far an [alteration](Tessel::alter) has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Progress {
+    /// What it is doing.
+    pub step: Step,
+    /// How many records that step has read.
+    pub records: u64,
+    /// How many the map had when the step began.
+    pub total: u64,
+}
+
+/// The steps of an [alteration](Tessel::alter) that go through all the records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Step {
+    /// It writes what is new, in bulk.
+    #[default]
+    Building,
+    /// It brings in the changes that were made meanwhile.
+    Checking,
+}
+
+/// One process's work on an alteration.
+pub(super) struct Run {
+    pub tessel: Tessel,
+    pub map: AnyHandle,
+    reports: UnboundedSender<Progress>,
+    progress: Cell<Progress>,
+}
+
+impl Run {
+    pub fn new(tessel: Tessel, map: AnyHandle, reports: UnboundedSender<Progress>) -> Self {
+        Self { tessel, map, reports, progress: Cell::default() }
+    }
+
+    /// Waits until the caller has lost interest.
+    pub async fn abandoned(&self) {
+        self.reports.closed().await;
+    }
+
+    pub async fn begin_step(&self, step: Step, tables: &RecordLayout) -> Result<()> {
+        let total = Cell::new(0);
+        self.in_snapshots(async |tx| {
+            let lens = tables.parts.iter().map(|part| len_of(tx, part.var));
+            total.set(futures_util::future::try_join_all(lens).await?.iter().sum());
+            Ok(true)
+        })
+        .await?;
+        self.progress.set(Progress { step, records: 0, total: total.get() });
+        self.count(0);
+        Ok(())
+    }
+
+    /// Reports that so many more records have been read.
+    pub fn count(&self, records: usize) {
+        self.progress.update(|it| Progress { records: it.records + records as u64, ..it });
+        _ = self.reports.send(self.progress.get());
+    }
+
+    /// Runs a transaction, again and again while a host that it needs cannot be reached.
+    pub async fn commit<T>(&self, body: impl AsyncFn(&Tx) -> Attempt<T>) -> Result<T> {
+        let mut patience = Patience::new();
+        loop {
+            match self.tessel.atomically(async |tx| body(tx).await).await {
+                Err(error) if may_pass(&error) => patience.wait(error).await?,
+                result => return result,
+            }
+        }
+    }
+
+    /// Runs `read` until it says that it is done. If its snapshot is lost or runs out, it goes on in a new one.
+    pub async fn in_snapshots(
+        &self,
+        mut read: impl AsyncFnMut(&Tx) -> Attempt<bool>,
+    ) -> Result<()> {
+        let mut patience = Patience::new();
+        loop {
+            let go_on = async |tx: &Tx| {
+                while !read(tx).await? {
+                    patience = Patience::new();
+                }
+                Ok(())
+            };
+            match self.tessel.snapshot(go_on).await {
+                Err(error) if may_pass(&error) => patience.wait(error).await?,
+                result => return result,
+            }
+        }
+    }
+}
+
+fn may_pass(error: &Error) -> bool {
+    matches!(error, Error::Unreachable(_) | Error::Disconnected | Error::Snapshot(_))
+}
+
+/// Since when something has been tried in vain.
+pub(super) struct Patience(Option<Instant>);
+
+impl Patience {
+    pub fn new() -> Self {
+        Self(None)
+    }
+
+    /// Waits before the next try, or else fails with this error.
+    pub async fn wait(&mut self, error: Error) -> Result<()> {
+        if self.0.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+            return Err(error);
+        }
+        tokio::time::sleep(TRY_EVERY).await;
+        Ok(())
+    }
+}
+
+/// A pass through the records of one table, which may go on in another snapshot.
+pub(super) struct TableScan {
+    table: VarId,
+    next: Option<u64>,
+}
+
+impl TableScan {
+    pub fn of(table: VarId) -> Self {
+        Self { table, next: Some(RecordLayout::record_index(0)) }
+    }
+
+    /// The next cells, or `None` at the end. Their counter fields hold pointers.
+    pub async fn page(&mut self, tx: &Tx) -> Attempt<Option<Vec<Value>>> {
+        let Some(from) = self.next else { return Ok(None) };
+        let page = tx.core.scan(self.table.at(from)).await?;
+        tx.core.scan_ahead(page.next.map(|next| self.table.at(next)))?;
+        self.next = page.next;
+        match page.contents {
+            Contents::Values(cells) => Ok(Some(cells)),
+            Contents::Counts(_) => Err(Error::Mislabelled(self.table.head()).into()),
+        }
+    }
+}

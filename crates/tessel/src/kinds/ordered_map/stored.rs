@@ -1,0 +1,103 @@
+//! The value in an ordered map's own variable, which `docs/values.md` specifies.
+
+use serde::{Deserialize, Serialize};
+use tessel_wire::{ClusterId, Value, VarId};
+
+use super::alter::Choices;
+use super::layout::{Order, OrderedLayout, Pending};
+use crate::key::sorting::Collation;
+use crate::{AnyHandle, Dynamic, Id, Kind, Result, binding, value};
+
+/// The record map, the orders, the number fields, the epoch and any alteration.
+#[derive(Deserialize)]
+struct Layout(
+    Dynamic,
+    Vec<StoredOrder>,
+    #[serde(default)] Option<Vec<String>>,
+    #[serde(default)] i64,
+    #[serde(default)] Option<StoredPending>,
+);
+
+/// A name, fields, trees, and whether an alteration added it.
+#[derive(Deserialize)]
+struct StoredOrder(String, Vec<String>, Vec<Dynamic>, #[serde(default)] bool);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredPending {
+    id: u32,
+    orders: Vec<StoredOrder>,
+    numbers: Vec<String>,
+    texts: Vec<String>,
+    bytes: bool,
+}
+
+#[derive(Serialize)]
+struct NewPending<'a> {
+    id: u32,
+    orders: Dynamic,
+    numbers: &'a [String],
+    texts: &'a [String],
+    bytes: bool,
+}
+
+impl OrderedLayout {
+    /// The layout that `value` holds, if it holds one.
+    pub fn stored_in(value: &Value) -> Option<Self> {
+        let Layout(records, orders, numbers, epoch, pending) = value::parse(value).ok()?;
+        let records =
+            Some(binding::unheld(&records)?.id()).filter(|id| id.kind == Kind::RecordMap)?;
+        let orders = orders_in(orders, numbers)?;
+        let pending = match pending {
+            Some(StoredPending { id, orders, numbers, texts, bytes }) => Some(Pending {
+                id,
+                orders: orders_in(orders, Some(numbers.clone()))?,
+                choices: Choices { numbers, texts, has_bytes: bytes },
+            }),
+            None => None,
+        };
+        let is_sound = epoch >= 0 && orders.iter().all(|order| !order.trees.is_empty());
+        is_sound.then(|| Self::new(records, orders, epoch, pending))
+    }
+
+    /// What the variable of `map` holds if it has this layout. Release 0.4 reads that only if the map has no epoch.
+    pub(super) fn to_value(&self, map: &AnyHandle, cluster: ClusterId) -> Result<Value> {
+        let keys = &self.orders[0];
+        let numbers = (keys.collation != Collation::V0_3).then_some(&keys.numbers);
+        let (records, orders) = (map.part(self.records), stored_orders(&self.orders, map));
+        let pending = self.pending.as_ref().map(|Pending { id, orders, choices }| NewPending {
+            id: *id,
+            orders: stored_orders(orders, map),
+            numbers: &choices.numbers,
+            texts: &choices.texts,
+            bytes: choices.has_bytes,
+        });
+        match (numbers, self.epoch, pending) {
+            (None, 0, None) => value::encode(&(records, orders), cluster),
+            (_, 0, None) => value::encode(&(records, orders, numbers), cluster),
+            (_, epoch, pending) => {
+                value::encode(&(records, orders, numbers, epoch, pending), cluster)
+            }
+        }
+    }
+}
+
+fn orders_in(stored: Vec<StoredOrder>, numbers: Option<Vec<String>>) -> Option<Vec<Order>> {
+    let collation = if numbers.is_some() { Collation::V0_4 } else { Collation::V0_3 };
+    let order = |StoredOrder(name, fields, trees, is_added)| {
+        let trees = trees.iter().map(|tree| Some(binding::unheld(tree)?.id().var));
+        let (trees, numbers) = (trees.collect::<Option<_>>()?, numbers.clone().unwrap_or_default());
+        Some(Order { name, fields, trees, collation, numbers, is_added })
+    };
+    stored.into_iter().map(order).collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())
+}
+
+fn stored_orders(orders: &[Order], map: &AnyHandle) -> Dynamic {
+    let handle = |&var: &VarId| map.part(Id { kind: Kind::Map, var, extent: 0 }).to_dynamic();
+    let stored = |order: &Order| {
+        let fields = order.fields.iter().map(String::as_str).collect();
+        let items = [order.name.as_str().into(), fields, order.trees.iter().map(handle).collect()];
+        Dynamic::Array(items.into_iter().chain(order.is_added.then_some(true.into())).collect())
+    };
+    orders.iter().map(stored).collect()
+}
