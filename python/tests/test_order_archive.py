@@ -1,0 +1,119 @@
+"""The example that keeps orders in a real PostgreSQL."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+from conftest import ROOT, cluster_of, eventually
+
+import tessel
+
+
+class Postgres:
+    """A server in a folder of its own, which listens only on a socket there."""
+
+    def __init__(self, programs: Path, folder: Path) -> None:
+        self._programs, self._folder = programs, folder
+        self._user = "nobody" if os.geteuid() == 0 else None  # It refuses to run as root.
+        if self._user:
+            shutil.chown(folder, self._user)
+        self.url = f"host={folder} user=test dbname=postgres"
+        self._run("initdb", "--username=test", "--auth=trust", "--no-sync")
+        self.start()
+
+    def start(self) -> None:
+        options = f"-c listen_addresses= -k {self._folder}"
+        self._run("pg_ctl", "start", "--log", self._folder / "log", "--options", options)
+
+    def crash(self) -> None:
+        self._run("pg_ctl", "stop", "--mode=immediate")
+
+    def orders(self) -> dict[int, tuple[Any, ...]]:
+        with suppress(psycopg.errors.UndefinedTable), psycopg.connect(self.url) as db:
+            rows = db.execute("select key, record, changes, is_live from orders")
+            return {row[0]: row[1:] for row in rows}
+        return {}
+
+    def _run(self, program: str, *words: Any) -> None:
+        command = [self._programs / program, "--pgdata", self._folder / "data", *words]
+        subprocess.run(command, check=True, user=self._user, cwd=self._folder)
+
+
+@pytest.fixture
+def postgres() -> Iterator[Postgres]:
+    found = shutil.which("pg_ctl") or max(Path("/usr/lib/postgresql").glob("*/bin/pg_ctl"), default="")
+    if not found:
+        pytest.skip("PostgreSQL is not installed")
+    # Another user cannot reach pytest's own folders.
+    with tempfile.TemporaryDirectory() as folder:
+        server = Postgres(Path(found).resolve().parent, Path(folder))
+        try:
+            yield server
+        finally:
+            server.crash()
+
+
+def test_each_order_is_kept_exactly_once_whatever_is_killed_and_outlasts_its_expiry(
+    postgres: Postgres, tmp_path: Path
+) -> None:
+    def commit(body: Any, *arguments: Any) -> None:
+        while True:
+            with suppress(tessel.Unreachable):
+                return t.atomically(body, *arguments)
+
+    def ship(tx: tessel.Tx, key: int) -> None:
+        orders.insert(tx, key, {"state": "shipped", "paid": key + 1})
+        orders.expire(tx, key, 0.05)
+
+    def sell() -> None:
+        for key in count(1):
+            commit(orders.insert, key, {"state": "open", "paid": 0})
+            commit(orders.add, key, "paid", key)
+            commit(ship, key)
+            expected[key] = ({"state": "shipped", "paid": key + 1}, 3, False)
+            if stopped.wait(0.01):
+                return
+
+    def start() -> subprocess.Popen[bytes]:
+        command = [sys.executable, ROOT / "examples/order_archive.py", postgres.url]
+        return subprocess.Popen(command, env=os.environ | {"TESSEL_ADDRESS": cluster.addresses[2]})
+
+    with cluster_of(3, tmp_path) as cluster, tessel.connect(cluster.addresses[2]) as t:
+        t.register("orders", orders := t.spread_record_map(t.hosts(), ["paid"]))
+        t.atomically(orders.insert, 0, first := {"state": "open", "paid": 0})
+        expected, stopped = {0: (first, 1, True)}, threading.Event()
+        seller, archive = threading.Thread(target=sell), start()
+        try:
+            eventually(lambda: postgres.orders() == expected)
+            seller.start()
+            for fault in (
+                lambda: None,
+                lambda: (postgres.crash(), postgres.start()),
+                lambda: os.kill(cluster.nodes[0]["pid"], signal.SIGKILL),
+                lambda: None,
+            ):
+                fault()
+                before = len(postgres.orders())
+                eventually(lambda before=before: len(postgres.orders()) > before + 5)
+                archive.kill()
+                assert archive.wait() == -signal.SIGKILL
+                archive = start()
+            stopped.set()
+            seller.join()
+            eventually(lambda: postgres.orders() == expected)
+            assert t.atomically(orders.items) == [(0, first)]
+        finally:
+            stopped.set()
+            archive.kill()
+            archive.wait()
