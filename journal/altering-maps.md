@@ -42,3 +42,32 @@ A rerun no longer locks a layout that it only reads. It would have kept that loc
 
 The first version of the shared freeze wrote each host's record in turn, and returned an error at a host whose freeze had lapsed. The alteration took that for a
 result, and so would have committed the deletions at the earlier hosts. A reading of the code found that, and a story now pins it.
+
+Each part was first read from a snapshot of its own. A cluster makes only a few cuts a second, so a map of 1,800 records took over 20 s on a busy machine.
+A snapshot now serves the next part too, until it is two seconds old.
+
+## Counters, hosts and partitions
+
+These change where or how a record is stored, so the alteration builds new record tables, in the same five steps. Each record has a *twin* there.
+
+| question | options |
+| --- | --- |
+| Should a field become a counter in place? | That needs no copy. But a reader that remembers the old layout would take the pointer for the field's value, and hosts check only writers. To delete the old tables turns readers away too. |
+| How does `add` reach the twin? | To add the same amount would keep escrow. But the twin may be missing or wrong, and a joined future may replace the record between the two additions. So every change is followed by one idempotent step, which makes the twin equal. The check mends by the same step. Changes to one count conflict until the switch. |
+| Does the record map get a new variable? | Then no worker could pair one layout with the other's successor. But a consumer that is behind could not find the old parts, once that variable had been reclaimed. So it keeps its variable, and a range compares the two layouts' placings. |
+| What of a consumer of 0.4? | It would be told that its map had been reclaimed, and then hear nothing. A reader of 0.5 now asks for an id that no variable has. A host tells any other that it is lost, at the first epoch. |
+| What of cursors and bookmarks? | Both hold a hash, and a partitioned map's hashes depend on its parts. So both carry the placing, and are refused if that has changed. A map cannot lose its partitioning, since a plain map's cursor has no room for the mark. |
+
+`tessel spread` stays, for arrays, plain maps and record maps. Their handles, elements and expiries have needs that twins do not meet, and clients of 0.4 can follow it.
+
+## Expiry, which was not built
+
+A host removes an expired entry by itself, and knows nothing of trees. These were the options for an ordered map.
+
+| option | verdict |
+| --- | --- |
+| The host edits the leaves. | Each record would have to carry its entries, and the host would need the whole tree code, or else ascending keys would leave their empty leaves for ever. |
+| The host removes the record, and later writers sweep its entries. | `first` would have to skip all the unswept entries, which lie just where it looks. The record's old fields would have to be kept somewhere too. |
+| A hidden index by deadline, and a reaper that removes what is due by ordinary transactions. | This is the design to build. An alteration can add that index, and the feed, counts and wakeups would be right with no more work. But some process must run the reaper. It should be the node that leads the map's own variable, which has no worker today, and no list of its ordered maps. |
+
+Until then a program can do the same with an index on a field of its own. The example `order_archive.py` uses a record map, whose entries do expire.

@@ -9,6 +9,12 @@ type Alteration struct {
 	Numbers    []string
 	// DropIndexes and RebuildIndexes have the names of indexes.
 	DropIndexes, RebuildIndexes []string
+	// Counters has the fields to make counters. PartitionBy is as in a [Schema], unless it is zero.
+	Counters    []string
+	PartitionBy int
+	// Spread gives the map a part on every host, and Hosts one on each of those.
+	Spread bool
+	Hosts  []Host
 	// Bytes says that no indexed value of 16 bytes is an integer of Rust's.
 	Bytes bool
 	// Resume finishes the alteration that is under way, and Cancel calls it off. Either goes alone.
@@ -20,9 +26,19 @@ type Alteration struct {
 // If a record does not fit, [ErrMisuse] names it, and the map stays as it was. After any other error
 // the alteration may still be under way. Then make the same call again, or resume or cancel it.
 func (m OrderedMap[K, V]) Alter(ctx context.Context, c *Client, a Alteration) (changed bool, err error) {
+	if err := refuseNesting(ctx); err != nil {
+		return false, err
+	}
 	options := map[string]any{
 		"add_indexes": a.AddIndexes, "drop_indexes": a.DropIndexes, "rebuild_indexes": a.RebuildIndexes,
 		"numbers": a.Numbers, "bytes": a.Bytes, "resume": a.Resume, "cancel": a.Cancel,
+		"counters": a.Counters, "spread": a.Spread,
+	}
+	if a.Hosts != nil {
+		options["hosts"] = a.Hosts
+	}
+	if a.PartitionBy != 0 {
+		options["partition_by"] = a.PartitionBy
 	}
 	err = c.ask(ctx, &changed, "alter", m.Handle, options, numbersOf[V](Schema{}), namesOf[V]())
 	return changed, err

@@ -85,6 +85,10 @@ class Client(Variables):
         drop_indexes: Sequence[str] = (),
         rebuild_indexes: Sequence[str] = (),
         numbers: Sequence[str] = (),
+        counters: Sequence[str] = (),
+        spread: bool = False,
+        hosts: Iterable[int] | None = None,
+        partition_by: int | None = None,
         bytes: bool = False,
         resume: bool = False,
         cancel: bool = False,
@@ -92,23 +96,30 @@ class Client(Variables):
     ) -> Any:
         """Changes an ordered map while it is in use, and returns whether there was anything to do.
 
-        `add_indexes` and `numbers` are as in `ordered_map`. `bytes` says that no indexed value of
-        16 bytes is an integer of Rust's. If a record does not fit, `Misuse` names it, and the map
-        stays as it was. After any other error the alteration may still be under way. Then make the
-        same call again, or give only `resume` or `cancel`.
+        `add_indexes`, `numbers`, `counters` and `partition_by` are as in `spread_ordered_map`.
+        `spread` gives the map a part on every host, and `hosts` one on each of those. `bytes` says
+        that no indexed value of 16 bytes is an integer of Rust's.
+
+        If a record does not fit, `Misuse` names it, and the map stays as it was. After any other
+        error the alteration may still be under way. Then make the same call again, or give only
+        `resume` or `cancel`.
         """
         options = {
             "add_indexes": dict(add_indexes or {}),
             "drop_indexes": drop_indexes,
             "rebuild_indexes": rebuild_indexes,
             "numbers": numbers,
+            "counters": counters,
+            "spread": spread,
+            "hosts": None if hosts is None else list(hosts),
+            "partition_by": partition_by,
             "bytes": bytes,
             "resume": resume,
             "cancel": cancel,
         }
         reference, records = reference_of(map), map._type(1)
         more = [options, decimal_fields(records), stored_fields(records)]
-        return self._wait(self._connection().alter(reference, more, timeout))
+        return self._wait(self._outside_body().alter(reference, more, timeout))
 
     def delay(self, seconds: float) -> Delay:
         """The same as `Delay(seconds)`."""

@@ -246,7 +246,7 @@ class Variables(ABC):
 
         `indexes` has the fields that each index sorts by, as in `{"expiry": ["expires"]}`.
         `numbers` has the indexed fields that hold decimals, unless `of` shows that. `counters` is
-        as for `record_map`. `alter` changes the indexes later.
+        as for `record_map`. `alter` changes these later.
         """
         arguments = [dict(indexes or {}), counters, _numbers(numbers, of), _fields(of)]
         return self._create("ordered_map", host, arguments, *of)

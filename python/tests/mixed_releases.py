@@ -202,3 +202,19 @@ def test_the_last_release_cannot_misplace_an_entry_of_a_partitioned_map(address:
         refused = subprocess.run(command, capture_output=True, text=True)
         assert refused.returncode and "of another kind" in refused.stderr, refused
         assert t.atomically(lots.range, prefix=(7,)) == [((7, 1), 7)]
+
+
+def test_a_map_is_altered_only_once_finalised_and_then_refuses_the_last_release(
+    address: str, request: pytest.FixtureRequest
+) -> None:
+    with tessel.connect(address) as t:
+        t.register("lots", lots := t.spread_ordered_map())
+        t.atomically(lots.insert, 1, {"day": 2})
+        if request.node.callspec.params["address"] != "finalised":
+            with pytest.raises(tessel.Misuse, match="finalised"):
+                t.alter(lots, add_indexes={"day": ["day"]})
+            return
+        assert t.alter(lots, add_indexes={"day": ["day"]})
+        command = [OLD, "get", "lots", "--address", address, "--timeout", str(PATIENCE)]
+        refused = subprocess.run(command, capture_output=True, text=True)
+        assert refused.returncode and "of another kind" in refused.stderr, refused

@@ -52,7 +52,9 @@ class Postgres:
 
 @pytest.fixture
 def postgres() -> Iterator[Postgres]:
-    found = shutil.which("pg_ctl") or max(Path("/usr/lib/postgresql").glob("*/bin/pg_ctl"), default="")
+    found = shutil.which("pg_ctl") or max(
+        Path("/usr/lib/postgresql").glob("*/bin/pg_ctl"), default=""
+    )
     if not found:
         pytest.skip("PostgreSQL is not installed")
     # Another user cannot reach pytest's own folders.

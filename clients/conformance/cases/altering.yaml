@@ -13,7 +13,7 @@
     - { tx: [count, [ordered-map.range, $m, [range, { index: day, equal: 7 }]]], by: second, gives: 99 }
     - { do: [alter, $m, { drop_indexes: [list, day] }], gives: true }
     - { tx: [ordered-map.first, $m, [range, { index: day }]], by: second, fails: Misuse }
-    - { tx: [ordered-map.remove, $m, 3], by: second, gives: [{ day: 1, count: 3 }] }
+    - { tx: [do, [ordered-map.remove, $m, 3], [ordered-map.len, $m]], by: second, gives: 299 }
 
 - case: an index gets other fields, and a field is declared a number
   steps:
@@ -38,3 +38,23 @@
     - { tx: [alter, $m, { add_indexes: { id: [list, id] }, bytes: true }], fails: Misuse }
     - { do: [alter, $m, { add_indexes: { id: [list, id] }, bytes: true }], gives: true }
     - { tx: [count, [ordered-map.range, $m, [range, { index: id }]]], gives: 1 }
+
+- case: a field becomes a counter, and a map is spread and partitioned, under a connection that remembers the old layout
+  cluster: three nodes
+  steps:
+    - tx: [name.register, ~/m, [let, m, [new.ordered_map, [schema, { day: [list, day] }, [list]]]]]
+    - tx: [repeat, 40, [ordered-map.insert, $m, [list, $i, a], { day: $i, count: 5 }]]
+    - { tx: [ordered-map.add, [let, m, [name.lookup, ~/m]], [list, 7, a], count, 1], by: second, fails: Misuse }
+    - { tx: [ordered-map.len, [let, m, [name.lookup, ~/m]]], by: second, gives: 40 }
+    - { do: [alter, $m, { counters: [list, count] }], gives: true }
+    - { tx: [ordered-map.add, $m, [list, 7, a], count, 1], by: second }
+    - { do: [alter, $m, { spread: true, partition_by: 1 }], gives: true }
+    - { do: [alter, $m, { counters: [list, count], partition_by: 1 }], gives: false }
+    - { tx: [ordered-map.take, $m, [list, 7, a], count, 2], by: second }
+    - { do: [alter, $m, { hosts: [list, [item, [hosts], 1], [item, [hosts], 0]] }], gives: true }
+    - { tx: [ordered-map.range, $m, [range, { prefix: [list, 7] }]], by: second, gives: [[[7, a], { day: 7, count: 4 }]] }
+    - { tx: [list, [ordered-map.len, $m], [ordered-map.last, $m, [range, { index: day }]]], gives: [40, [[[39, a], { day: 39, count: 5 }]]] }
+    - { do: [alter, $m, { counters: [list, day] }], fails: Misuse }
+    - { do: [alter, $m, { counters: [list, colour] }], fails: Misuse }
+    - { do: [alter, $m, { partition_by: 3 }], fails: Misuse }
+    - { do: [alter, $m, { hosts: [list, 999] }], fails: Misuse }

@@ -29,6 +29,14 @@ export interface Alteration<V> {
   rebuildIndexes?: string[];
   /** As in a `Schema`. Any index that has sorted such a field as text is rebuilt. */
   numbers?: Schema<V>["numbers"];
+  /** The fields to make counters. */
+  counters?: Schema<V>["counters"];
+  /** Gives the map a part on every host. */
+  spread?: boolean;
+  /** Gives the map a part on each of these hosts. */
+  hosts?: number[];
+  /** As in a `Schema`. */
+  partitionBy?: number;
   /** Says that no indexed value of 16 bytes is an integer of Rust's. */
   bytes?: boolean;
   /** Finishes the alteration that is under way, if one is. It goes alone. */

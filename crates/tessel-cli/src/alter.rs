@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use clap::ArgGroup;
 use serde_json::json;
-use tessel::{Alteration, Dynamic, Kind, Progress, Step, TOrderedMap, Tessel};
+use tessel::{Alteration, Dynamic, HostId, Kind, Progress, Step, TOrderedMap, Tessel};
 
 use crate::client::Client;
 use crate::output::{note, one_line, say};
@@ -28,6 +28,18 @@ pub struct Alter {
     /// Build an index anew from the records
     #[arg(long, value_name = "NAME", group = "change")]
     rebuild_index: Vec<String>,
+    /// Make a field a counter
+    #[arg(long, value_name = "FIELD", group = "change")]
+    counter: Vec<String>,
+    /// Give the map a part on every host
+    #[arg(long, group = "change")]
+    spread: bool,
+    /// Give the map a part on each of these hosts
+    #[arg(long, value_delimiter = ',', group = "change")]
+    hosts: Vec<u32>,
+    /// Have this many of each key's first items choose its part
+    #[arg(long, value_name = "ITEMS", group = "change")]
+    partition_by: Option<usize>,
     /// Finish the alteration that is under way
     #[arg(long, group = "change", conflicts_with = "cancel")]
     resume: bool,
@@ -73,6 +85,12 @@ impl Alter {
         for (name, fields) in &self.add_index {
             alteration =
                 alteration.add_index(name, &Vec::from_iter(fields.iter().map(String::as_str)));
+        }
+        alteration = self.counter.iter().fold(alteration, |it, field| it.counter(field));
+        alteration = self.partition_by.into_iter().fold(alteration, Alteration::partition_by);
+        if self.spread || !self.hosts.is_empty() {
+            alteration =
+                alteration.spread_over(&Vec::from_iter(self.hosts.iter().copied().map(HostId)));
         }
         alteration = self.drop_index.iter().fold(alteration, |it, name| it.drop_index(name));
         alteration = self.rebuild_index.iter().fold(alteration, |it, name| it.rebuild_index(name));

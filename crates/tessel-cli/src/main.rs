@@ -115,7 +115,7 @@ enum Command {
     Spread(spread::Spread),
     /// Give an ordered map of release 0.3 the present order, or make one of its fields a number
     Rebuild(alter::Rebuild),
-    /// Add, drop or rebuild an ordered map's indexes while it is in use
+    /// Change an ordered map's indexes, counter fields, hosts or partitioning while it is in use
     Alter(alter::Alter),
     /// Make a node the home of a host
     Move(rebalance::Move),

@@ -1,7 +1,7 @@
 //! Altering an ordered map.
 
 use rmpv::ext::from_value;
-use tessel::{Alteration, Dynamic, Error, TOrderedMap, Tessel};
+use tessel::{Alteration, Dynamic, Error, HostId, TOrderedMap, Tessel};
 
 use crate::Arguments;
 use crate::ordered::{check_fields, named};
@@ -46,6 +46,21 @@ fn with_option(
         "drop_indexes" => each(alteration, given, Alteration::drop_index),
         "rebuild_indexes" => each(alteration, given, Alteration::rebuild_index),
         "numbers" => each(alteration, given, Alteration::number),
+        "counters" => each(alteration, given, Alteration::counter),
+        "spread" => when(alteration, given, Alteration::spread),
+        "hosts" => {
+            Ok(match given.optional(|it| it.list()?.rest(|it| it.number().map(HostId)))? {
+                Some(hosts) if hosts.is_empty() => {
+                    return Err(Error::Invalid("a map needs at least one host".into()));
+                }
+                Some(hosts) => alteration.spread_over(&hosts),
+                None => alteration,
+            })
+        }
+        "partition_by" => Ok(given
+            .optional(Arguments::number)?
+            .into_iter()
+            .fold(alteration, Alteration::partition_by)),
         "bytes" => when(alteration, given, Alteration::bytes),
         "resume" => when(alteration, given, Alteration::resume),
         "cancel" => when(alteration, given, Alteration::cancel),

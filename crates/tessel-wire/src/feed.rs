@@ -210,6 +210,12 @@ impl Change {
     }
 }
 
+/// An id that no variable has. A reader asks for it to say that it can follow an ordered map into new record tables.
+/// A reader that does not is told that it is lost, once a table that it follows gets an [epoch](crate::Shape::EPOCH).
+pub const fn knows_epochs(host: HostId) -> VarId {
+    VarId { host, maker: 0, serial: u32::MAX }
+}
+
 /// The part of an [`Outline`] that never changes, in eight bytes. A capacity of zero stands for none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Form {

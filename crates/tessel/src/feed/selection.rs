@@ -1,6 +1,6 @@
 //! What a feed follows: from the handles that a program has chosen, to the variables that hosts know.
 //!
-//! Those change when a collection is spread anew. So a reader [finds them](Selection::at) for the position at which
+//! Those change when a collection is spread anew or altered. So a reader [finds them](Selection::at) for the position at which
 //! it starts, and again after each such **switch**.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +36,8 @@ pub(super) struct Selection {
     /// They keep the chosen variables alive.
     handles: BTreeMap<Id, AnyHandle>,
     roles: BTreeMap<VarId, Vec<(Id, Role)>>,
+    /// The record map of each chosen ordered map.
+    records: BTreeMap<Id, Id>,
     /// The variables that list the parts of the chosen collections.
     lists: BTreeSet<VarId>,
     pub has_everything: bool,
@@ -44,8 +46,15 @@ pub(super) struct Selection {
 impl Selection {
     pub async fn of(tessel: &Tessel, handles: Vec<AnyHandle>, everything: bool) -> Result<Self> {
         let handles = BTreeMap::from_iter(handles.into_iter().map(|it| (it.id(), it)));
-        let mut roles = BTreeMap::<_, Vec<_>>::new();
-        for (id, handle) in handles.clone() {
+        let (mut roles, mut records) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (id, mut handle) in handles.clone() {
+            if id.kind == Kind::OrderedMap {
+                let map = handle.clone();
+                handle = handle.part(
+                    tessel.atomically(async move |tx| tx.orders_of(&map).await).await?.records,
+                );
+                records.insert(id, handle.id());
+            }
             for (var, role) in
                 tessel.atomically(async move |tx| stored_in(tx, &handle).await).await?
             {
@@ -53,14 +62,20 @@ impl Selection {
             }
         }
         let has_everything = everything || handles.is_empty();
-        let lists = handles.keys().filter(|id| can_be_respread(id.kind)).map(|id| id.var).collect();
-        Ok(Self { has_everything, handles, roles, lists })
+        let lists = handles
+            .keys()
+            .chain(records.values())
+            .filter(|id| can_be_respread(id.kind))
+            .map(|id| id.var)
+            .collect();
+        Ok(Self { has_everything, handles, roles, records, lists })
     }
 
     /// The variables to ask the hosts for, or `None` for all.
     pub fn vars(&self) -> Option<BTreeSet<VarId>> {
         let parts = self.roles.keys().filter(|_| !self.lists.is_empty());
-        let freezes = parts.map(|part| Freeze::key(part.host).var);
+        let freezes =
+            parts.flat_map(|part| [Freeze::key(part.host).var, wire::knows_epochs(part.host)]);
         let stored = self.roles.keys().chain(&self.lists).copied();
         (!self.has_everything).then(|| stored.chain(freezes).collect())
     }
@@ -77,7 +92,10 @@ impl Selection {
             (Vec::from_iter(self.handles.keys().copied()), self, BTreeMap::new());
         for ids in ids.chunks(SOUGHT_AT_ONCE) {
             let found =
-                try_join_all(ids.iter().map(|&id| spread_in(&worker, id, &name, range))).await;
+                try_join_all(ids.iter().map(|id| {
+                    spread_in(&worker, *placed.records.get(id).unwrap_or(id), &name, range)
+                }))
+                .await;
             for (&id, found) in ids.iter().zip(found.map_err(Error::from_core)?) {
                 if let Some((list, parts)) = found {
                     placed.lists.insert(list);
@@ -116,8 +134,11 @@ impl Selection {
         let new_parts = |change: &wire::Change| {
             let wire::Change::Cell { key, new, .. } = change else { return None };
             let Content::Value(list) = &new.content else { return None };
-            let id =
-                self.handles.keys().find(|id| id.var == key.var && can_be_respread(id.kind))?;
+            let id = self
+                .handles
+                .keys()
+                .chain(self.records.values())
+                .find(|id| id.var == key.var && can_be_respread(id.kind))?;
             Some(layout_in(id.kind, list)?.parts)
         };
         let end = |Id { kind, var, extent }| {
@@ -196,7 +217,6 @@ async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
             let why = format!("a feed cannot follow the channel {id}; read a `dup` of it instead");
             return Err(Error::Invalid(why).into());
         }
-        Kind::OrderedMap => parts_of(tx, &handle.part(tx.orders_of(handle).await?.records)).await?,
         kind if can_be_respread(kind) => parts_of(tx, handle).await?,
         _ => vec![(id.var, Role::WHOLE)],
     })

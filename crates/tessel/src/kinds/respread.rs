@@ -31,7 +31,9 @@ pub async fn respread(
     let create = async |tx: &Tx| {
         let (old, list) =
             (read_layout(tx, collection).await?, tx.core.read(whole.var.head()).await?);
-        if old.prefix_len > 0 {
+        let epoch = old.parts[0].var.at(Shape::EPOCH);
+        if old.prefix_len > 0 || (whole.kind == Kind::RecordMap && tx.core.count(epoch).await? != 0)
+        {
             return Err(Error::Invalid(format!("{whole} is part of an ordered map")).into());
         }
         Ok((create_parts(tx, whole, old.parts[0], hosts).await?, old, list))
@@ -78,6 +80,12 @@ fn hash_of(tessel: &Tessel, map: Kind, cell: Key, entry: &Value) -> Result<u64> 
 /// A collection's parts. It has counter fields only if it is a record map.
 pub(crate) async fn read_layout(tx: &Tx, collection: &AnyHandle) -> Attempt<RecordLayout> {
     let id = tx.admit(collection)?;
+    if id.kind == Kind::OrderedMap {
+        return Err(Error::Invalid(format!(
+            "{id} is an ordered map, so run `tessel alter` with --spread"
+        ))
+        .into());
+    }
     if !can_be_respread(id.kind) {
         let why = format!("{id} is not a spread map, a spread array or a record map");
         return Err(Error::Invalid(why).into());

@@ -1,5 +1,6 @@
 //! The library against real nodes, with real sockets and logs, inside the test's process.
 
+mod altering;
 mod blocking;
 mod collections;
 mod contention;

@@ -4,11 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tessel_sim::{World, ms, rules};
+use tessel_wire::feed::{Lapse, Terms, knows_epochs};
 use tessel_wire::host::Request;
 use tessel_wire::{HostId, NodeId, Shape, Value, VarId};
 use tessel_worker::respread::{Freezer, Stage};
 use tessel_worker::tree::{Edit, Span};
-use tessel_worker::{Stop, Tx};
+use tessel_worker::{Error, Stop, Tx};
 
 use super::jobs::transact;
 
@@ -129,6 +130,34 @@ fn a_freeze_that_has_lapsed_at_one_host_deletes_nothing_at_another() {
     assert!(commits(&mut world, write(vec![tables[0]], Stage::Freeze)));
     assert!(commits(&mut world, write(tables.into(), Stage::Delete)));
     assert!(commits(&mut world, async move |tx| tx.read(tables[0].at(RECORD)).await.map(drop)));
+}
+
+#[test]
+fn a_reader_of_the_feed_is_lost_at_an_epoch_unless_it_knows_of_epochs() {
+    let (mut world, [table, _]) = two_tables();
+    let ends = Rc::new(RefCell::new(Vec::new()));
+    let told = ends.clone();
+    world.spawn(0, async move |context| {
+        let worker = &context.worker;
+        let start = worker
+            .subscribe("it", Terms { keep_bytes: u64::MAX, is_temporary: false })
+            .await
+            .unwrap();
+        let set = async |tx: &Tx| tx.set_epoch(table, EPOCH).await;
+        worker.atomically(set, std::future::pending()).await.result.unwrap();
+        for vars in [vec![table], vec![table, knows_epochs(table.host)]] {
+            let mut follower = worker.follow("it", Some(vars.into_iter().collect()), start);
+            let end = loop {
+                match follower.poll(start).await {
+                    Ok(none) if none.is_empty() => context.sleep(ms(20)).await,
+                    other => break other.map(drop),
+                }
+            };
+            told.borrow_mut().push(end);
+        }
+    });
+    world.run_until("both readers", |_| ends.borrow().len() == 2).unwrap();
+    assert_eq!(ends.take(), [Err(Error::Feed(Lapse::Passed(table.host))), Ok(())]);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 //! A page has every entry from the one that the reader asks for, or else the reader is told that it is lost.
 //! A reader adds up counts from the entries that it has seen, so a gap would give it wrong ones.
 
-use tessel_wire::feed::{Entry, Found, Header, Lapse, Page};
-use tessel_wire::{Timestamp, VarId};
+use tessel_wire::feed::{Change, Entry, Found, Header, Lapse, Page, knows_epochs};
+use tessel_wire::{Content, Shape, Timestamp, VarId};
 
 use crate::{Leader, Step};
 
@@ -33,6 +33,13 @@ pub(super) fn page_bytes() -> usize {
     PAGE_BYTES
 }
 
+/// Whether an alteration has begun that a reader of these variables could not follow. One of release 0.4 would take
+/// the deletion of the old tables for the end of their map.
+fn would_mislead(change: &Change, vars: &[VarId]) -> bool {
+    matches!(change, Change::Cell { key, old: Content::Count(_), .. }
+        if key.index == Shape::EPOCH && !vars.contains(&knows_epochs(key.host())))
+}
+
 impl Leader {
     pub(super) fn page(
         &self,
@@ -53,6 +60,9 @@ impl Leader {
             match (entry, entries.last_mut()) {
                 _ if bytes >= page_bytes() => break,
                 (Entry::Change(it), _) if vars.is_some_and(|all| !it.concerns(all)) => {}
+                (Entry::Change(it), _) if vars.is_some_and(|all| would_mislead(it, all)) => {
+                    return Found::Lapsed(Lapse::Passed(self.participant.host()));
+                }
                 // No other part is joined to one that has a single participant.
                 (Entry::Part(_), Some(empty @ Entry::Part(Header { participants: 1, .. })))
                 | (Entry::Member(_), Some(empty @ Entry::Member(_))) => *empty = entry.clone(),

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use tessel::Dynamic;
-use tessel::binding::{self, Findings};
+use tessel::binding::{self, Findings, OrderedLayout};
 use tessel_wire::{Content, Shape, VarId};
 
 use super::field;
@@ -44,6 +44,19 @@ pub fn declare(shape: &mut Shape, values: Values) -> Result<()> {
     {
         layout.truncate(2);
         layout.push(Dynamic::Array(Vec::new()));
+        *root = values.encode(&to_json(&layout.into()), &[])?;
+    }
+    Ok(())
+}
+
+/// Takes any alteration out of an ordered map's layout. What that had built is left as garbage.
+pub fn call_off(shape: &mut Shape, values: Values) -> Result<()> {
+    if let Shape::One(Content::Value(root)) = shape
+        && !root.refs().is_empty()
+        && OrderedLayout::stored_in(root).is_some_and(|it| it.pending.is_some())
+        && let Some(Dynamic::Array(mut layout)) = binding::decode(root)
+    {
+        layout.pop();
         *root = values.encode(&to_json(&layout.into()), &[])?;
     }
     Ok(())

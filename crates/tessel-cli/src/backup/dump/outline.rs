@@ -334,7 +334,7 @@ impl Room {
                     Self::Layout(layout.into())
                 }
                 _ if let Some(layout) = OrderedLayout::stored_in(value) => {
-                    Self::Orders(layout.into())
+                    Self::Orders(layout.with_pending(None).into())
                 }
                 _ => Self::Value,
             },

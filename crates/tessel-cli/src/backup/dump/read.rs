@@ -190,6 +190,7 @@ impl Reader {
             self.refer_to(shape.refs());
         }
         value_in(&shape).map(|value| self.check_handles(&value)).transpose()?;
+        old_orders::call_off(&mut shape, self.values())?;
         if self.outline.renewed.contains(&var) {
             old_orders::declare(&mut shape, self.values())?;
         }

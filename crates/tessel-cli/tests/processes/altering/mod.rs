@@ -12,14 +12,15 @@ use std::{fs, thread};
 
 use fastrand::Rng;
 use futures_util::future::join_all;
-use tessel::{Alteration, Error, Range, Schema, Tessel};
+use tessel::{Alteration, Error, Progress, Range, Schema, Step, Tessel};
+use tokio::sync::Notify;
 
 use self::model::{
     INDEXES, Key, Lot, Lots, Model, WRITERS, Writer, audit, first_model, follow, insist,
 };
 use crate::rig::{Rig, Up, in_time, text};
 
-const ROUNDS: usize = 24;
+const ROUNDS: usize = 20;
 /// No writer has this key. It is inserted when all else is over.
 const LAST: Key = (u32::MAX, WRITERS);
 
@@ -44,6 +45,18 @@ impl Operator {
                 format!("--rebuild-index={index}")
             });
         }
+        if self.dice.bool() {
+            let hosts = self.dice.clone().choose_multiple(["1", "2", "3"], self.dice.usize(1..4));
+            let more = [
+                format!("--hosts={}", hosts.join(",")),
+                "--spread".into(),
+                "--counter=held".into(),
+                format!("--partition-by={}", self.dice.u8(1..3)),
+            ];
+            flags.truncate(self.dice.usize(..2) * flags.len());
+            after = if flags.is_empty() { self.indexes.clone() } else { after };
+            flags.push(self.dice.choice(more).unwrap());
+        }
         let args =
             Vec::from_iter(["alter", "lots"].into_iter().chain(flags.iter().map(|it| &it[..])));
         let (command, harm) = (self.rig.tessel(&args), self.dice.u32(..8));
@@ -67,7 +80,6 @@ impl Operator {
             3 => _ = (self.rig.tessel(&["alter", "lots", "--cancel"]).ok(), command.output()),
             4..7 => {
                 drop(command);
-                self.take_copies();
                 self.rig
                     .tessel(&["alter", "lots", if harm == 4 { "--cancel" } else { "--resume" }])
                     .ok();
@@ -83,14 +95,26 @@ impl Operator {
         );
     }
 
-    fn take_copies(&mut self) {
-        if self.files.is_empty()
-            && self.rig.tessel(&["get", "lots"]).json()["alteration"]["step"] == "checking"
-        {
-            self.files = ["backup", "dump"].map(|name| self.rig.dir.path().join(name)).into();
-            self.rig.tessel(&["backup", text(&self.files[0])]).ok();
-            fs::write(&self.files[1], self.rig.tessel(&["dump"]).ok()).unwrap();
+    /// Takes a backup and a dump of an alteration that has been published, and then finishes that.
+    async fn take_copies(&mut self, t: &Tessel, lots: &Lots) {
+        let (alteration, is_published) =
+            (Alteration::new().rebuild_index(INDEXES[0]), Notify::new());
+        let alteration =
+            if self.dice.bool() { alteration.counter("held").partition_by(2) } else { alteration };
+        let watch = |it: Progress| {
+            if it.step == Step::Checking {
+                is_published.notify_one()
+            }
+        };
+        tokio::select! {
+            biased;
+            () = is_published.notified() => {}
+            done = t.alter(lots, &alteration, watch) => panic!("{done:?}"),
         }
+        self.files = ["backup", "dump"].map(|name| self.rig.dir.path().join(name)).into();
+        self.rig.tessel(&["backup", text(&self.files[0])]).ok();
+        fs::write(&self.files[1], self.rig.tessel(&["dump"]).ok()).unwrap();
+        self.rig.tessel(&["alter", "lots", "--resume"]).ok();
     }
 }
 
@@ -138,9 +162,12 @@ async fn a_map_agrees_with_its_model_while_it_is_altered_and_things_fail() {
     let mut operator =
         Operator { rig, dice: dice.fork(), indexes: [INDEXES[0]].into(), files: Vec::new() };
     let stop = scopeguard::guard(is_over.clone(), |it| it.store(true, Relaxed));
+    let own = (t.clone(), lots.clone());
     let operating = tokio::task::spawn_blocking(move || {
         let _stop = stop;
-        (0..ROUNDS).for_each(|_| operator.round());
+        (0..ROUNDS / 2).for_each(|_| operator.round());
+        tokio::runtime::Handle::current().block_on(operator.take_copies(&own.0, &own.1));
+        (0..ROUNDS / 2).for_each(|_| operator.round());
         operator
     });
     let auditing = async {
@@ -169,7 +196,6 @@ async fn a_map_agrees_with_its_model_while_it_is_altered_and_things_fail() {
     let (found, indexes) = in_time(audit(&t, &lots)).await.unwrap();
     assert!(found == model && followed == model);
     assert_eq!(BTreeSet::from_iter(indexes), operator.indexes);
-    eprintln!("{} copies were taken in the middle of an alteration", operator.files.len());
     for file in &operator.files {
         check_restored(file, dice.fork()).await;
     }

@@ -155,6 +155,15 @@ impl Writer {
                 insist(t, async |tx| lots.add(tx, key, "count", 2).await).await;
                 model.get_mut(&key).unwrap().count += 2;
             }
+            (9, Some(_)) => {
+                let hold =
+                    async |tx: &Tx| tx.catch(async |tx| lots.add(tx, key, "held", 1).await).await;
+                match insist(t, hold).await {
+                    Ok(()) => model.get_mut(&key).unwrap().held += 1,
+                    Err(Error::Invalid(why)) if why.contains("not a counter field") => {}
+                    Err(other) => panic!("{other}"),
+                }
+            }
             (2, Some(old)) => {
                 let take = async |tx: &Tx| {
                     let deduct =
@@ -187,8 +196,15 @@ impl Writer {
         }
     }
 
-    /// Reads the records that an index has beside this one.
+    /// Reads those of one prefix, and the records that an index has beside this one.
     async fn look_around(&mut self, lot: &Lot) {
+        let sku = self.key().0;
+        let mut found =
+            insist(&self.t, async |tx| self.lots.range(tx, Range::all().prefix((sku,))).await)
+                .await;
+        found.retain(|(key, _)| key.1 == self.number);
+        assert_eq!(found.first().map(|it| &it.1), self.model.get(&(sku, self.number)));
+
         let index = ["bin", "serial", "bin,day"][self.dice.usize(..3)];
         let range = Range::by(index).equal(lot.rank(index));
         let found = insist(&self.t, async |tx| range_by(tx, &self.lots, range.clone()).await).await;

@@ -80,9 +80,13 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         let slot = Slot::of(tx, &records.erase(), &layout.key(&key)?).await?;
         let most = match most {
             Some(most) => most,
-            None => slot.most_in::<V>(field).await?,
+            None => tx.unless_outdated(&self.any, &layout, slot.most_in::<V>(field).await).await?,
         };
         layout.name_epoch(tx, &slot)?;
-        slot.change(field, change, most).await
+        tx.unless_outdated(&self.any, &layout, slot.change(field, change, most).await).await?;
+        match &layout.twins {
+            Some(twins) => Box::pin(twins.follow(tx, &[slot])).await,
+            None => Ok(()),
+        }
     }
 }

@@ -9,12 +9,15 @@
 //! spelling, and the entry.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use tessel_wire::VarId;
+use tessel_wire::{HostId, VarId};
 use tessel_worker::tree::Entry;
 
 use super::alter::Choices;
+use super::twin::Twins;
 use crate::key::sorting::{Collation, END, SORTED_BYTES, TUPLE, write_number};
+use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::spread::place_of;
 use crate::{Dynamic, Error, Id, Result};
 
@@ -36,6 +39,8 @@ pub struct OrderedLayout {
     pub pending: Option<Pending>,
     /// The new orders of that, once it has been published. Writers edit them too, but they may be inexact.
     pub(super) building: Vec<Order>,
+    /// In place of those, its new record tables with their own orders, if it has any.
+    pub(super) twins: Option<Arc<Twins>>,
 }
 
 /// An alteration that is under way.
@@ -44,7 +49,16 @@ pub struct Pending {
     pub(super) id: u32,
     /// All the orders that the map will have. The new ones have no trees until it has been published.
     pub orders: Vec<Order>,
+    pub(super) records: Option<NewRecords>,
     pub(super) choices: Choices,
+}
+
+/// The record tables that an alteration gives a map. All its orders are then new too.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct NewRecords {
+    pub hosts: Vec<HostId>,
+    /// It has no parts until the alteration has been published.
+    pub tables: RecordLayout,
 }
 
 impl Pending {
@@ -74,6 +88,8 @@ pub struct Order {
     pub numbers: Vec<String>,
     /// Whether an alteration added it. An earlier index may then have had its name.
     pub is_added: bool,
+    /// The [placing](RecordLayout::placing) of the map's records, if an alteration has changed that. Otherwise zero.
+    pub placing: u16,
 }
 
 impl OrderedLayout {
@@ -83,12 +99,24 @@ impl OrderedLayout {
         epoch: i64,
         pending: Option<Pending>,
     ) -> Self {
-        let published = pending.iter().filter(|it| it.is_published());
-        let building = published.flat_map(|it| it.new_orders(&orders)).cloned().collect();
-        Self { records, orders, epoch, pending, building }
+        let mut layout =
+            Self { records, orders, epoch, pending, building: Vec::new(), twins: None };
+        match layout.published() {
+            Some(Pending { records: Some(new), orders, .. }) => {
+                let twins =
+                    Twins { tables: new.tables.clone().into(), layout: layout.with_orders(orders) };
+                layout.twins = Some(twins.into());
+            }
+            Some(pending) => {
+                layout.building = pending.new_orders(&layout.orders).cloned().collect()
+            }
+            None => {}
+        }
+        layout
     }
 
-    pub(super) fn with_pending(&self, pending: Option<Pending>) -> Self {
+    /// The same map with this alteration under way, or none.
+    pub fn with_pending(&self, pending: Option<Pending>) -> Self {
         Self::new(self.records, self.orders.clone(), self.epoch, pending)
     }
 
@@ -117,14 +145,32 @@ impl OrderedLayout {
         self.epoch != 0 || self.pending.is_some()
     }
 
-    /// The orders that writers keep.
-    pub(super) fn kept_orders(&self) -> impl Iterator<Item = &Order> {
+    /// The alteration that is under way, if writers have to keep what it builds.
+    pub(super) fn published(&self) -> Option<&Pending> {
+        self.pending.as_ref().filter(|it| it.is_published())
+    }
+
+    /// Every table of a map that has these record `tables`.
+    pub(super) fn all_tables(&self, tables: &RecordLayout) -> BTreeSet<VarId> {
+        let twins = self.twins.iter().flat_map(|it| &it.tables.parts);
+        self.trees().chain(tables.parts.iter().chain(twins).map(|part| part.var)).collect()
+    }
+
+    /// The orders that it has, and those that it is about to have.
+    pub(super) fn all_orders(&self) -> impl Iterator<Item = &Order> {
+        self.orders
+            .iter()
+            .chain(self.published().into_iter().flat_map(|it| it.new_orders(&self.orders)))
+    }
+
+    /// The orders that writers keep for the present record tables.
+    fn kept_orders(&self) -> impl Iterator<Item = &Order> {
         self.orders.iter().chain(&self.building)
     }
 
-    /// The trees of all those.
+    /// The trees of all its orders.
     pub fn trees(&self) -> impl Iterator<Item = VarId> {
-        self.kept_orders().flat_map(|order| &order.trees).copied()
+        self.all_orders().flat_map(|order| &order.trees).copied()
     }
 
     pub(super) fn is_building(&self, tree: VarId) -> bool {

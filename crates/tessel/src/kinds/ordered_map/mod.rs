@@ -9,6 +9,7 @@ mod range;
 mod search;
 mod spans;
 mod stored;
+mod twin;
 mod uuids;
 mod writing;
 
@@ -250,7 +251,9 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
     /// See [`TRecordMap::page`].
     pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>> {
         tx.operation("`TOrderedMap::page`", async move {
-            let (entries, next) = self.open::<K>(tx).await?.1.stored_page(tx, from).await?;
+            let (layout, records) = self.open::<K>(tx).await?;
+            let page = records.stored_page(tx, from).await;
+            let (entries, next) = tx.unless_outdated(&self.any, &layout, page).await?;
             Ok((tx.typed_keys(&self.any, entries, Extent::Part).await?, next))
         })
     }
@@ -313,6 +316,13 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
         let (layout, records) = self.open::<K>(tx).await?;
         let most = range.limit.unwrap_or(usize::MAX);
         let tables = tx.layout_of(&records.erase()).await?;
+        // The two layouts are remembered apart, and an outdated placing would lead to the wrong tree.
+        if ![0, tables.placing()].contains(&layout.orders[0].placing) {
+            let generation =
+                tx.core.layout_generation()?.ok_or(Error::Mislabelled(self.id().key()))?;
+            tx.core.end_layout_generation(generation);
+            return Err(tx.core.rerun().into());
+        }
         let read = || async {
             let found = match layout.orders[0].collation {
                 Collation::V0_3 => {

@@ -135,11 +135,13 @@ impl Range {
         let hash_field = |seed, (nth, name): (usize, &String)| {
             XxHash64::oneshot(seed ^ u64::from(order.is_number(nth)), name.as_bytes())
         };
-        match if order.is_added {
+        let of_fields = if order.is_added {
             order.fields.iter().enumerate().fold(0, hash_field)
         } else {
             count
-        } {
+        };
+        // An entry ends with the hash that places its record.
+        match of_fields ^ u64::from(order.placing) << u32::BITS {
             0 => Vec::new(),
             stamp => [&stamp.to_be_bytes()[..], &[self.is_reverse.into()]].concat(),
         }

@@ -1,11 +1,12 @@
 //! The value in an ordered map's own variable, which `docs/values.md` specifies.
 
 use serde::{Deserialize, Serialize};
-use tessel_wire::{ClusterId, Value, VarId};
+use tessel_wire::{ClusterId, HostId, Value, VarId};
 
 use super::alter::Choices;
-use super::layout::{Order, OrderedLayout, Pending};
+use super::layout::{NewRecords, Order, OrderedLayout, Pending};
 use crate::key::sorting::Collation;
+use crate::kinds::record_map::layout::RecordLayout;
 use crate::{AnyHandle, Dynamic, Id, Kind, Result, binding, value};
 
 /// The record map, the orders, the number fields, the epoch and any alteration.
@@ -18,15 +19,25 @@ struct Layout(
     #[serde(default)] Option<StoredPending>,
 );
 
-/// A name, fields, trees, and whether an alteration added it.
+/// A name, fields, trees, whether an alteration added it, and the placing.
 #[derive(Deserialize)]
-struct StoredOrder(String, Vec<String>, Vec<Dynamic>, #[serde(default)] bool);
+struct StoredOrder(
+    String,
+    Vec<String>,
+    Vec<Dynamic>,
+    #[serde(default)] bool,
+    #[serde(default)] u16,
+);
+
+/// The hosts, the tables, the counter fields and the length of the prefix.
+type StoredRecords<Table> = (Vec<u32>, Vec<Table>, Vec<String>, usize);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredPending {
     id: u32,
     orders: Vec<StoredOrder>,
+    records: Option<StoredRecords<Dynamic>>,
     numbers: Vec<String>,
     texts: Vec<String>,
     bytes: bool,
@@ -36,6 +47,7 @@ struct StoredPending {
 struct NewPending<'a> {
     id: u32,
     orders: Dynamic,
+    records: Option<StoredRecords<AnyHandle>>,
     numbers: &'a [String],
     texts: &'a [String],
     bytes: bool,
@@ -49,8 +61,22 @@ impl OrderedLayout {
             Some(binding::unheld(&records)?.id()).filter(|id| id.kind == Kind::RecordMap)?;
         let orders = orders_in(orders, numbers)?;
         let pending = match pending {
-            Some(StoredPending { id, orders, numbers, texts, bytes }) => Some(Pending {
+            Some(StoredPending { id, orders, records, numbers, texts, bytes }) => Some(Pending {
                 id,
+                records: match records {
+                    Some((hosts, parts, counters, prefix_len)) => {
+                        let parts = parts
+                            .iter()
+                            .map(|it| Some(binding::unheld(it)?.id()))
+                            .collect::<Option<_>>()?;
+                        let hosts = hosts.into_iter().map(HostId).collect();
+                        Some(NewRecords {
+                            hosts,
+                            tables: RecordLayout { parts, counters, prefix_len },
+                        })
+                    }
+                    None => None,
+                },
                 orders: orders_in(orders, Some(numbers.clone()))?,
                 choices: Choices { numbers, texts, has_bytes: bytes },
             }),
@@ -65,13 +91,23 @@ impl OrderedLayout {
         let keys = &self.orders[0];
         let numbers = (keys.collation != Collation::V0_3).then_some(&keys.numbers);
         let (records, orders) = (map.part(self.records), stored_orders(&self.orders, map));
-        let pending = self.pending.as_ref().map(|Pending { id, orders, choices }| NewPending {
-            id: *id,
-            orders: stored_orders(orders, map),
-            numbers: &choices.numbers,
-            texts: &choices.texts,
-            bytes: choices.has_bytes,
-        });
+        let pending =
+            self.pending.as_ref().map(|Pending { id, orders, records, choices }| NewPending {
+                records: records.as_ref().map(|NewRecords { hosts, tables }| {
+                    let parts = tables.parts.iter().map(|&part| map.part(part)).collect();
+                    (
+                        hosts.iter().map(|host| host.0).collect(),
+                        parts,
+                        tables.counters.clone(),
+                        tables.prefix_len,
+                    )
+                }),
+                id: *id,
+                orders: stored_orders(orders, map),
+                numbers: &choices.numbers,
+                texts: &choices.texts,
+                bytes: choices.has_bytes,
+            });
         match (numbers, self.epoch, pending) {
             (None, 0, None) => value::encode(&(records, orders), cluster),
             (_, 0, None) => value::encode(&(records, orders, numbers), cluster),
@@ -84,10 +120,10 @@ impl OrderedLayout {
 
 fn orders_in(stored: Vec<StoredOrder>, numbers: Option<Vec<String>>) -> Option<Vec<Order>> {
     let collation = if numbers.is_some() { Collation::V0_4 } else { Collation::V0_3 };
-    let order = |StoredOrder(name, fields, trees, is_added)| {
+    let order = |StoredOrder(name, fields, trees, is_added, placing)| {
         let trees = trees.iter().map(|tree| Some(binding::unheld(tree)?.id().var));
         let (trees, numbers) = (trees.collect::<Option<_>>()?, numbers.clone().unwrap_or_default());
-        Some(Order { name, fields, trees, collation, numbers, is_added })
+        Some(Order { name, fields, trees, collation, numbers, is_added, placing })
     };
     stored.into_iter().map(order).collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())
 }
@@ -97,7 +133,9 @@ fn stored_orders(orders: &[Order], map: &AnyHandle) -> Dynamic {
     let stored = |order: &Order| {
         let fields = order.fields.iter().map(String::as_str).collect();
         let items = [order.name.as_str().into(), fields, order.trees.iter().map(handle).collect()];
-        Dynamic::Array(items.into_iter().chain(order.is_added.then_some(true.into())).collect())
+        let more = (order.is_added || order.placing != 0)
+            .then(|| [order.is_added.into(), order.placing.into()]);
+        Dynamic::Array(items.into_iter().chain(more.into_iter().flatten()).collect())
     };
     orders.iter().map(stored).collect()
 }

@@ -49,11 +49,11 @@ impl Change {
         let mut record = value::decode(&encoded, layout.records)?;
         let mut has_negative = false;
         if let Dynamic::Map(fields) = &mut record
-            && layout.orders.len() + layout.building.len() > 1
+            && layout.all_orders().any(|order| !order.fields.is_empty())
             && !exact::is_untyped::<V>()
         {
             let marked = marked(new)?;
-            let indexed = || layout.kept_orders().flat_map(|order| &order.fields);
+            let indexed = || layout.all_orders().flat_map(|order| &order.fields);
             for (name, field) in fields {
                 if let Some(name) = indexed().find(|it| name.as_str() == Some(it)) {
                     layout.check_wide_integers(&marked[&name[..]])?;
@@ -63,18 +63,16 @@ impl Change {
             }
         }
         let entries = layout.entries_for(&key, hash, &record)?;
+        if let Some(twins) = &layout.twins {
+            twins.entries_for(&slot.within(&twins.tables)?, &record)?;
+        }
         Ok(Self { hash, key, record: Some((encoded, record)), entries, has_negative })
     }
 
     /// The edits that it makes, if the key has this record now.
     fn edits(&self, layout: &OrderedLayout, old: Option<&Dynamic>) -> Result<Vec<Edit>> {
         let old = old.map(|record| layout.entries_of(&self.key, self.hash, record));
-        let old = old.transpose()?.unwrap_or_default();
-        let gone =
-            old.iter().filter(|it| !self.entries.contains(it)).map(|it| edit(it.clone(), true));
-        let come =
-            self.entries.iter().filter(|it| !old.contains(it)).map(|it| edit(it.clone(), false));
-        Ok(gone.chain(come).collect())
+        Ok(edits_between(&old.transpose()?.unwrap_or_default(), &self.entries))
     }
 
     /// The edits that can be foreseen before the old record has been read.
@@ -97,13 +95,20 @@ impl OrderedLayout {
 
     /// A wide integer has one form in the order of release 0.3, and another in the present one.
     fn check_wide_integers(&self, marked: &Dynamic) -> Result<()> {
-        let has_both = self.orders[0].collation == Collation::V0_3 && !self.building.is_empty();
+        let has_both = self.orders[0].collation == Collation::V0_3 && self.published().is_some();
         if has_both && wide::has_any(marked) {
             let why = "a map of release 0.3 cannot sort by an `i128` or a `u128` while it is being rebuilt";
             return Err(Error::Invalid(why.into()));
         }
         Ok(())
     }
+}
+
+/// The edits that replace a record's `old` entries with its `new` ones.
+pub(super) fn edits_between(old: &[(VarId, Entry)], new: &[(VarId, Entry)]) -> Vec<Edit> {
+    let gone = old.iter().filter(|it| !new.contains(it)).map(|it| edit(it.clone(), true));
+    let come = new.iter().filter(|it| !old.contains(it)).map(|it| edit(it.clone(), false));
+    gone.chain(come).collect()
 }
 
 fn edit((tree, entry): (VarId, Entry), is_removal: bool) -> Edit {
@@ -154,7 +159,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
                 return Box::pin(self.replace(tx, entries)).await;
             }
         }
-        tx.all_or_nothing(|| {
+        let old = tx.all_or_nothing(|| {
             slots.iter().try_for_each(|slot| layout.name_epoch(tx, slot))?;
             let mut old = Vec::with_capacity(slots.len());
             for ((slot, change), &(_, new)) in slots.iter().zip(changes).zip(entries) {
@@ -168,7 +173,11 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
             }
             doubted.iter().try_for_each(|tree| tx.core.add(tree.at(Shape::TURNOVER), 1))?;
             Ok(tx.core.apply_plan(plan).map(|()| old)?)
-        })
+        })?;
+        if let Some(twins) = &layout.twins {
+            Box::pin(twins.follow(tx, &slots)).await?;
+        }
+        Ok(old)
     }
 }
 

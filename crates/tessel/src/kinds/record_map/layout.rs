@@ -7,17 +7,17 @@
 use std::collections::BTreeSet;
 
 use tessel_wire::pointers::POINTER;
-use tessel_wire::{Shape, Value, VarId};
+use tessel_wire::{ClusterId, HostId, Shape, Value, VarId};
 use twox_hash::XxHash64;
 
 use crate::kinds::spread::place_of;
-use crate::{Dynamic, Error, Id, Result, binding};
+use crate::{AnyHandle, Dynamic, Error, Id, Result, binding, value};
 
 /// The most records and counts in one page. It is well within a transaction's limit.
 const PAGE_KEYS: usize = tessel_wire::limits::KEYS / 8;
 
 /// What a record map's own variable holds.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RecordLayout {
     /// The tables, of which there is at least one.
     pub parts: Vec<Id>,
@@ -34,10 +34,23 @@ impl RecordLayout {
         #[derive(serde::Deserialize)]
         struct Layout(Vec<Dynamic>, Vec<String>, #[serde(default)] usize);
 
-        let Layout(parts, counters, prefix_len) = crate::value::parse(value).ok()?;
+        let Layout(parts, counters, prefix_len) = value::parse(value).ok()?;
         let parts = parts.iter().map(|part| Some(binding::unheld(part)?.id()));
         let parts = parts.collect::<Option<Vec<_>>>().filter(|parts| !parts.is_empty())?;
         Some(Self { parts, counters, prefix_len })
+    }
+
+    /// What a record map's variable holds if it has this layout. `keeper` keeps the parts.
+    pub(crate) fn to_value(&self, keeper: &AnyHandle, cluster: ClusterId) -> Result<Value> {
+        let parts = Vec::from_iter(self.parts.iter().map(|&part| keeper.part(part)));
+        match self.prefix_len {
+            0 => value::encode(&(parts, &self.counters), cluster),
+            prefix_len => value::encode(&(parts, &self.counters, prefix_len), cluster),
+        }
+    }
+
+    pub(crate) fn hosts(&self) -> Vec<HostId> {
+        self.parts.iter().map(|part| part.var.host).collect()
     }
 
     /// The most records that one page may have, with all their counts.
@@ -92,6 +105,19 @@ impl RecordLayout {
             return Err(Error::Invalid("two counter fields have the same hash at this key".into()));
         }
         Ok(counts)
+    }
+
+    /// As [`Self::split`], with what each count's cell is to hold.
+    pub(crate) fn stored_counts(
+        &self,
+        key: &[u8],
+        record: &mut Dynamic,
+    ) -> Result<Vec<(u64, i64)>> {
+        let stored = |((index, count), name): ((u64, i64), &String)| match count.checked_add(1) {
+            Some(stored @ 1..) => Ok((index, stored)),
+            _ => Err(Error::Invalid(format!("the counter field `{name}` cannot hold {count}"))),
+        };
+        self.split(key, record)?.into_iter().zip(&self.counters).map(stored).collect()
     }
 
     /// The counter fields of a stored record, each with the index of its count.

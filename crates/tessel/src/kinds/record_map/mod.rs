@@ -1,6 +1,7 @@
 //! Maps of records in which some fields are counters.
 
 mod bulk;
+mod cursors;
 pub(crate) mod fields;
 pub(crate) mod layout;
 mod partition;
@@ -25,7 +26,7 @@ use tessel_worker::FieldChange;
 use self::layout::RecordLayout;
 use self::slot::{Loaded, Slot, entries_in, fill_counts, read_fields};
 use super::map::{AsKey, Cursor, Page, all_pages, decode_cell, expiry_at, len_of};
-use super::spread::{first_index, place_of};
+use super::spread::place_of;
 use crate::handle::typed_handle;
 use crate::key::listed::Extent;
 use crate::later::{self, Integer};
@@ -316,21 +317,23 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
     ) -> impl Future<Output = Attempt<Page<Dynamic, V>>> {
         tx.listing("`TRecordMap::page`", move || async move {
             let layout = tx.layout_of(&self.any).await?;
-            let (parts, most) = (&layout.parts, layout.page_len());
-            let place = place_of(from.0, parts.len());
-            let table = parts[place].var;
-            let listing = tx.core.list(table, RecordLayout::record_index(from.0)).await?;
-            let cells =
-                Vec::from_iter(listing.indexes.iter().take(most).map(|&index| table.at(index)));
-            let entries = self.entries_at(tx, &cells, None).await?;
+            let (from, most) = (layout.hash_at(from)?, layout.page_len());
+            let (place, table) = (place_of(from, layout.parts.len()), layout.table_for(from));
+            let listing = tx.core.list(table, RecordLayout::record_index(from)).await?;
             let next = listing
                 .indexes
                 .get(most)
                 .copied()
                 .or(listing.next)
                 .map(RecordLayout::first_hash_at);
-            let next = next.or_else(|| first_index(place + 1, parts.len()));
-            Ok((entries, next.map(Cursor)))
+            let next = next.map(|next| layout.cursor_up_to(from, next)).transpose()?;
+            let is_before_next =
+                |index: &&u64| next.is_none_or(|it| **index < RecordLayout::record_index(it.0));
+            let cells = Vec::from_iter(
+                listing.indexes.iter().take_while(is_before_next).map(|&index| table.at(index)),
+            );
+            let entries = self.entries_at(tx, &cells, None).await?;
+            Ok((entries, next.or_else(|| layout.cursor_of_part(place + 1))))
         })
     }
 

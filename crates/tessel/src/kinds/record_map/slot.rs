@@ -151,6 +151,21 @@ impl<'a> Slot<'a> {
         Ok(Self { tx, map, layout, key, cell })
     }
 
+    /// The slots of these keys as they are stored, in the tables of `layout`.
+    pub fn exactly<'k>(
+        tx: &'a Tx,
+        map: Id,
+        layout: &Arc<RecordLayout>,
+        keys: impl IntoIterator<Item = &'k Dynamic>,
+    ) -> Result<Vec<Self>> {
+        keys.into_iter().map(|key| Self::new(tx, map, layout.clone(), key)).collect()
+    }
+
+    /// The slot of the same key in other tables.
+    pub fn within(&self, layout: &Arc<RecordLayout>) -> Result<Self> {
+        Self::new(self.tx, self.map, layout.clone(), &self.key.place.key)
+    }
+
     pub fn key(&self) -> &Canonical {
         &self.key
     }

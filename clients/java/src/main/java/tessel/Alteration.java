@@ -27,7 +27,9 @@ public final class Alteration {
     this.settings = settings;
   }
 
-  /** Adds an index, unless the map has just that one. To give an index other fields, drop it too. */
+  /**
+   * Adds an index, unless the map has just that one. To give an index other fields, drop it too.
+   */
   public Alteration addIndex(String name, String... fields) {
     if (indexes.containsKey(name)) {
       throw new TesselException(MISUSE, "the index `" + name + "` needs a name of its own");
@@ -48,6 +50,26 @@ public final class Alteration {
   /** See {@link Schema#number}. Any index that has sorted the field as text is rebuilt. */
   public Alteration number(String field) {
     return listing("numbers", field);
+  }
+
+  /** Makes a field a counter. Every record must have it, as an integer that is not negative. */
+  public Alteration counter(String field) {
+    return listing("counters", field);
+  }
+
+  /** Gives the map a part on every host. */
+  public Alteration spread() {
+    return setting("spread", true);
+  }
+
+  /** Gives the map a part on each of these hosts. */
+  public Alteration spreadOver(List<Integer> hosts) {
+    return setting("hosts", List.copyOf(hosts));
+  }
+
+  /** See {@link Schema#partitionBy}. */
+  public Alteration partitionBy(int items) {
+    return setting("partition_by", items);
   }
 
   /** Says that no indexed value of 16 bytes is an integer of Rust's. */

@@ -233,6 +233,7 @@ public final class Tessel implements AutoCloseable {
    * again, or {@linkplain Alteration#resume resume} or {@linkplain Alteration#cancel cancel} it.
    */
   public boolean alter(TOrderedMap<?, ?> map, Alteration alteration) {
+    refuseNesting();
     Class<?> records = Decoder.raw(map.content(1));
     List<String> decimals = new Schema().numbersIn(records);
     return ask(

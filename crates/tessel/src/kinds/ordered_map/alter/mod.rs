@@ -1,31 +1,37 @@
 //! Altering an ordered map while it is in use, as PostgreSQL's `CREATE INDEX CONCURRENTLY` does.
 //!
+//! An alteration builds new trees. To change the counter fields, the hosts or the partitioning, it also builds new
+//! record tables, in which each record has a [twin](super::twin).
+//!
 //! 1. **Plan.** The layout says what is to be built. Writers take no notice of that.
-//! 2. **Build.** The new trees are [written in bulk](trees) from snapshots. So they lack the changes made meanwhile.
-//! 3. **Publish.** One commit lists them, and gives the record tables a new [epoch](tessel_wire::Shape::EPOCH). From
-//!    then on every writer edits them too. More commits wait until the last earlier writer has been decided.
-//! 4. **Check.** The trees are compared with the records, and a transaction mends each difference.
-//! 5. **Switch.** One commit lets readers use them, and [deletes](Freezer) the trees that are no longer listed. A
+//! 2. **Build.** It is [written in bulk](build) from snapshots, and so lacks the changes that are made meanwhile.
+//! 3. **Publish.** One commit lists it, and gives the record tables a new [epoch](tessel_wire::Shape::EPOCH). From
+//!    then on every writer keeps it too. More commits wait until the last earlier writer has been decided.
+//! 4. **Check.** It is [compared](check) with the records, and a transaction mends each difference.
+//! 5. **Switch.** One commit lets readers use it, and [deletes](Freezer) the tables that are no longer listed. A
 //!    worker that remembers those finds them missing, and reads the layout again.
 //!
-//! Call an entry *wrong* if a tree has it and no record should, or the reverse. These invariants make an index exact:
+//! Call an entry *wrong* if a tree has it and no record should, or the reverse. Call a twin wrong if it differs from
+//! its record, or only one of the two exists. These invariants make the result exact:
 //!
-//! - After step 3, a writer makes right each entry that it edits, and changes the truth of no other. So does a
-//!   mending. An entry that is wrong has therefore been wrong since step 3, in the same way.
-//! - So step 4 sees every wrong entry, even if it reads the records and the trees from different snapshots.
-//! - A tree that a layout has let readers use is exact for as long as it exists.
+//! - After step 3, a writer makes right each entry and twin whose truth it changes. So does a mending. Whatever is
+//!   wrong has therefore been wrong, in the same way, since step 3.
+//! - So step 4 sees all that is wrong, even if it goes from one snapshot to another.
+//! - A table that a layout has let readers use is exact for as long as it exists.
 //!
 //! Only the layout records how far an alteration has come, and each step commits only if that is unchanged. So any
 //! number of processes may carry one out, or cancel it, or die.
 
+mod build;
+mod check;
 mod findings;
+mod indexer;
 mod request;
 mod run;
-mod trees;
 
 use std::panic;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, try_join_all};
 use serde::de::DeserializeOwned;
 use tessel_wire::{Format, Value, VarId};
 use tessel_worker::respread::{Freezer, Stage};
@@ -44,11 +50,11 @@ use crate::kinds::record_map::fields::check_fields_of;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::respread::read_layout;
 use crate::link::random;
-use crate::{AnyHandle, Attempt, Error, Result, Tessel, Tx};
+use crate::{Attempt, Error, Id, Result, Tessel, Tx};
 
 impl Tessel {
-    /// Adds, drops or rebuilds an ordered map's indexes while programs go on using it. Returns false if there was
-    /// nothing to do. Now and then it tells `progress` how far it has come.
+    /// Changes an ordered map's indexes, counter fields, hosts or partitioning while programs go on using it. Returns
+    /// false if there was nothing to do. Now and then it tells `progress` how far it has come.
     ///
     /// Every handle keeps working. A range of a new index fails until that is complete. If a record does not fit, the
     /// error names it, and the map is left as it was. After any other error, or if the future is dropped, make the same
@@ -77,6 +83,9 @@ impl Tessel {
         alteration: &Alteration,
         mut progress: impl FnMut(Progress),
     ) -> Result<bool> {
+        // The other transactions run on another thread, where they could not tell that this is inside a body.
+        let any = map.erase();
+        self.atomically(async move |tx| Ok(tx.admit(&any).map(drop)?)).await?;
         check_fields_of::<V>(&alteration.fields())?;
         if !alteration.has_one_aim() {
             return Err(Error::Invalid(
@@ -89,7 +98,8 @@ impl Tessel {
             return Err(Error::Invalid(why.into()));
         }
         let (reports, mut reported) = mpsc::unbounded_channel();
-        let (run, alteration) = (Run::new(self.clone(), map.erase(), reports), alteration.clone());
+        let (run, alteration) =
+            (Run::new(self.clone(), map.erase(), reports), alteration.with_hosts_of(self).await?);
         // Sorting millions of entries would hold up the program's other tasks.
         let work = move || {
             runtime::Handle::current().block_on(async {
@@ -184,9 +194,11 @@ impl Run {
                     return Err(Error::Invalid(why.into()));
                 }
                 None if plan.is_published() => {
-                    self.switch(&found, layout.with_orders(&plan.orders)).await?
+                    self.switch(&found, layout.with_orders(&plan.orders), tables).await?
                 }
-                None => self.switch(&found, layout.with_pending(Some(plan.clone()))).await?,
+                None => {
+                    self.switch(&found, layout.with_pending(Some(plan.clone())), tables).await?
+                }
             };
             if is_recorded {
                 return Ok(Some((before, plan)));
@@ -200,14 +212,16 @@ impl Run {
             let (_held, built) = self.build(found, pending).await?;
             let published =
                 OrderedLayout { epoch: new_epoch(), ..layout.with_pending(Some(built)) };
-            return Ok(self.switch(found, published).await.map(drop)?);
+            return Ok(self.switch(found, published, tables).await.map(drop)?);
         }
-        for part in &tables.parts {
-            self.commit(async |tx| Ok(tx.core.drain_writers(part.var, layout.epoch)?)).await?;
-        }
+        let drain = |&Id { var, .. }| {
+            self.commit(async move |tx| Ok(tx.core.drain_writers(var, layout.epoch)?))
+        };
+        try_join_all(tables.parts.iter().map(drain)).await?;
         self.check(found, pending).await?;
         let complete = OrderedLayout { epoch: new_epoch(), ..layout.with_orders(&pending.orders) };
-        Ok(self.switch(found, complete).await.map(drop)?)
+        let tables = pending.records.as_ref().map_or(tables, |it| &it.tables);
+        Ok(self.switch(found, complete, tables).await.map(drop)?)
     }
 
     /// Calls off the alteration that has this id, or else any. Returns whether there was one.
@@ -218,9 +232,13 @@ impl Run {
                 return Ok(false);
             }
             let epoch =
-                if found.layout.building.is_empty() { found.layout.epoch } else { new_epoch() };
+                if found.layout.published().is_some() { new_epoch() } else { found.layout.epoch };
             if self
-                .switch(&found, OrderedLayout { epoch, ..found.layout.with_pending(None) })
+                .switch(
+                    &found,
+                    OrderedLayout { epoch, ..found.layout.with_pending(None) },
+                    &found.tables,
+                )
                 .await?
             {
                 return Ok(true);
@@ -229,13 +247,21 @@ impl Run {
     }
 
     /// Stores a new layout, and deletes what only the old one lists. Returns false if the map is no longer as found.
-    async fn switch(&self, found: &Found, new: OrderedLayout) -> Result<bool> {
-        let (stored, kept) =
-            (new.to_value(&self.map, self.tessel.cluster())?, Vec::from_iter(new.trees()));
-        let has_new_orders = new.orders != found.layout.orders;
+    async fn switch(
+        &self,
+        found: &Found,
+        new: OrderedLayout,
+        tables: &RecordLayout,
+    ) -> Result<bool> {
+        let (cluster, has_new_orders) = (self.tessel.cluster(), new.orders != found.layout.orders);
+        let mut writes = vec![(self.root(), new.to_value(&self.map, cluster)?)];
+        if *tables != found.tables {
+            writes.push((new.records.var, tables.to_value(&self.map, cluster)?));
+        }
+        let kept = new.all_tables(tables);
         let freezer = Freezer {
-            vars: found.layout.trees().filter(|tree| !kept.contains(tree)).collect(),
-            new_hosts: kept.iter().filter(|_| has_new_orders).map(|tree| tree.host).collect(),
+            vars: Vec::from_iter(&found.layout.all_tables(&found.tables) - &kept),
+            new_hosts: kept.iter().filter(|_| has_new_orders).map(|table| table.host).collect(),
             token: random(),
             forward: None,
         };
@@ -247,10 +273,12 @@ impl Run {
                 return Ok(Err(why));
             }
             if stage == Stage::Delete {
-                let tables = found.tables.parts.iter().filter(|_| new.epoch != found.layout.epoch);
+                let tables = tables.parts.iter().filter(|_| new.epoch != found.layout.epoch);
                 let set = tables.map(|part| tx.core.set_epoch(part.var, new.epoch));
-                futures_util::future::try_join_all(set).await?;
-                tx.core.write(self.root().head(), stored.clone())?;
+                try_join_all(set).await?;
+                writes
+                    .iter()
+                    .try_for_each(|(var, value)| tx.core.write(var.head(), value.clone()))?;
             }
             Ok(Ok(true))
         };
@@ -298,7 +326,10 @@ impl Run {
 impl Pending {
     /// Whether it is `plan` at some stage, for a map that has the orders `before`.
     fn is_as_planned(&self, plan: &Self, before: &[Order]) -> bool {
-        are_as_planned(&self.orders, &plan.orders, before)
+        let shape = |it: &Self| {
+            it.records.clone().map(|it| (it.hosts, it.tables.counters, it.tables.prefix_len))
+        };
+        are_as_planned(&self.orders, &plan.orders, before) && shape(self) == shape(plan)
     }
 
     /// Whether it has been completed, for a map that had the orders `before`.
@@ -321,8 +352,4 @@ fn are_as_planned(orders: &[Order], planned: &[Order], before: &[Order]) -> bool
 /// Epochs are drawn at random, since a worker may remember one from a commit that a failover has lost.
 fn new_epoch() -> i64 {
     (random() >> 2) as i64 + 1
-}
-
-fn handles_of(tables: &[AnyHandle]) -> Vec<VarId> {
-    tables.iter().map(|table| table.id().var).collect()
 }

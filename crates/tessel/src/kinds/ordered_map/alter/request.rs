@@ -1,10 +1,13 @@
 //! Saying how a map is to be altered, and working out the orders that it will then have.
 
+use tessel_wire::HostId;
+
 use super::super::Schema;
-use super::super::layout::{Order, OrderedLayout, Pending};
+use super::super::layout::{NewRecords, Order, OrderedLayout, Pending};
 use super::Choices;
 use crate::key::sorting::Collation;
 use crate::kinds::record_map::layout::RecordLayout;
+use crate::{Error, Result, Tessel};
 
 /// Some changes to a [`TOrderedMap`](crate::TOrderedMap), which [`Tessel::alter`](crate::Tessel::alter) makes together.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +18,10 @@ pub struct Alteration {
     added: Vec<(String, Vec<String>)>,
     dropped: Vec<String>,
     rebuilt: Vec<String>,
+    counters: Vec<String>,
+    /// An empty list stands for all that a new spread map would have.
+    hosts: Option<Vec<HostId>>,
+    prefix_len: Option<usize>,
     choices: Choices,
     asks_about_digits: bool,
 }
@@ -53,6 +60,30 @@ impl Alteration {
         self
     }
 
+    /// Makes a field a counter. Every record must have it, as an integer that is not negative.
+    ///
+    /// This and the next three copy the records, so the map takes twice its memory until the alteration ends.
+    pub fn counter(mut self, field: &str) -> Self {
+        self.counters.push(field.into());
+        self
+    }
+
+    /// Gives the map a part on [every host](Tessel::spread_hosts).
+    pub fn spread(self) -> Self {
+        Self { hosts: self.hosts.or(Some(Vec::new())), ..self }
+    }
+
+    /// Gives the map a part on each of `hosts`, or on every host if there are none.
+    pub fn spread_over(self, hosts: &[HostId]) -> Self {
+        Self { hosts: Some(hosts.into()), ..self }
+    }
+
+    /// See [`Schema::partition_by`]. Cursors and bookmarks from before are refused, as they are once a partitioned
+    /// map has another number of parts.
+    pub fn partition_by(self, items: usize) -> Self {
+        Self { prefix_len: Some(items), ..self }
+    }
+
     /// See [`Schema::number`]. Any index that has sorted the field as text is rebuilt.
     pub fn number(mut self, field: &str) -> Self {
         self.choices.numbers.push(field.into());
@@ -82,7 +113,7 @@ impl Alteration {
     #[doc(hidden)]
     pub fn fields(&self) -> Vec<&str> {
         let indexed = self.added.iter().flat_map(|(_, fields)| fields);
-        indexed.chain(&self.choices.numbers).map(String::as_str).collect()
+        indexed.chain(&self.counters).chain(&self.choices.numbers).map(String::as_str).collect()
     }
 
     /// Whether it adds an index that has this field.
@@ -98,7 +129,28 @@ impl Alteration {
     }
 
     fn builds_nothing(&self) -> bool {
-        self.added.is_empty() && self.rebuilt.is_empty() && self.choices == Choices::default()
+        let keeps_tables =
+            self.counters.is_empty() && self.hosts.is_none() && self.prefix_len.is_none();
+        keeps_tables
+            && self.added.is_empty()
+            && self.rebuilt.is_empty()
+            && self.choices == Choices::default()
+    }
+
+    /// The same, with the hosts that it stands for in this cluster.
+    pub(super) async fn with_hosts_of(&self, tessel: &Tessel) -> Result<Self> {
+        let hosts = match &self.hosts {
+            None => return Ok(self.clone()),
+            Some(hosts) if hosts.is_empty() => tessel.spread_hosts().await?,
+            Some(hosts) => hosts.clone(),
+        };
+        let all = tessel.hosts().await?;
+        match hosts.iter().find(|host| !all.contains(host)) {
+            Some(host) => {
+                Err(Error::Invalid(format!("the cluster has no host {host} for variables")))
+            }
+            None => Ok(self.clone().spread_over(&hosts)),
+        }
     }
 
     /// What it makes of a map. The orders that have to be built have no trees yet.
@@ -109,21 +161,51 @@ impl Alteration {
     ) -> Result<Pending, String> {
         let (keys, mut orders) = (&layout.orders[0], self.orders_after(layout)?);
         let indexes = orders[1..].iter().map(|it| (it.name.clone(), it.fields.clone())).collect();
-        Schema { indexes, counters: tables.counters.clone(), ..Schema::new() }.check()?;
+        let records = self.records_after(tables)?;
+        let RecordLayout { counters, prefix_len, .. } =
+            records.as_ref().map_or(tables, |it| &it.tables).clone();
+        Schema { indexes, counters, prefix_len, ..Schema::new() }.check()?;
+        let placing =
+            records.as_ref().map(|it| RecordLayout::placing_of(prefix_len, it.hosts.len()));
+        let placing = placing.filter(|&it| it != tables.placing()).unwrap_or(keys.placing);
         let choices = self.choices_for(&orders, layout)?;
         let only_drops = self.builds_nothing() && !self.dropped.is_empty();
         for order in &mut orders {
             let is_declared = |it| choices.numbers.contains(it) != keys.numbers.contains(it);
             let is_outdated = keys.collation == Collation::V0_3 && !only_drops;
             if is_outdated
+                || records.is_some()
                 || order.fields.iter().any(is_declared)
                 || self.rebuilt.contains(&order.name)
             {
                 (order.trees, order.collation) = (Vec::new(), Collation::V0_4);
             }
-            order.numbers = choices.numbers.clone();
+            (order.numbers, order.placing) = (choices.numbers.clone(), placing);
         }
-        Ok(Pending { id: crate::link::random() as u32, orders, choices })
+        Ok(Pending { id: crate::link::random() as u32, orders, records, choices })
+    }
+
+    /// The record tables that the map needs, unless it has such.
+    fn records_after(&self, old: &RecordLayout) -> Result<Option<NewRecords>, String> {
+        let mut counters = [&old.counters[..], &self.counters].concat();
+        counters.sort();
+        counters.dedup();
+        let (hosts, prefix_len) = (
+            self.hosts.clone().unwrap_or_else(|| old.hosts()),
+            self.prefix_len.unwrap_or(old.prefix_len),
+        );
+        // Such a map could not tell an earlier cursor from its own.
+        if prefix_len == 0 && old.prefix_len > 0 {
+            return Err(
+                "a map that is partitioned stays so; partition it by more items instead".into()
+            );
+        }
+        let is_new =
+            (&hosts, &counters, prefix_len) != (&old.hosts(), &old.counters, old.prefix_len);
+        Ok(is_new.then(|| NewRecords {
+            hosts,
+            tables: RecordLayout { parts: Vec::new(), counters, prefix_len },
+        }))
     }
 
     fn orders_after(&self, layout: &OrderedLayout) -> Result<Vec<Order>, String> {
@@ -147,6 +229,7 @@ impl Alteration {
                     collation: Collation::V0_4,
                     numbers: Vec::new(),
                     is_added: true,
+                    placing: 0,
                 }),
             }
         }

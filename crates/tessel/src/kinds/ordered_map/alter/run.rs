@@ -1,18 +1,25 @@
 //! What the steps of an alteration share: reporting their progress, and outlasting a node's failure.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use tessel_wire::snapshot::Contents;
+use futures_util::future::try_join_all;
+use tessel_wire::snapshot::{Contents, Scan};
 use tessel_wire::{Value, VarId};
+use tessel_worker::{SNAPSHOT_LIFETIME, Snapshot};
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::handle::holding;
 use crate::kinds::map::len_of;
 use crate::kinds::record_map::layout::RecordLayout;
-use crate::{AnyHandle, Attempt, Error, Result, Tessel, Tx};
+use crate::{Abort, AnyHandle, Attempt, Error, Reason, Result, Tessel, Tx};
 
 /// An alteration gives up once it has been held up for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A snapshot that is younger than this serves the next part too. A cluster makes only a few each second, but an old
+/// one keeps what has since been overwritten.
+const RECENT: Duration = Duration::from_secs(2);
 const TRY_EVERY: Duration = Duration::from_millis(250);
 
 /// How far an [alteration](Tessel::alter) has come.
@@ -44,11 +51,13 @@ pub(super) struct Run {
     pub map: AnyHandle,
     reports: UnboundedSender<Progress>,
     progress: Cell<Progress>,
+    /// The last snapshot, and when it was opened.
+    snapshot: Cell<Option<(Snapshot, Instant)>>,
 }
 
 impl Run {
     pub fn new(tessel: Tessel, map: AnyHandle, reports: UnboundedSender<Progress>) -> Self {
-        Self { tessel, map, reports, progress: Cell::default() }
+        Self { tessel, map, reports, progress: Cell::default(), snapshot: Cell::default() }
     }
 
     /// Waits until the caller has lost interest.
@@ -56,17 +65,29 @@ impl Run {
         self.reports.closed().await;
     }
 
+    /// From here on, every snapshot has all that has been committed so far.
     pub async fn begin_step(&self, step: Step, tables: &RecordLayout) -> Result<()> {
-        let total = Cell::new(0);
+        let [total] = self.lengths([tables]).await?;
+        self.progress.set(Progress { step, records: 0, total });
+        self.count(0);
+        Ok(())
+    }
+
+    /// How many records each of these has, in a new snapshot.
+    pub async fn lengths<const N: usize>(&self, maps: [&RecordLayout; N]) -> Result<[u64; N]> {
+        let mut lengths = [0; N];
+        self.snapshot.take();
         self.in_snapshots(async |tx| {
-            let lens = tables.parts.iter().map(|part| len_of(tx, part.var));
-            total.set(futures_util::future::try_join_all(lens).await?.iter().sum());
+            for (length, tables) in lengths.iter_mut().zip(maps) {
+                *length = try_join_all(tables.parts.iter().map(|part| len_of(tx, part.var)))
+                    .await?
+                    .iter()
+                    .sum();
+            }
             Ok(true)
         })
         .await?;
-        self.progress.set(Progress { step, records: 0, total: total.get() });
-        self.count(0);
-        Ok(())
+        Ok(lengths)
     }
 
     /// Reports that so many more records have been read.
@@ -93,13 +114,23 @@ impl Run {
     ) -> Result<()> {
         let mut patience = Patience::new();
         loop {
-            let go_on = async |tx: &Tx| {
-                while !read(tx).await? {
+            let go_on = async {
+                let (snapshot, opened) =
+                    match self.snapshot.take().filter(|it| it.1.elapsed() < RECENT) {
+                        Some(recent) => recent,
+                        None => {
+                            let opening = self.tessel.link().worker.snapshot(SNAPSHOT_LIFETIME);
+                            (opening.await.map_err(Error::from_core)?, Instant::now())
+                        }
+                    };
+                let tx = self.tessel.tx(snapshot.tx(), (1, Reason::First), None);
+                while !holding::running(&tx, pin!(read(&tx))).await.map_err(Abort::into_error)? {
                     patience = Patience::new();
                 }
+                self.snapshot.set(Some((snapshot, opened)).filter(|_| opened.elapsed() < RECENT));
                 Ok(())
             };
-            match self.tessel.snapshot(go_on).await {
+            match go_on.await {
                 Err(error) if may_pass(&error) => patience.wait(error).await?,
                 result => return result,
             }
@@ -130,21 +161,25 @@ impl Patience {
 }
 
 /// A pass through the records of one table, which may go on in another snapshot.
+#[derive(Clone)]
 pub(super) struct TableScan {
+    fills_counts: bool,
     table: VarId,
     next: Option<u64>,
 }
 
 impl TableScan {
-    pub fn of(table: VarId) -> Self {
-        Self { table, next: Some(RecordLayout::record_index(0)) }
+    /// Unless it `fills_counts`, the records' counter fields hold pointers.
+    pub fn of(table: VarId, fills_counts: bool) -> Self {
+        Self { table, fills_counts, next: Some(RecordLayout::record_index(0)) }
     }
 
-    /// The next cells, or `None` at the end. Their counter fields hold pointers.
+    /// The next cells, or `None` at the end.
     pub async fn page(&mut self, tx: &Tx) -> Attempt<Option<Vec<Value>>> {
         let Some(from) = self.next else { return Ok(None) };
-        let page = tx.core.scan(self.table.at(from)).await?;
-        tx.core.scan_ahead(page.next.map(|next| self.table.at(next)))?;
+        let at = |index| Scan { from: self.table.at(index), fills_counts: self.fills_counts };
+        let page = tx.core.scan(at(from)).await?;
+        tx.core.scan_ahead(page.next.map(at))?;
         self.next = page.next;
         match page.contents {
             Contents::Values(cells) => Ok(Some(cells)),

@@ -16,8 +16,13 @@ final class Alterations {
         for (var index : ((Map<String, List<String>>) indexes).entrySet()) {
           all = all.addIndex(index.getKey(), index.getValue().toArray(String[]::new));
         }
+      } else if (option.getKey().equals("hosts")) {
+        all =
+            all.spreadOver(
+                ((List<Number>) option.getValue()).stream().map(Number::intValue).toList());
       } else {
-        for (Object given : option.getValue() instanceof List<?> it ? it : List.of(true)) {
+        for (Object given :
+            option.getValue() instanceof List<?> it ? it : List.of(option.getValue())) {
           all = with(all, option.getKey(), given);
         }
       }
@@ -30,6 +35,9 @@ final class Alterations {
       case "drop_indexes" -> all.dropIndex((String) given);
       case "rebuild_indexes" -> all.rebuildIndex((String) given);
       case "numbers" -> all.number((String) given);
+      case "counters" -> all.counter((String) given);
+      case "spread" -> all.spread();
+      case "partition_by" -> all.partitionBy(((Number) given).intValue());
       case "bytes" -> all.bytes();
       case "resume" -> all.resume();
       case "cancel" -> all.cancel();

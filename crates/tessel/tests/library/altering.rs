@@ -1,0 +1,149 @@
+//! Altering an ordered map. The process tests have the generated mixes with faults.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use tessel::{Alteration, Cursor, Range, Schema, Step, TOrderedMap, Tessel};
+
+use crate::support::*;
+
+type Lots = TOrderedMap<(u32, u32), Value>;
+
+const LOTS: u32 = 5000;
+
+async fn lots(t: &Tessel) -> Lots {
+    let lots = t.ordered_map(&Schema::new()).await.unwrap();
+    t.load(&lots, (0..LOTS).map(|n| ((n / 5, n), json!({ "day": n, "count": 1 }))), drop)
+        .await
+        .unwrap();
+    lots
+}
+
+fn by_day() -> Alteration {
+    Alteration::new().add_index("day", &["day"])
+}
+
+/// Leaves an alteration under way, at the beginning of a step.
+async fn interrupt(t: &Tessel, lots: &Lots, alteration: &Alteration, step: Step) {
+    let has_begun = tokio::sync::Notify::new();
+    tokio::select! {
+        biased;
+        () = has_begun.notified() => {}
+        done = t.alter(lots, alteration, |it| if it.step == step { has_begun.notify_one() }) => panic!("{done:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_record_that_does_not_fit_is_named_whenever_it_was_written() {
+    let (t, _folder) = alone().await;
+    let lots = lots(&t).await;
+    let misfit = json!({ "day": { "of": "May" }, "count": -1 });
+    let put = async |key, record: &Value| {
+        t.atomically(async |tx| lots.insert(tx, key, record).await).await
+    };
+    for alteration in [by_day(), Alteration::new().counter("count")] {
+        put((9, 9), &misfit).await.unwrap();
+        let why = t.alter(&lots, &alteration, drop).await.unwrap_err().to_string();
+        assert!(why.contains("has not been altered, since at the key [9, 9]"), "{why}");
+        assert!(!t.alter(&lots, &Alteration::new().resume(), drop).await.unwrap());
+        assert_eq!(
+            t.atomically(async |tx| lots.remove(tx, (9, 9)).await).await.unwrap(),
+            Some(misfit.clone())
+        );
+
+        interrupt(&t, &lots, &alteration, Step::Checking).await;
+        put((9, 9), &misfit).await.expect_err("a misfit was written behind the check");
+        assert!(t.alter(&lots, &Alteration::new().cancel(), drop).await.unwrap());
+    }
+    put((9, 9), &misfit).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_interrupted_alteration_answers_nothing_and_keeps_others_out_until_it_is_resumed() {
+    let (t, _folder) = alone().await;
+    let lots = lots(&t).await;
+    let oldest = async || t.atomically(async |tx| lots.first(tx, Range::by("day")).await).await;
+    for step in [Step::Building, Step::Checking] {
+        interrupt(&t, &lots, &by_day(), step).await;
+        assert!(oldest().await.unwrap_err().to_string().contains("still being built"));
+        let why = t.alter(&lots, &Alteration::new().counter("count"), drop).await.unwrap_err();
+        assert!(why.to_string().contains("under way"), "{why}");
+    }
+    let read = Cell::new(0);
+    assert!(t.alter(&lots, &Alteration::new().resume(), |it| read.set(it.records)).await.unwrap());
+    assert_eq!((oldest().await.unwrap().unwrap().0, read.get()), ((0, 0), LOTS.into()));
+}
+
+#[tokio::test]
+async fn pages_go_on_exactly_across_an_alteration_unless_it_has_changed_the_partitions() {
+    let (t, _folder) = alone().await;
+    let (lots, hosts) = (lots(&t).await, [t.home(), t.new_host().await.unwrap(), t.home()]);
+    let page = async |from| t.atomically(async |tx| lots.page(tx, from).await).await;
+    let range =
+        async |it: Range| t.atomically(async |tx| lots.range_page(tx, it.clone()).await).await;
+    for (alteration, is_refused) in [
+        (Alteration::new().spread_over(&hosts[..2]), false),
+        (Alteration::new().partition_by(1), true),
+        (Alteration::new().counter("count"), false),
+        (Alteration::new().spread_over(&hosts), true),
+        (by_day(), false),
+    ] {
+        let (mut entries, mut next) = page(Cursor::default()).await.unwrap();
+        let rest =
+            Range::all().limit(1).resume(range(Range::all().limit(7)).await.unwrap().1.unwrap());
+        assert!(t.alter(&lots, &alteration, drop).await.unwrap());
+        if is_refused {
+            assert!(page(next.unwrap()).await.is_err() && range(rest).await.is_err());
+            (entries, next) = (Vec::new(), Some(Cursor::default()));
+        } else {
+            assert_eq!(range(rest).await.unwrap().0[0].0, (1, 7));
+        }
+        while let Some(from) = next {
+            let more;
+            (more, next) = page(from).await.unwrap();
+            entries.extend(more);
+        }
+        let keys = BTreeSet::from_iter(entries.iter().map(|(key, _)| *key));
+        assert_eq!([entries.len(), keys.len()], [LOTS as usize; 2], "{alteration:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_bookmark_is_refused_by_another_index_of_the_same_name() {
+    let (t, _folder) = alone().await;
+    let lots = lots(&t).await;
+    let page =
+        async |it: Range| t.atomically(async |tx| lots.range_page(tx, it.clone()).await).await;
+    t.alter(&lots, &by_day(), drop).await.unwrap();
+    let rest = Range::by("day").resume(page(Range::by("day")).await.unwrap().1.unwrap());
+    t.alter(&lots, &Alteration::new().rebuild_index("day"), drop).await.unwrap();
+    assert_eq!(page(rest.clone()).await.unwrap().0[0].0, (200, 1000));
+    t.alter(&lots, &Alteration::new().drop_index("day").add_index("day", &["count"]), drop)
+        .await
+        .unwrap();
+    assert!(page(rest).await.unwrap_err().to_string().contains("start the range again"));
+}
+
+#[tokio::test]
+async fn a_consumer_that_is_behind_follows_the_map_into_its_new_tables() {
+    let (t, _folder) = alone().await;
+    let lots = lots(&t).await;
+    drop(t.feed("audit", [lots.erase()]).await.unwrap());
+    let set = async |count: u32| {
+        t.atomically(async |tx| lots.insert(tx, (0, 0), json!({ "count": count })).await).await
+    };
+    for (count, alteration) in
+        [(2, Alteration::new().partition_by(1)), (3, Alteration::new().counter("count"))]
+    {
+        set(count).await.unwrap();
+        t.alter(&lots, &alteration, drop).await.unwrap();
+    }
+    set(4).await.unwrap();
+    let (feed, mut changes) = (t.feed("audit", [lots.erase()]).await.unwrap(), Vec::new());
+    while changes.len() < 3 {
+        changes.extend(in_time(feed.next()).await.unwrap().into_iter().flat_map(|it| it.changes));
+    }
+    let values = Vec::from_iter(changes.iter().map(|it| it.value_as::<Value>().unwrap()));
+    assert_eq!(values, [json!({ "count": 2 }), json!({ "count": 3 }), json!(4)]);
+}
