@@ -1,6 +1,7 @@
 //! Times an alteration of a large ordered map, and what it does to the writers.
 //!
 //! Run it as `alter_rates ADDRESS RECORDS WRITES_A_SECOND`. Each write replaces a record, and changes its new index.
+//! With `copy` at the end, the alteration also makes a field a counter, and so copies the records.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,7 +62,7 @@ fn report(when: &str, times: &Mutex<Vec<Duration>>) {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args = Vec::from_iter(std::env::args().skip(1));
-    let [address, records, rate] = &args[..] else {
+    let [address, records, rate, more @ ..] = &args[..] else {
         return Err("give an address, records and a rate".into());
     };
     let (t, records, rate) =
@@ -85,7 +86,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     sleep(CALM).await;
     report("before", &times);
     let began = Instant::now();
-    t.alter(&orders, &Alteration::new().add_index("customer", &["customer"]), drop).await?;
+    let alteration = Alteration::new().add_index("customer", &["customer"]);
+    let alteration = if more == ["copy"] { alteration.counter("total") } else { alteration };
+    t.alter(&orders, &alteration, drop).await?;
     report(&format!("during {:.1?}", began.elapsed()), &times);
     sleep(CALM).await;
     report("after", &times);
