@@ -3,6 +3,10 @@
 //! Each **turn** of the loop gives the core the inputs that have arrived, polls it once, starts the
 //! disk's work, and writes once to each connection. The busier the node, the more each flush and
 //! each packet carries.
+//!
+//! Once turns are too long, the loop lends the replicas to [other threads](crate::borrowers) after each
+//! poll. They serve requests and apply entries while it writes and reads, and it takes them back for the
+//! next poll.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,6 +21,7 @@ use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
 
 use crate::acceptor::Acceptor;
+use crate::borrowers::Borrowers;
 use crate::capacity::{Capacity, Memory};
 use crate::mailbox::Mail;
 use crate::network::Network;
@@ -29,6 +34,7 @@ use crate::{NodeError, Pace, Retention, system};
 pub struct Driver {
     /// This field is dropped first, so that peers learn of a stop without waiting for the rest.
     network: Network,
+    borrowers: Borrowers,
     /// This field is dropped while the store still has the folder locked.
     tenure: Tenure,
     store: Store,
@@ -79,6 +85,7 @@ impl Driver {
             address,
             tenure,
             network: Network::new(id, map, reactor, acceptor)?,
+            borrowers: Borrowers::new()?,
             store,
             id,
             started: Instant::now(),
@@ -103,6 +110,9 @@ impl Driver {
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
         self.core.note_headroom(&self.capacity.latest(), |it| self.store.stored_bytes(it));
         loop {
+            if self.borrowers.have_loans() {
+                self.take_back(&mut stalls);
+            }
             let now = Instant::now();
             if let Some(stall) = stalls.check(now, wake_at) {
                 self.core.note_stall(stall.slept, stall.imposed());
@@ -119,21 +129,40 @@ impl Driver {
                 self.core.note_flush(took);
             }
             self.core.set_machine_time(system::machine_time(time(now)));
+            // A loan adds a turn to each step, which every call that waits for a lock would pay many times.
+            let is_wanted =
+                self.network.workload().is_overloaded && !self.core.expects_input(time(now));
+            let lends = self.borrowers.prepare(is_wanted, now);
+            self.core.set_lending(lends);
             self.core.poll(time(now), &mut self.effects);
             if let Some(rival) = self.core.superseded_by() {
                 return Err(NodeError::Superseded(rival.clone()));
             }
             self.network.set_timeout(self.core.timeout(time(now)));
-            self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
+            // A node that is about to end must have its replicas at hand.
+            if lends && self.check_ending().is_ok() {
+                self.borrowers.hand_out(self.core.lend(time(now)));
+            }
+            self.carry_out(now);
             self.check_ending()?;
             wake_at = timer.into_iter().chain(stalls.next_timer()).min();
-            if self.core.expects_input(time(now)) {
+            if self.borrowers.have_loans() {
+                wake_at = Some(self.network.keep_pace());
+            } else if self.core.expects_input(time(now)) {
                 self.network.stay_awake();
             }
             self.network.wait(wake_at)?;
             self.network.receive(|inputs, now| self.core.handle_all(inputs, time(now)))?;
         }
+    }
+
+    fn take_back(&mut self, stalls: &mut Stalls) {
+        let began = Instant::now();
+        let ((loans, cpu), now) = (self.borrowers.collect(), Instant::now());
+        stalls.note_work_elsewhere(cpu.min(now - began));
+        self.network.workload().note_loans(now - began, cpu);
+        self.core.take_back(loans, Time(0) + (now - self.started));
     }
 
     fn check_ending(&self) -> Result<(), NodeError> {

@@ -1,7 +1,8 @@
 //! Drives [`tessel_node::Node`] with real sockets, time and a disk.
 //!
-//! One thread owns the core and every socket, and never blocks but in `epoll`. Whatever could block
+//! One thread owns the core and every socket, and waits for input only in `epoll`. Whatever could block
 //! (the disk, looking up a name, asking seeds for the map) runs elsewhere and posts to its mailbox.
+//! Under load it lends the core's replicas to other threads, and waits for them before each poll.
 //! Workers on the same machine are reached through [shared-memory channels](tessel_shm).
 //!
 //! ```text
@@ -12,6 +13,7 @@
 //! ```
 
 mod acceptor;
+mod borrowers;
 mod call;
 mod capacity;
 mod connection;

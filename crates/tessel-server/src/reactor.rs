@@ -119,6 +119,8 @@ pub struct Reactor {
     pub expects_input: bool,
     /// Whether the node has so many workers that its loop leaves them the CPU: it does not linger, and keeps a pace under load.
     pub is_crowded: bool,
+    /// Whether other threads are at work for the next turn. The loop then rests until that is due.
+    pub has_lent: bool,
 }
 
 impl Reactor {
@@ -128,7 +130,7 @@ impl Reactor {
         let events = Events::with_capacity(EVENTS);
         let has_cores_to_spare = system::has_cores_to_spare();
         let workload = Workload::new(Instant::now());
-        let (linger, expects_input, is_crowded) = Default::default();
+        let (linger, expects_input, is_crowded, has_lent) = Default::default();
         Ok(Self {
             poll,
             events,
@@ -138,6 +140,7 @@ impl Reactor {
             has_cores_to_spare,
             expects_input,
             is_crowded,
+            has_lent,
         })
     }
 
@@ -159,9 +162,11 @@ impl Reactor {
         let (began, mailbox) = (Instant::now(), self.mailbox.clone());
         let callers = || others.into_iter().chain([&*mailbox as &dyn Callers]);
         let expects_input = std::mem::take(&mut self.expects_input);
-        if self.is_paced() && !expects_input {
+        let has_lent = std::mem::take(&mut self.has_lent);
+        if has_lent || self.is_paced() && !expects_input {
             std::thread::sleep(self.workload.rest(began, deadline));
         }
+        let deadline = if has_lent { Some(began) } else { deadline };
         let may_linger = expects_input || (self.workload.is_busy && !self.is_crowded);
         let linger = if may_linger { self.linger } else { Duration::ZERO };
         let until = deadline.into_iter().fold(began + linger, Instant::min);

@@ -21,6 +21,8 @@ const WATCH_FOR: Duration = Duration::from_secs(1);
 pub struct Stalls {
     looked: Instant,
     cpu: Duration,
+    /// For how long since then the loop has waited for its node's other threads while they worked.
+    elsewhere: Duration,
     last_turn: Instant,
     watch_until: Instant,
 }
@@ -49,7 +51,13 @@ impl Stall {
 impl Stalls {
     /// Starts to measure the calling thread.
     pub fn new(now: Instant) -> Self {
-        Self { looked: now, cpu: system::thread_cpu(), last_turn: now, watch_until: now }
+        let (cpu, elsewhere) = (system::thread_cpu(), Duration::ZERO);
+        Self { looked: now, cpu, elsewhere, last_turn: now, watch_until: now }
+    }
+
+    /// Counts a wait for the node's other threads as the loop's own work.
+    pub fn note_work_elsewhere(&mut self, cpu: Duration) {
+        self.elsewhere += cpu;
     }
 
     /// When to wake, if only to see whether the machine lets the loop run.
@@ -64,7 +72,8 @@ impl Stalls {
             return None;
         }
         let cpu_before = std::mem::replace(&mut self.cpu, system::thread_cpu());
-        let (cpu, due) = (self.cpu - cpu_before, slept_until.unwrap_or(now).max(last_turn));
+        let cpu = self.cpu - cpu_before + std::mem::take(&mut self.elsewhere);
+        let due = slept_until.unwrap_or(now).max(last_turn);
         let stall = Stall { length: (now - due).max(cpu), cpu, slept: due - last_turn };
         self.looked = now;
         if stall.imposed() >= SUSPICIOUS_STALL {

@@ -22,10 +22,15 @@ pub fn raise_file_limit() {
 
 /// Whether a node may spend CPU to save time. On a small machine that would come out of its workers'.
 pub(crate) fn has_cores_to_spare() -> bool {
+    cores() >= 8
+}
+
+/// How many cores this process may count on.
+pub(crate) fn cores() -> usize {
     // A container that has only been promised a share of its machine still sees every core.
     let share = std::env::var("TESSEL_CORES").ok().and_then(|cores| cores.parse().ok());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    cores.min(share.unwrap_or(cores)) >= 8
+    cores.min(share.unwrap_or(cores))
 }
 
 /// Confines this thread to `core`.

@@ -1,4 +1,4 @@
-//! How busy an event loop has lately been, and so whether it should spin or keep a pace.
+//! How busy an event loop has lately been, and so whether it should spin, keep a pace or lend its replicas.
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,11 @@ const INPUTS_PER_TURN: u32 = 8;
 /// Such a loop also sleeps for at least this long after each turn. A worker of low priority that is queued on
 /// the loop's core does not run until the loop sleeps.
 const MIN_REST: Duration = Duration::from_micros(60);
+/// A loop is **overloaded** once its turns take this long on average. Requests then wait longer for the loop
+/// than they would for a loan.
+const OVERLOADED_TURN: Duration = Duration::from_micros(1000);
+/// The pace of a loop that lends. It stops lending once one thread could keep that pace.
+const LENDING_PACE: Duration = Duration::from_micros(600);
 /// The kernel lets a sleep last this much longer than was asked.
 const TIMER_SLACK: Duration = Duration::from_micros(50);
 
@@ -20,19 +25,47 @@ const TIMER_SLACK: Duration = Duration::from_micros(50);
 pub struct Workload {
     span_began: Instant,
     waited: Duration,
+    /// The CPU time that other threads have spent on its loans.
+    lent: Duration,
     inputs: u32,
+    turns: u32,
     turn_began: Instant,
     /// Whether the loop worked for over a third of the last period.
     pub is_busy: bool,
     /// Whether that period had enough inputs for a pace, or left the loop saturated. Its share of work alone
     /// would not do, since a pace lowers that.
     pub is_streaming: bool,
+    /// Whether the turns of that period had more work than one thread should do.
+    pub is_overloaded: bool,
 }
 
 impl Workload {
     pub fn new(now: Instant) -> Self {
-        let (waited, inputs, is_busy, is_streaming) = Default::default();
-        Self { span_began: now, waited, inputs, turn_began: now, is_busy, is_streaming }
+        let (waited, lent, inputs, turns, is_busy, is_streaming, is_overloaded) =
+            Default::default();
+        let (span_began, turn_began) = (now, now);
+        Self {
+            span_began,
+            waited,
+            lent,
+            inputs,
+            turns,
+            turn_began,
+            is_busy,
+            is_streaming,
+            is_overloaded,
+        }
+    }
+
+    /// Notes that the loop has `waited` for loans that took `cpu` on other threads.
+    pub fn note_loans(&mut self, waited: Duration, cpu: Duration) {
+        self.waited += waited;
+        self.lent += cpu;
+    }
+
+    /// When the next turn begins, if the loop is lending.
+    pub fn next_turn(&self) -> Instant {
+        self.turn_began + LENDING_PACE
     }
 
     pub fn note_inputs(&mut self, count: usize) {
@@ -42,11 +75,15 @@ impl Workload {
     pub fn note_wait(&mut self, began: Instant, now: Instant) {
         self.waited += now - began;
         self.turn_began = now;
+        self.turns += 1;
         let span = now - self.span_began;
         if span >= SPAN {
             let worked = span.saturating_sub(self.waited);
             let is_streaming = PACE * self.inputs > span * INPUTS_PER_TURN || 3 * worked > 2 * span;
-            *self = Self { is_busy: 3 * worked > span, is_streaming, ..Self::new(now) };
+            let most = if self.is_overloaded { LENDING_PACE } else { OVERLOADED_TURN };
+            let is_overloaded = worked + self.lent > most * self.turns;
+            *self =
+                Self { is_busy: 3 * worked > span, is_streaming, is_overloaded, ..Self::new(now) };
         }
     }
 
@@ -99,4 +136,23 @@ fn a_loop_that_keeps_a_pace_rests_after_every_turn() {
     assert_eq!(workload.rest(turn + us(100), None), PACE - us(100) - TIMER_SLACK);
     assert_eq!(workload.rest(turn + PACE, None), MIN_REST);
     assert_eq!(workload.rest(turn + us(100), Some(turn)), MIN_REST);
+}
+
+#[test]
+fn a_loop_is_overloaded_by_long_turns_and_stays_so_while_its_loans_make_them_short() {
+    let mut now = Instant::now();
+    let mut workload = Workload::new(now);
+    let mut is_overloaded_after = |own_us, lent_us| {
+        let [own, lent] = [own_us, lent_us].map(Duration::from_micros);
+        for _ in 0..400 {
+            workload.note_loans(Duration::ZERO, lent);
+            workload.note_wait(now + own, now + own.max(PACE));
+            now += own.max(PACE);
+        }
+        workload.is_overloaded
+    };
+    assert!(!is_overloaded_after(790, 0));
+    assert!(is_overloaded_after(1200, 0));
+    assert!(is_overloaded_after(450, 340));
+    assert!(!is_overloaded_after(300, 200));
 }

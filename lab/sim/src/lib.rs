@@ -46,8 +46,8 @@ pub use self::feed::FeedAudit;
 pub use self::report::{Probes, Report};
 pub use self::spread_load::list;
 pub use self::work::{KindStep, Patience, Step};
-pub use self::world::Hardware;
 pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};
+pub use self::world::{Hardware, Lending};
 use crate::dice::Dice;
 use crate::mix::Mix;
 use crate::plan::{Plan, Theme};
@@ -127,6 +127,11 @@ pub fn run(seed: u64, options: Options) -> Report {
     plan.has_spreads = options.spreads || options.feed && dice.chance(0.3);
     plan.hardware.guesses_recklessly = options.guesses;
     plan.hardware.as_if_among = [0, 0, 0, 20, 1000][(seed % 5) as usize];
+    plan.hardware.lending = match seed % 7 {
+        0 | 1 => Lending::Always,
+        2 => Lending::Fitfully,
+        _ => Lending::Never,
+    };
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];

@@ -11,7 +11,7 @@ use tessel_wire::{Format, Replication};
 
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;
-use crate::world::{Costs, Hardware};
+use crate::world::{Costs, Hardware, Lending};
 
 /// Everything that is drawn before a run starts.
 #[derive(Clone, Debug)]
@@ -57,6 +57,7 @@ impl Plan {
         let hardware = Hardware {
             nodes: dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 6]),
             as_if_among: 0,
+            lending: Lending::Never,
             spare_hosts: 0,
             format: Format::NEWEST,
             replication: Replication::Three,

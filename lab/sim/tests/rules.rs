@@ -756,3 +756,14 @@ fn an_override_that_loses_data_needs_its_rules() {
         seeds_with_options_need(rule, Options { kinds: true, ..Options::default() });
     }
 }
+
+/// Without the rule, a follower that is lent fetches the same variables for ever, and garbage stays.
+#[test]
+fn a_follower_that_is_lent_wakes_what_it_has_fetched() {
+    let options = Options { broken: Some(rules::FetchedVariablesWakeAtOnce), ..Options::default() };
+    let keeps_garbage =
+        |&seed: &u64| run(seed, options).verdict.is_err_and(|it| it.promise == Promise::Reclaimed);
+    let always_lending = (0..1000).into_par_iter().map(|nth| 7 * nth);
+    let seed = always_lending.find_any(keeps_garbage).expect("no seed noticed");
+    run(seed, Options::default()).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+}

@@ -6,6 +6,8 @@
 
 pub mod cut;
 mod heat;
+mod loan;
+mod prefetch;
 mod preloading;
 mod replicas;
 mod shrink;
@@ -15,14 +17,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use tessel_base::detector::Detector;
 use tessel_base::{MachineTime, Time};
 use tessel_host::{Leader, Output, Owner, Step};
 use tessel_io::disk::{DiskEvent, DiskJob, Litter};
 use tessel_io::{Effect, Fullness};
 use tessel_replica::{Lead, Replica};
-use tessel_state::{Fetched, State};
+use tessel_state::Fetched;
 use tessel_wire::activity::{Awaited, Hot};
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::capacity::Shortage;
@@ -30,11 +31,10 @@ use tessel_wire::host::{Decision, FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::overrides::Overrides;
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{
-    ClusterMap, HostId, Key, NodeId, Part, Query, Term, Timestamp, TxId, VarId, Write,
-};
+use tessel_wire::{ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, TxId, VarId};
 
 use self::heat::Heat;
+pub use self::loan::Loan;
 use self::preloading::{Delayed, Preloading};
 pub use self::replicas::Replicas;
 use self::replicas::Sleep;
@@ -445,45 +445,6 @@ impl HostedReplica {
     }
 }
 
-impl Replicas {
-    /// Starts to prefetch, into the processor's cache, the cells and outcomes that these requests will use.
-    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
-        let mut keys = SmallVec::<[_; 64]>::new();
-        let mut last: Option<(&HostId, &Leader, &State)> = None;
-        let mut decided = SmallVec::<[_; 32]>::new();
-        for ToHost { host, request, .. } in requests {
-            last = last.filter(|&(it, ..)| it == host).or_else(|| {
-                let hosted = self.get(host)?;
-                Some((host, hosted.leader.as_ref()?, hosted.replica.speculative().state()))
-            });
-            let Some((_, leader, state)) = last else { continue };
-            match (request, request.proposal()) {
-                (_, Some(proposal)) => {
-                    state.prefetch_outcome(proposal.id);
-                    leader.prefetch_session(proposal.id.session);
-                    cells_of(&proposal.part).for_each(|key| keys.push((state, key)));
-                }
-                (Request::Query(_, query), _) => {
-                    let elements = query.asks().iter().filter(|ask| ask.key.index != 0);
-                    elements.for_each(|ask| keys.push((state, ask.key)));
-                }
-                (&Request::Decide(id, _), _) => {
-                    state.prefetch_outcome(id);
-                    decided.push((leader, state, id));
-                }
-                _ => {}
-            }
-        }
-        for same_host in decided.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
-            let (leader, state, _) = same_host[0];
-            leader.prefetch_prepared(same_host.iter().map(|it| it.2), |part| {
-                cells_of(part).for_each(|key| keys.push((state, key)))
-            });
-        }
-        tessel_state::prefetch(keys.iter().copied());
-    }
-}
-
 /// How many keys a request names.
 pub fn key_count(request: &Request) -> usize {
     match request {
@@ -506,12 +467,6 @@ pub fn key_count(request: &Request) -> usize {
         Request::Pin(pins) => pins.len(),
         _ => 0,
     }
-}
-
-/// The elements that a part writes, and the head of each queue that it takes from.
-fn cells_of(part: &Part) -> impl Iterator<Item = Key> {
-    let is_wanted = |it: &&Write| matches!(it, Write::TakeFirst(_)) || it.cell().index != 0;
-    part.writes.iter().filter(is_wanted).map(Write::cell)
 }
 
 /// Hands a request back untouched, since its host is not led here.

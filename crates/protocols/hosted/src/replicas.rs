@@ -6,6 +6,7 @@
 //! - Every way to change a replica wakes it, and so does its timer. No caller has to remember to.
 //! - A replica that wakes is first given the readings that it has missed.
 //! - A replica goes back to sleep only at the end of a poll.
+//! - While some replicas are [lent](Loan), none may be used.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,10 +14,12 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use tessel_base::{MachineTime, Time};
+use tessel_host::Output;
 use tessel_replica::Lead;
-use tessel_wire::HostId;
+use tessel_wire::host::ToHost;
+use tessel_wire::{HostId, NodeId};
 
-use crate::HostedReplica;
+use crate::{HostedReplica, Loan};
 
 const NO_LEADER: Lead = Lead::Elsewhere(None);
 
@@ -25,6 +28,7 @@ const NO_LEADER: Lead = Lead::Elsewhere(None);
 pub struct Replicas {
     all: BTreeMap<HostId, HostedReplica>,
     roster: Roster,
+    lent: usize,
 }
 
 /// What a replica's timer and lead were when it last went to sleep.
@@ -71,6 +75,7 @@ impl Roster {
 impl Replicas {
     /// Adds the replica of a host that has none here.
     pub fn insert(&mut self, host: HostId, hosted: HostedReplica) {
+        self.assert_none_lent();
         assert!(self.all.insert(host, hosted).is_none(), "a node has one replica of a host");
         self.roster.list_as_awake(host);
     }
@@ -80,6 +85,7 @@ impl Replicas {
         &mut self,
         unwanted: impl FnMut(&HostId, &mut HostedReplica) -> bool,
     ) -> Vec<(HostId, HostedReplica)> {
+        self.assert_none_lent();
         let mut removed: Vec<_> = self.all.extract_if(.., unwanted).collect();
         for (host, hosted) in &mut removed {
             self.roster.wake(hosted);
@@ -91,15 +97,18 @@ impl Replicas {
     }
 
     pub fn get_mut(&mut self, host: &HostId) -> Option<&mut HostedReplica> {
+        self.assert_none_lent();
         self.all.get_mut(host).map(|hosted| self.roster.wake(hosted))
     }
 
     /// A host's replica, to modify. Only [`Self::insert`] may add one.
     pub fn entry(&mut self, host: HostId) -> Entry<'_, HostId, HostedReplica> {
+        self.assert_none_lent();
         self.all.entry(host).and_modify(|hosted| _ = self.roster.wake(hosted))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&HostId, &mut HostedReplica)> {
+        self.assert_none_lent();
         self.all.iter_mut().map(|(host, hosted)| (host, self.roster.wake(hosted)))
     }
 
@@ -112,6 +121,7 @@ impl Replicas {
 impl Replicas {
     /// Wakes the replicas whose timers are due, and gives the new readings to all that are awake.
     pub fn begin_poll(&mut self, machine_time: MachineTime, timeout: Duration, now: Time) {
+        self.assert_none_lent();
         self.roster.readings = (machine_time, timeout);
         self.each_awake(|hosted| hosted.take_readings((machine_time, timeout)));
         while let Some(&(_, host)) = self.roster.timers.first().filter(|(due, _)| *due <= now) {
@@ -164,10 +174,53 @@ impl Replicas {
     }
 }
 
+/// Lending.
+impl Replicas {
+    /// The hosts whose followers here had entries left to apply at the end of the last poll.
+    pub fn applying(&self) -> impl Iterator<Item = HostId> {
+        let due = self.roster.timers.iter().take_while(|(due, _)| *due == Time(0));
+        due.map(|&(_, host)| host).filter(|host| self[host].replica.has_left_entries())
+    }
+
+    /// Lends the replica of each of these hosts, with the requests that it is to serve.
+    pub fn lend(&mut self, work: BTreeMap<HostId, Vec<(NodeId, ToHost)>>, now: Time) -> Vec<Loan> {
+        self.assert_none_lent();
+        self.lent = work.len();
+        let lend = |(host, requests)| {
+            let mut hosted = self.all.remove(&host).expect("only a replica that is here is lent");
+            self.roster.wake(&mut hosted);
+            Loan::new(hosted, requests, now)
+        };
+        work.into_iter().map(lend).collect()
+    }
+
+    /// Takes back every loan, in any order. Their messages are added to `out`.
+    pub fn take_back(&mut self, loans: impl IntoIterator<Item = Loan>, out: &mut Vec<Output>) {
+        let mut messages = BTreeMap::new();
+        for loan in loans {
+            assert!(loan.has_run, "a loan's requests are served");
+            self.lent -= 1;
+            messages.extend((!loan.out.is_empty()).then_some((loan.host(), loan.out)));
+            self.all.insert(loan.hosted.host, loan.hosted);
+        }
+        self.assert_none_lent();
+        out.extend(messages.into_values().flatten());
+    }
+
+    pub fn is_any_lent(&self) -> bool {
+        self.lent > 0
+    }
+
+    fn assert_none_lent(&self) {
+        assert!(!self.is_any_lent(), "no replica is used while any is lent");
+    }
+}
+
 impl Deref for Replicas {
     type Target = BTreeMap<HostId, HostedReplica>;
 
     fn deref(&self) -> &Self::Target {
+        self.assert_none_lent();
         &self.all
     }
 }
@@ -175,7 +228,7 @@ impl Deref for Replicas {
 #[test]
 fn a_poll_visits_only_the_replicas_that_were_changed_or_whose_timers_are_due() {
     use tessel_replica::{Assignment, Replica};
-    use tessel_wire::{ClusterMap, NodeId};
+    use tessel_wire::ClusterMap;
     let (me, hosts) = (NodeId(1), [1, 2, 3].map(HostId));
     let placed = hosts.map(|host| (host, vec![me, NodeId(2), NodeId(3)]));
     let map = ClusterMap { hosts: placed.into(), ..ClusterMap::default() };

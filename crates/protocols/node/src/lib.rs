@@ -3,7 +3,8 @@
 //!
 //! The driver feeds [`Node::handle`] every input that is ready, calls [`Node::poll`] once, carries
 //! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
-//! together thus shares one log entry, one flush and one packet.
+//! together thus shares one log entry, one flush and one packet. A busy driver also has other threads
+//! do the replicas' work, by way of [`Node::lend`].
 
 mod audit;
 mod balancer;
@@ -15,6 +16,7 @@ mod gossip;
 mod inquiries;
 mod intake;
 mod leaders;
+mod lending;
 mod lineage;
 mod load;
 mod machines;
@@ -45,6 +47,7 @@ use tessel_base::detector::Detector;
 use tessel_base::{ConnId, FEW_MEMBERS, MachineTime, Pace, Time};
 use tessel_gateway::{Gateway, Outgoing};
 use tessel_host::{Output, Owner};
+pub use tessel_hosted::Loan;
 use tessel_hosted::{HostedReplica, Replicas, bounce};
 use tessel_io::disk::{DiskEvent, Stored, StoredReplica};
 use tessel_io::{Effect, Input};
@@ -64,6 +67,7 @@ use self::gossip::CatchUp;
 use self::inquiries::Inquiries;
 use self::intake::Intake;
 use self::leaders::LeaderNews;
+use self::lending::Lending;
 pub use self::lineage::{Origin, confirmed_claim};
 use self::load::LoadMeter;
 pub use self::machines::{NewMachine, Outdated};
@@ -104,6 +108,7 @@ pub struct Node {
     machine_time: MachineTime,
     gateway: Gateway,
     replicas: Replicas,
+    lending: Lending,
     /// The replicas on the disk whose hosts are newer than the map. They start once it has them.
     unmapped: Stored,
     reclaimer: Reclaimer,
@@ -182,6 +187,7 @@ impl Node {
             machine_time: MachineTime::default(),
             gateway,
             replicas,
+            lending: Lending::default(),
             unmapped: Stored::new(),
             reclaimer,
             override_news: OverrideNews::default(),
@@ -261,6 +267,14 @@ impl Node {
 
     /// Takes in one input.
     pub fn handle(&mut self, input: Input, now: Time) {
+        if !self.replicas.is_any_lent() {
+            self.handle_now(input, now)
+        } else if let Some(input) = self.hold_while_lent(input) {
+            self.handle_now(input, now)
+        }
+    }
+
+    fn handle_now(&mut self, input: Input, now: Time) {
         self.load_meter.inputs += 1;
         match input {
             _ if self.outdated.is_some() => {}
@@ -350,7 +364,10 @@ impl Node {
         self.ask_if_dropped(now);
         self.ask_for_map(now);
         self.poll_retirement(now);
-        self.replicas.each_awake(|hosted| hosted.recount(now));
+        self.replicas.each_awake(|hosted| {
+            hosted.replica.leave_applying(self.lending.is_on);
+            hosted.recount(now)
+        });
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
         // Let the gateway and the leaders here finish exchanging messages, so that all their
@@ -593,8 +610,16 @@ impl Node {
         }
     }
 
-    /// Serves the waiting requests in order, for as long as this turn has keys left or too many wait.
+    /// Serves this turn's share of the waiting requests, unless they are left for a loan.
     fn serve_requests(&mut self, now: Time) {
+        if !self.lending.is_on {
+            let count = self.count_requests_for_turn();
+            self.serve_first(count, now);
+        }
+    }
+
+    /// Counts the waiting requests in order, for as long as this turn has keys left or too many wait.
+    fn count_requests_for_turn(&mut self) -> usize {
         let (mut count, mut waiting_keys) = (0, self.waiting_keys);
         while let Some((_, message)) = self.requests.get(count)
             && (self.keys_left > 0
@@ -606,7 +631,7 @@ impl Node {
             waiting_keys -= keys;
             count += 1;
         }
-        self.serve_first(count, now);
+        count
     }
 
     fn serve_first(&mut self, count: usize, now: Time) {

@@ -1,6 +1,8 @@
 //! This crate's safety rules, each of which a test can switch off.
 
 tessel_base::rules! {
+    /// While replicas are lent, no input passes one that is held, unless that is the traffic of a log.
+    HeldInputsKeepTheirOrder,
     /// A folder from before its cluster left one machine answers no node of the grown cluster, and stops.
     OutgrownFoldersStop,
     /// A folder that is being rebuilt records each host in which it has caught up.

@@ -1,11 +1,57 @@
 //! Applying committed entries to the state.
+//!
+//! A replica usually applies an entry as soon as it can. But nobody waits for a follower's state, so a
+//! busy node may have its followers **leave** that work, and do it on another thread between polls.
 
 use tessel_wire::VarId;
 use tessel_wire::log::Mutation;
 
 use crate::Replica;
 
+/// Whether a follower leaves its entries for [`Replica::apply_what_was_left`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Applying {
+    #[default]
+    AtOnce,
+    Later,
+    /// One step for each poll was too little, so it applies at once until it has caught up.
+    CatchingUp,
+}
+
 impl Replica {
+    /// Sets whether this replica may leave its committed entries, for as long as it follows a leader.
+    pub fn leave_applying(&mut self, may_leave: bool) {
+        if self.applying != Applying::CatchingUp || !self.can_apply() {
+            self.applying = if may_leave { Applying::Later } else { Applying::AtOnce };
+        }
+    }
+
+    /// Whether [`Self::apply_what_was_left`] has anything to do.
+    pub fn has_left_entries(&self) -> bool {
+        self.leaves_entries() && self.can_apply()
+    }
+
+    /// Applies one step of the entries that it has left.
+    pub fn apply_what_was_left(&mut self) {
+        if self.has_left_entries() {
+            self.apply_step();
+            if self.can_apply() {
+                self.applying = Applying::CatchingUp;
+            }
+        }
+    }
+
+    pub(super) fn leaves_entries(&self) -> bool {
+        self.applying == Applying::Later && self.leader_state.is_none() && self.leader().is_some()
+    }
+
+    pub(super) fn apply_step(&mut self) {
+        if self.can_apply() {
+            self.apply_some();
+            self.trim_log();
+        }
+    }
+
     fn has_backlog(&self) -> bool {
         self.consensus.has_backlog() && self.consensus.applied() < self.apply_limit()
     }

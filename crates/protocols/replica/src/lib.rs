@@ -68,6 +68,7 @@ use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{Format, HostId, NodeId, Runs, Term, VarId};
 
+use self::apply::Applying;
 pub use self::configuration::Assignment;
 use self::consensus::{Consensus, Stance};
 use self::consistency::Checker;
@@ -137,6 +138,7 @@ pub struct Replica {
     saved_epoch: u64,
     writer: Writer,
     unpacker: Unpacker,
+    applying: Applying,
     slices: Slices,
     checker: Checker,
     stall: Stall,
@@ -200,6 +202,7 @@ impl Replica {
             writer: Writer::new(stored.ballot, &log),
             consensus: Consensus::new(me, stored.ballot, log, sizes.message_bytes),
             unpacker: Unpacker::default(),
+            applying: Applying::default(),
             slices: Slices::default(),
             checker: Checker::default(),
             stall: Stall::default(),
@@ -295,6 +298,10 @@ impl Replica {
         let mut vars = self.speculative.end_fetch(fetched);
         self.awaits_fetch = false;
         self.keep_up();
+        // The node sends the variables back to the disk, unless the entry has woken them by then.
+        if rules::FetchedVariablesWakeAtOnce.kept() {
+            self.apply_what_was_left();
+        }
         vars.retain(|&var| self.speculative.state().heap().is_dormant(var));
         vars
     }
@@ -500,6 +507,9 @@ impl Replica {
         {
             self.lag.hear_of(commit);
         }
+        if matches!(body, Body::TakeOver) {
+            self.apply_what_was_left();
+        }
         match body {
             _ if self.is_contradicted_by(term, &body) => self.note_lost_commits(),
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
@@ -553,9 +563,8 @@ impl Replica {
         }
         self.lag.note_committed(self.consensus.committed());
         self.observe_own_log();
-        if self.can_apply() {
-            self.apply_some();
-            self.trim_log();
+        if !self.leaves_entries() {
+            self.apply_step();
         }
     }
 

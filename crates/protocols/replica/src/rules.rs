@@ -1,6 +1,8 @@
 //! This crate's safety rules, each of which a test can switch off.
 
 tessel_base::rules! {
+    /// A follower that has fetched dormant variables applies the entry that wakes them, and does not leave it.
+    FetchedVariablesWakeAtOnce,
     // Committing.
 
     /// A large entry is not sent to a follower again because an empty append has overtaken it.

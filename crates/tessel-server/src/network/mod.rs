@@ -33,6 +33,7 @@ use crate::NodeError;
 use crate::acceptor::{Acceptor, Caller};
 use crate::mailbox::Mail;
 use crate::reactor::{Owner, Reactor};
+use crate::workload::Workload;
 
 /// How long a turn may spend on reading from workers, and again on writing to them.
 const WORKERS_SLICE: Duration = Duration::from_millis(1);
@@ -95,6 +96,16 @@ impl Network {
     /// Has the next [`Self::wait`] keep looking for a moment before it sleeps.
     pub fn stay_awake(&mut self) {
         self.reactor.expects_input = true;
+    }
+
+    /// Has the next [`Self::wait`] last until the next turn is due, whatever arrives. Returns when that is.
+    pub fn keep_pace(&mut self) -> Instant {
+        self.reactor.has_lent = true;
+        self.reactor.workload.next_turn()
+    }
+
+    pub fn workload(&mut self) -> &mut Workload {
+        &mut self.reactor.workload
     }
 
     fn next_timer(&self) -> Option<Instant> {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tessel_base::Pace;
+use tessel_base::{Pace, Time};
 use tessel_reclaim::Retention;
-use tessel_wire::{Format, Replication};
+use tessel_wire::{Format, NodeId, Replication};
 
 use super::costs::Costs;
 use crate::dice::us;
@@ -16,6 +16,8 @@ pub struct Hardware {
     pub nodes: usize,
     /// Nodes treat late and silent peers as they would in a cluster of at least this many.
     pub as_if_among: usize,
+    /// When the nodes lend their replicas.
+    pub lending: Lending,
     /// How many more hosts than nodes the cluster is founded with.
     pub spare_hosts: usize,
     /// The format that the cluster is founded in.
@@ -64,6 +66,7 @@ impl Hardware {
         Self {
             nodes,
             as_if_among: 0,
+            lending: Lending::Never,
             spare_hosts: 0,
             format: Format::NEWEST,
             replication: Replication::Three,
@@ -83,5 +86,23 @@ impl Hardware {
             renames_machines: false,
             layout: "",
         }
+    }
+}
+
+/// When nodes lend their replicas to other threads, as an overloaded node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lending {
+    /// Each node does all its work in its polls.
+    Never,
+    /// Each node lends after every poll.
+    Always,
+    /// Each node does for 10 ms, and then does not for as long.
+    Fitfully,
+}
+
+impl Lending {
+    pub(super) fn is_on(self, node: NodeId, now: Time) -> bool {
+        let is_due = (now.0 / 10_000 + u64::from(node.0)).is_multiple_of(2);
+        self == Self::Always || self == Self::Fitfully && is_due
     }
 }

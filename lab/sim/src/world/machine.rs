@@ -69,6 +69,8 @@ pub struct Process {
     /// When the running flush began, and the stall that the node is in.
     flush_began: Time,
     stall_began: Option<Time>,
+    /// The time of the last poll, by its own clock.
+    polled: Time,
 }
 
 impl Machine {
@@ -170,6 +172,7 @@ impl World {
             inbox: Vec::new(),
             flush_began: now,
             stall_began: None,
+            polled: Time(0),
         });
         self.note_run(id);
         self.report_fullness_at_start(id);
@@ -229,10 +232,21 @@ impl World {
         self.occupancy.begin_turn(id, work, self.hardware.costs, now);
         process.node.note_cpu(self.hardware.costs.input * work as u32);
         let reads = self.dormant_reads.all();
+        // Nothing has reached the node since its last poll, so this is as if it had lent its replicas then.
+        let mut loans = process.node.lend(process.polled);
         for input in process.inbox.drain(..) {
             self.trace.note(now, format_args!("node {id} takes {input:?}"));
             process.node.handle(input, local);
         }
+        for loan in &mut loans {
+            self.trace.note(now, format_args!("node {id} takes back host {}", loan.host()));
+            self.probes.hit(if loan.has_leader() { "leader lent" } else { "follower lent" });
+            loan.run();
+        }
+        process.node.take_back(loans, local);
+        let lends = self.hardware.lending.is_on(id, now);
+        process.node.set_lending(lends);
+        process.polled = local;
         let (mut effects, boot) = (Vec::new(), now + process.boot_ahead);
         process.node.set_machine_time(MachineTime { wall: wall_clock, boot, at: local });
         process.node.poll(local, &mut effects);
@@ -262,7 +276,8 @@ impl World {
         if map.formats.in_use >= tessel_wire::Format::V0_5 && map.members.contains_key(&id) {
             self.history.borrow_mut().has_late_votes = true;
         }
-        self.run_node_at(id, timer.max(now + us(1)));
+        let least = if lends && timer <= now { self.dice.span(us(1), ms(1)) } else { us(1) };
+        self.run_node_at(id, timer.max(now + least));
         self.stop_if_retired(id);
     }
 

@@ -51,7 +51,7 @@ use self::costs::Occupancy;
 use self::disk::Disk;
 use self::dormant::DormantReads;
 pub use self::fault::{Comeback, Fault};
-pub use self::hardware::Hardware;
+pub use self::hardware::{Hardware, Lending};
 use self::health::Health;
 use self::machine::Machine;
 pub use self::membership::Order;
