@@ -35,7 +35,7 @@ is deterministic, so each row is one run. The first is the earlier code, and the
 | the budget and waiting acknowledgements | 3,269 | 3,086 | 32 | 14%, 0 |
 | all | 968 | 381 | 32 | 0, 0 |
 
-At a hot bin, which is [an open bug](../docs/known-issues.md), three seeds of eight stayed at a low rate after a kill without waiting acknowledgements, and another one of the eight with them.
+At a hot bin, which was [an open bug](bugs/rate-stays-low-at-a-hot-bin.md), three seeds of eight stayed at a low rate after a kill without waiting acknowledgements, and another one of the eight with them.
 
 Waiting cut the packets that only tidy from 44 a second for each node to 17, of about 185 in all. Gossip gains nothing alone: it keeps a failover quick once gateways are patient.
 Gathered reminders were not timed alone. In their story, 20 late decisions take at most two packets.
@@ -63,6 +63,7 @@ are recovered only after the gossip and a ping. A call that holds no lock takes 
 **`tessel torture --nodes 18 --workers 18 --seconds 45 --seed 3163616729` fails P6, both before and now.** The calls that it quotes are nearly all takes from several containers, which stood still for over 2 s.
 One run of each build had 28 violations before and 96 now, and the longest standstills were 2.8 and 4.1 s. The slowest wakeup took 0.6 s in both. The cause was not traced, so patience may have added to it.
 That limit of 2 s also leaves no room for patience behind a broken link, which this seed does not draw.
+[Later runs](bugs/takers-blamed-in-a-moving-line.md#with-18-nodes) point to long lines on full cores, and not to patience.
 
 ## What was tried or considered
 

@@ -81,4 +81,4 @@ The gain on `transfer` is within the noise. Empty batches and wounds were not wo
 ## What is left
 
 `tessel torture` failed P6 at its dock in every run on this loaded machine, before and after these changes. In a trace, a call that lists or unloads 32 parcels made one or two round trips for each,
-of 3 to 10 ms, while it held the queue's front. Fetching several items at a second pop would shorten that turn.
+of 3 to 10 ms, while it held the queue's front. Such a call now [fetches its items ahead](bugs/pops-took-a-round-trip-each.md).

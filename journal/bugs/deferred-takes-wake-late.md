@@ -106,3 +106,23 @@ The query now waits with the commit (`QuestionsAwaitPreloads`). Its answer comes
 `so_it_does_if_someone_asks_about_the_large_commit`, in `lab/sim/tests/stories/preloading.rs`, fails without the rule.
 
 ## The runs after that
+
+Before the fix, three traced runs of seed 73102 were made, and the 3 s stall was in one. The way in which two of them were started spoilt their verdicts. The third failed P6 twelve times, and nine of the ten that were printed
+were at the dock. With this fix and [reading ahead](pops-took-a-round-trip-each.md), two more traced runs kept P4, and failed P6 once and five times, none of them at the dock.
+
+These are two passes of one release build without tracing, on three nodes, two runs at a time. The last four seeds were chosen beforehand. The runs shared 24 cores and their disk with compilers. The second pass was made
+because the load had fallen. Under 1% of the CPU was stolen. **No run failed P4.**
+
+| seed | first pass: load average | slowest wakeup, ms | longest standstill, ms | misses of P6 | second pass: load average | wakeup | standstill | misses |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 73102 | 143 | 751 | 2,522 | **1** | 78 | 794 | 1,488 | 0 |
+| 95102 | 141 | 777 | 4,419 | **22** | 76 | 843 | 1,555 | 0 |
+| 5151 | 108 | 798 | 2,119 | **1** | 58 | 649 | 1,838 | 0 |
+| 5152 | 112 | 1,098, with a wait for a core | 2,113 | **1** | 63 | 755 | 1,149 | 0 |
+| 310001 | 87 | 931 | 2,385 | **1** | 55 | 875 | 1,326 | 0 |
+| 310002 | 84 | 685 | 1,902 | 0 | 57 | 745 | 1,390 | 0 |
+| 310003 | 66 | 663 | 1,727 | 0 | 65 | 652 | 1,158 | 0 |
+| 310004 | 66 | 993 | 2,217 | **1** | 63 | 734 | 1,148 | 0 |
+
+Every miss that was printed began during the fault of five large commits. Five were takes in [a queue's line](takers-blamed-in-a-moving-line.md), and the ten of seed 95102 were pushes at the dock. In a trace of that fault the event loops kept turning,
+but up to 280 ms passed between two flushes. In another, a line of takers moved by age, at 100 to 370 ms a commit. Seed 5151, cut to 55 s, passed twice on eight cores of its own, with standstills of 1,042 and 1,141 ms.

@@ -18,3 +18,16 @@ a second, however long its takers waited. So the allowance is gone, and a taker 
 
 **The tests.** `known_issue_a_taker_in_a_long_line_ends_within_two_seconds`, in `lab/sim/tests/stories/busy_queues.rs`, is expected
 to fail. `a_taker_has_two_seconds_however_many_are_ahead_of_it` shows that torture's check fails such a record.
+
+## With 18 nodes
+
+`tessel torture --nodes 18 --seconds 45 --seed 3163616729` ran once for each row, in release builds, on eight cores of its own. With 18 workers those cores were nearly full, and an uncontended read took 31 ms at the median.
+
+| build | workers | misses of P6 | longest standstill, ms | a push at the dock, median ms |
+| --- | ---: | ---: | ---: | ---: |
+| before [pops read ahead](pops-took-a-round-trip-each.md) | 18 | 109 | 3,213 | 1,589 |
+| after | 18 | **29** | 2,655 | 153 |
+| after | 6 | 0 | 889 | |
+
+Six workers meet the same faults of nodes, and the same patience of a large cluster, and pass. So the misses follow the length of the lines. Nine of the ten that were printed were deferred takes from one queue,
+which has 54 takers. A deferred take that finds the front reserved is refused, and runs in place. So once a line has formed every taker joins it, until the queue is empty. Patience was not switched off in any run.
