@@ -14,7 +14,8 @@
 
 use std::arch::asm;
 use std::ffi::{c_int, c_void};
-use std::slice;
+use std::ops::Range;
+use std::{fs, slice};
 
 const HUGE_PAGE: usize = 2 << 20;
 /// The least alignment that was as quick as a fixed address, with one bit to spare.
@@ -54,24 +55,53 @@ pub fn align_code() {
 }
 
 fn use_huge_pages() {
-    // SAFETY: the callback ignores its data.
-    unsafe { libc::dl_iterate_phdr(Some(advise), std::ptr::null_mut()) };
+    let spans = read_only_spans();
+    let advise = |advice| {
+        for span in &spans {
+            // SAFETY: neither piece of advice changes what the memory holds.
+            unsafe { libc::madvise(span.start as *mut c_void, span.len(), advice) };
+        }
+    };
+    // What is not yet in the page cache is now read as huge pages.
+    advise(libc::MADV_HUGEPAGE);
+    let pages = spans.iter().flat_map(|span| span.clone().step_by(HUGE_PAGE));
+    for page in pages.clone() {
+        // SAFETY: the page is mapped for reading, and nothing writes it.
+        unsafe { (page as *const u8).read_volatile() };
+    }
+    // This waits for every core, even if it has nothing to do. So only the first processes should ask.
+    if huge_file_pages() < Some(pages.count()) {
+        advise(MADV_COLLAPSE);
+    }
 }
 
-/// Asks for huge pages for all that is read-only in the first loaded file, which is the program.
-unsafe extern "C" fn advise(file: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
-    // SAFETY: the loader passes a valid description, which has this many headers.
-    let (base, headers) = unsafe {
-        ((*file).dlpi_addr, slice::from_raw_parts((*file).dlpi_phdr, (*file).dlpi_phnum.into()))
-    };
-    for it in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0)
-    {
-        let start = ((base + it.p_vaddr) as usize).next_multiple_of(HUGE_PAGE);
-        let end = (base + it.p_vaddr + it.p_memsz) as usize / HUGE_PAGE * HUGE_PAGE;
-        // The first has the kernel do in the background whatever the second cannot do now.
-        for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE].into_iter().filter(|_| start < end) {
-            // SAFETY: neither changes what the memory holds.
-            unsafe { libc::madvise(start as *mut c_void, end - start, advice) };
+/// How many huge pages of files this process has mapped.
+fn huge_file_pages() -> Option<usize> {
+    let sums = fs::read_to_string("/proc/self/smaps_rollup").ok()?;
+    let line = sums.lines().find_map(|line| line.strip_prefix("FilePmdMapped:"))?;
+    Some((line.trim_end_matches("kB").trim().parse::<usize>().ok()? << 10) / HUGE_PAGE)
+}
+
+/// The whole huge pages among the program's code and constants.
+fn read_only_spans() -> Vec<Range<usize>> {
+    let mut spans = Vec::<Range<usize>>::new();
+    // SAFETY: the callback takes its data for a vector of this type.
+    unsafe { libc::dl_iterate_phdr(Some(list_spans), (&raw mut spans).cast()) };
+    spans
+}
+
+/// It stops after the first of the loaded files, which is the program.
+unsafe extern "C" fn list_spans(file: *mut libc::dl_phdr_info, _: usize, to: *mut c_void) -> c_int {
+    // SAFETY: the loader passes a valid description, and nothing else is using the vector.
+    let (file, spans) = unsafe { (&*file, &mut *to.cast::<Vec<Range<usize>>>()) };
+    // SAFETY: the file has this many headers.
+    for it in unsafe { slice::from_raw_parts(file.dlpi_phdr, file.dlpi_phnum.into()) } {
+        let start = (file.dlpi_addr + it.p_vaddr) as usize;
+        let end = start + it.p_filesz as usize;
+        let span = start.next_multiple_of(HUGE_PAGE)..end - end % HUGE_PAGE;
+        let is_read_only = it.p_flags & (libc::PF_R | libc::PF_W) == libc::PF_R;
+        if it.p_type == libc::PT_LOAD && is_read_only && !span.is_empty() {
+            spans.push(span);
         }
     }
     1
