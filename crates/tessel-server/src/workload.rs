@@ -37,6 +37,8 @@ pub struct Workload {
     pub is_streaming: bool,
     /// Whether the turns of that period had more work than one thread should do.
     pub is_overloaded: bool,
+    /// A moving average, over about half a second, of the periods' shares of work. Work that was lent counts too.
+    pub share: f32,
 }
 
 impl Workload {
@@ -54,6 +56,7 @@ impl Workload {
             is_busy,
             is_streaming,
             is_overloaded,
+            share: 0.0,
         }
     }
 
@@ -82,8 +85,15 @@ impl Workload {
             let is_streaming = PACE * self.inputs > span * INPUTS_PER_TURN || 3 * worked > 2 * span;
             let most = if self.is_overloaded { LENDING_PACE } else { OVERLOADED_TURN };
             let is_overloaded = worked + self.lent > most * self.turns;
-            *self =
-                Self { is_busy: 3 * worked > span, is_streaming, is_overloaded, ..Self::new(now) };
+            let share =
+                self.share + ((worked + self.lent).div_duration_f32(span) - self.share) / 10.0;
+            *self = Self {
+                is_busy: 3 * worked > span,
+                is_streaming,
+                is_overloaded,
+                share,
+                ..Self::new(now)
+            };
         }
     }
 

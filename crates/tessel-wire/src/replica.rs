@@ -217,6 +217,17 @@ pub enum Body {
     Estimate(Estimate),
     /// Since format 0.4.
     Preload(crate::preload::Message),
+    /// Goes just behind `Slowness`. Since format 0.5.
+    Conditions(Conditions),
+}
+
+/// How near a node has recently been to the others, and how much more work it could take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conditions {
+    /// The mean round trip to its nearest neighbour.
+    pub round_trip_us: u32,
+    /// The share of the time in which its event loop had work. It is 100 if the node is short of memory or disk.
+    pub busy_percent: u8,
 }
 
 /// How long a machine has recently made a node's work wait, on average.

@@ -113,6 +113,7 @@ impl Request {
             | Self::Writers(_)
             | Self::Load
             | Self::Packets
+            | Self::Slowness
             | Self::Status => Role::Reader,
         }
     }
@@ -168,6 +169,7 @@ impl Request {
             | Self::Writers(_)
             | Self::Load
             | Self::Packets
+            | Self::Slowness
             | Self::NewHost(_)
             | Self::Status
             | Self::Why(_)

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Histogram};
 use crate::reclaim::Progress;
+use crate::replica::{Conditions, Delays};
 use crate::{Format, HostId, NodeId, Term};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +28,20 @@ pub struct NodeStatus {
     /// The same goes for this.
     #[serde(skip)]
     pub load: Option<crate::placement::NodeLoad>,
+    /// And for this.
+    #[serde(skip)]
+    pub slowness: Slowness,
+}
+
+/// How slow a node's machine has recently been, and what has come of that. Since format 0.5.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Slowness {
+    pub delays: Delays,
+    pub conditions: Conditions,
+    /// The hosts whose leadership the node has lost for being slow.
+    pub given_up: Vec<HostId>,
+    /// The hosts that it leads only because no quicker replica may take over.
+    pub kept: Vec<HostId>,
 }
 
 /// What a node runs. The default is this build.

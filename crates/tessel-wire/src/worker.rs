@@ -122,6 +122,8 @@ pub enum Request {
     Calls,
     /// Asks which calls have lately changed these keys. The response is `Writers`. Since format 0.5.
     Writers(Vec<Key>),
+    /// Asks how slow the node's machine is. The response is `Slowness`. Since format 0.5.
+    Slowness,
 }
 
 impl Request {
@@ -274,6 +276,8 @@ pub enum Response {
     Calls(Box<calls::Summary>),
     /// Keys, each with the name of a call and how often that was seen to change it. Since format 0.5.
     Writers(Vec<(Key, String, u64)>),
+    /// Since format 0.5.
+    Slowness(Box<crate::status::Slowness>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

@@ -181,7 +181,8 @@ impl Strike<'_> {
             Hazard::SlowDisk => self.world.inflict(Fault::StallDisk(node, lasts)),
             Hazard::Filling => self.fill(),
             Hazard::SlowMachine => {
-                let fault = self.dice.pick(&[Fault::SlowFlushes, Fault::HalveCpu]);
+                let fault =
+                    self.dice.pick(&[Fault::SlowFlushes, Fault::HalveCpu, Fault::SlowLinks]);
                 let span = self.dice.span(ms(10), ms(100));
                 self.lasts += self.dice.pick(&[us(0), ms(3000)]);
                 self.spell(fault(node, span), fault(node, us(0)));

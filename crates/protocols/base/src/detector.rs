@@ -231,6 +231,11 @@ impl Detector {
         self.timeout(now).max(own.max(others).unwrap_or_default())
     }
 
+    /// The last round trip to `node`.
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.recent[0])
+    }
+
     /// Takes in a peer's [`Timing`]. If that completes a round trip, returns how much of the round
     /// trip was spent in queues.
     pub fn handle(&mut self, from: NodeId, timing: Timing, now: Time) -> Option<Duration> {

@@ -92,6 +92,7 @@ impl Gateway {
             | Request::Awaited
             | Request::Load
             | Request::Packets
+            | Request::Slowness
             | Request::NewHost(_)
             | Request::Backup(..)
             | Request::Snapshot(..)

@@ -348,9 +348,7 @@ impl Node {
         self.detector.set_patient(self.is_large() && !self.replicas.is_any_leaderless());
         self.gateway.expect_leisure(self.is_large());
         self.replicas.begin_poll(self.machine_time, timeout, now);
-        if let Some(delays) = self.delay_meter.poll(now) {
-            self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
-        }
+        self.measure_machine(now);
         self.poll_shortages(now);
         self.answer_one_inquiry(now);
         self.poll_snapshots(now, effects);
@@ -581,6 +579,7 @@ impl Node {
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Timing(timing) => {
                 if let Some(delay) = self.detector.handle(from, timing, now) {
+                    self.delay_meter.note_round_trip(from, self.detector.round_trip(from));
                     let is_contended = timing.is_contended || self.detector.is_contended(now);
                     let delay = self.delay_meter.without_stalls(delay);
                     self.gateway.handle_delay(from, delay, is_contended, now);

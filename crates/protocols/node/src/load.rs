@@ -29,8 +29,18 @@ pub struct LoadMeter {
     /// The results of the last window: the busy share, and each host's share and commits a second.
     busy: f32,
     rates: BTreeMap<HostId, (f32, f32)>,
+    /// The share of the time in which the loop has lately had work. Unlike its CPU time, that leaves out spinning.
+    pub working_percent: u8,
     room_bytes: Option<i64>,
     room: Option<Room>,
+}
+
+impl LoadMeter {
+    /// The part of [`Self::working_percent`] that the leader of `host` accounts for.
+    pub fn percent_for(&self, host: HostId) -> u8 {
+        let (share, _) = self.rates.get(&host).copied().unwrap_or_default();
+        (f32::from(self.working_percent) * share / self.busy.max(f32::EPSILON)) as u8
+    }
 }
 
 fn size_of_replica(state: &State, stored: RangeInclusive<u64>) -> Size {
@@ -42,6 +52,12 @@ impl Node {
     /// Notes that the event loop has used this much more CPU time.
     pub fn note_cpu(&mut self, cpu: Duration) {
         self.load_meter.cpu += cpu;
+        self.delay_meter.note_turn(cpu);
+    }
+
+    /// Notes the `share` of the time in which the event loop has lately had work.
+    pub fn set_working_share(&mut self, share: f32) {
+        self.load_meter.working_percent = (100.0 * share) as u8;
     }
 
     /// Whether the next poll will measure the load, and so needs a recent headroom.

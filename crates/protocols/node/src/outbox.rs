@@ -146,6 +146,10 @@ fn is_followers_answer(message: &PeerMessage) -> bool {
     let PeerMessage::Replica(_, Message::Linked { body, .. }) = message else { return false };
     matches!(
         body,
-        Body::Alive | Body::Appended { .. } | Body::Checked { .. } | Body::Slowness { .. }
+        Body::Alive
+            | Body::Appended { .. }
+            | Body::Checked { .. }
+            | Body::Slowness { .. }
+            | Body::Conditions(_)
     )
 }

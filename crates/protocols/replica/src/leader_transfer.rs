@@ -23,6 +23,7 @@ pub struct LeaderTransfer {
     /// up.
     ticks: u32,
     failures: u32,
+    was_offered: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -38,11 +39,17 @@ impl LeaderTransfer {
         self.phase != Phase::Watching
     }
 
-    fn tick(&mut self, successor: Option<NodeId>, hurried: bool) {
+    /// Whether a successor has been told to call an election in this term.
+    pub fn was_offered(&self) -> bool {
+        self.was_offered
+    }
+
+    fn tick(&mut self, successor: Option<NodeId>, hurried: bool, round_trip_ticks: u32) {
         self.ticks += 1;
+        let drain_ticks = DRAIN_TICKS + self.failures + 3 * round_trip_ticks;
         let steady_ticks = if hurried { 1 } else { STEADY_TICKS << self.failures };
         match successor {
-            _ if self.is_draining() && self.ticks >= DRAIN_TICKS + self.failures => {
+            _ if self.is_draining() && self.ticks >= drain_ticks => {
                 (self.phase, self.ticks) = (Phase::Watching, 0);
                 self.failures = (self.failures + 1).min(DOUBLINGS);
             }
@@ -71,10 +78,11 @@ impl Replica {
 
     pub(super) fn tick_leader_transfer(&mut self) {
         let (successor, hurried) = (self.successor(), self.retiring || self.is_divergent());
+        let round_trip_ticks = self.round_trip_ticks();
         if let Some(leader_state) =
             self.leader_state.as_mut().filter(|leader_state| leader_state.is_open)
         {
-            leader_state.leader_transfer.tick(successor, hurried);
+            leader_state.leader_transfer.tick(successor, hurried, round_trip_ticks);
         }
     }
 
@@ -108,6 +116,7 @@ impl Replica {
             && self.consensus.progress(successor).matched == self.end().index;
         if let Some(leader_state) = self.leader_state.as_mut().filter(|_| drained) {
             leader_state.leader_transfer.phase = Phase::Offered;
+            leader_state.leader_transfer.was_offered = true;
             self.note_offer(successor);
             self.tell(successor, Body::TakeOver);
         }

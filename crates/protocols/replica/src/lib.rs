@@ -83,6 +83,7 @@ pub use self::rejoin::verdict::Credentials;
 use self::room::Memory;
 use self::saving::Spread;
 use self::shelving::Shelf;
+pub use self::slowness::Measures;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
@@ -517,6 +518,7 @@ impl Replica {
             Body::Slowness { delays, probation_ticks } if current => {
                 self.handle_slowness(from, delays, probation_ticks)
             }
+            Body::Conditions(conditions) if current => self.handle_conditions(from, conditions),
             Body::Time { delays_us } if current => self.handle_time(delays_us),
             Body::Estimate(estimate) if current => self.handle_estimate(from, estimate),
             Body::Resign if current => self.doubt(from),
@@ -553,6 +555,9 @@ impl Replica {
             tracing::info!(host = %self.host, term = self.term().0, leads = leads.is_some(), "the lead moved");
             self.speculative.roll_back();
             self.unlink_logged_out();
+            if let Some(ended) = self.leader_state.take() {
+                self.note_end_of_lead(ended.term, ended.leader_transfer.was_offered());
+            }
             self.leader_state = leads.map(|term| {
                 LeaderState::new(term, self.end().index, self.configuration(), self.me)
             });

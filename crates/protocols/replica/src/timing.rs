@@ -18,6 +18,8 @@ pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
 
 /// A machine whose delays add up to less than this is not slow, however quick the others are.
 pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 2, 25);
+/// Nor is a network whose round trips take less than this.
+pub const MIN_SLOW_ROUND_TRIP: Duration = part(HEARTBEAT, 2, 5);
 
 // A worker's connection.
 
@@ -67,7 +69,7 @@ pub const ABSENCE_TICKS: usize = 60;
 pub const SHELF_TICKS: usize = 100;
 /// How long a successor must have kept up before the first try at transferring the lead to it.
 pub const STEADY_TICKS: u32 = ELECTION_TICKS;
-/// How long the first try at transferring the lead may take. Each later one gets a tick more.
+/// How long the first try at transferring the lead may take, besides three round trips. Each later one gets a tick more.
 pub const DRAIN_TICKS: u32 = 3;
 /// A stalled window of a snapshot's chunks is sent again after this long, and then at doubling gaps.
 pub const RESEND_TICKS: u32 = 4;

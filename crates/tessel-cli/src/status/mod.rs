@@ -10,6 +10,7 @@ pub mod load;
 mod machines;
 mod names;
 mod problems;
+mod slowness;
 pub mod under_way;
 mod unheard;
 

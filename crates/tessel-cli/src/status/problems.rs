@@ -6,7 +6,7 @@ use tessel_launch::Survey;
 use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId};
 
-use super::{headroom, machines};
+use super::{headroom, machines, slowness};
 use crate::output::listed;
 use crate::refound;
 
@@ -24,7 +24,8 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
     let unfit = survey.map.absent.iter().filter_map(|&node| unfit_node(survey, node));
-    let nodes = silent.chain(unfit).chain(headroom::shortages(survey)).chain(returning);
+    let slow = survey.nodes.keys().filter_map(|&node| slowness::describe(survey, node));
+    let nodes = silent.chain(unfit).chain(headroom::shortages(survey)).chain(slow).chain(returning);
     divergent
         .chain(nodes)
         .chain(machines::misplaced(&survey.map))

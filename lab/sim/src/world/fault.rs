@@ -71,6 +71,8 @@ pub enum Fault {
     StallMap(NodeId, Duration),
     /// Each of the node's flushes takes this much longer. Zero ends that.
     SlowFlushes(NodeId, Duration),
+    /// Each message to or from the node takes this much longer. Zero ends that.
+    SlowLinks(NodeId, Duration),
     /// The node gets half of its CPU, in slices of this length. Zero ends that.
     HalveCpu(NodeId, Duration),
     /// The node's monotonic clock leaps ahead, then ticks this often for each thousand true ticks.
@@ -188,6 +190,7 @@ impl World {
             Fault::Fill(node, fullness) => self.fill(node, fullness),
             Fault::StallMap(node, span) => self.machine(node).map_stalled_until = now + span,
             Fault::SlowFlushes(node, extra) => self.machine(node).extra_flush = extra,
+            Fault::SlowLinks(node, extra) => _ = self.network.slow_links.insert(node, extra),
             Fault::HalveCpu(node, slice) => self.machine(node).time_slice = slice,
             Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
             Fault::SetWallClock(node, ahead_ms) => {

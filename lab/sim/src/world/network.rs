@@ -59,6 +59,8 @@ pub struct Network {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// The machines that are cut off as a whole, so that their workers find no better node.
     pub isolated: BTreeSet<NodeId>,
+    /// How much longer each message to or from a node takes.
+    pub slow_links: FxHashMap<NodeId, Duration>,
     pub filters: Vec<Filter>,
     pub held: Vec<Packet>,
     /// The second node of each pair has missed a message from the first, and does not yet know.
@@ -202,6 +204,9 @@ impl World {
         }
         let now = self.now();
         let mut arrives = self.occupancy.send(from, to, self.hardware.costs, now) + self.latency();
+        for end in [from, to] {
+            arrives = arrives + self.network.slow_links.get(&end).copied().unwrap_or_default();
+        }
         if self.dice.chance(lateness) {
             self.delay(&packet);
             arrives = arrives + self.dice.span(ms(1), delay);

@@ -26,7 +26,7 @@ fn slowest_write(world: &mut World, span: Duration) -> Verdict<Duration> {
 
 #[test]
 fn a_lead_leaves_a_slow_machine_and_comes_back_when_it_is_well() {
-    for fault in [Fault::SlowFlushes, Fault::HalveCpu] {
+    for fault in [Fault::SlowFlushes, Fault::HalveCpu, Fault::SlowLinks] {
         tell(|world| {
             world.inflict(fault(ONE, ms(30)));
             slowest_write(world, ms(4000))?;
@@ -39,6 +39,20 @@ fn a_lead_leaves_a_slow_machine_and_comes_back_when_it_is_well() {
             assert_eq!(leader_of_a(world), stand_in);
             slowest_write(world, ms(3000))?;
             assert_eq!(leader_of_a(world), Some(ONE));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_lead_leaves_a_machine_whose_round_trips_outlast_an_election_timeout() {
+    for one_way in [ms(100), ms(200)] {
+        tell(|world| {
+            world.inflict(Fault::SlowLinks(ONE, one_way));
+            slowest_write(world, ms(10_000))?;
+            let slowest = slowest_write(world, ms(30_000))?;
+            assert!(slowest < ms(10), "a write took {slowest:?}, with {one_way:?} each way");
+            world.inflict(Fault::SlowLinks(ONE, ms(0)));
             Ok(())
         });
     }
@@ -58,7 +72,7 @@ fn a_slow_disk_delays_no_write_even_before_its_lead_leaves() {
 
 #[test]
 fn no_lead_moves_when_every_machine_is_slow() {
-    for fault in [Fault::SlowFlushes, Fault::HalveCpu] {
+    for fault in [Fault::SlowFlushes, Fault::HalveCpu, Fault::SlowLinks] {
         tell(|world| {
             for (node, span) in world.nodes().into_iter().zip([40, 30, 25]) {
                 world.inflict(fault(node, ms(span)));

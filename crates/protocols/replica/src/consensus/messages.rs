@@ -72,6 +72,7 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         | Body::Consistency(_)
         | Body::Behind { .. }
         | Body::Slowness { .. }
+        | Body::Conditions(_)
         | Body::Time { .. }
         | Body::Estimate(_)
         | Body::Preload(_)

@@ -1,9 +1,12 @@
 //! Which reports of delay move a lead, and which do not.
 
-use tessel_wire::replica::Delays;
+use std::time::Duration;
+
+use tessel_wire::replica::{Conditions, Delays};
 
 use super::group::Group;
 use super::{A, B, C};
+use crate::Measures;
 
 const QUICK: Delays = Delays { stall_us: 50, flush_us: 500 };
 const SLOW_DISK: Delays = Delays { stall_us: 50, flush_us: 30_000 };
@@ -18,10 +21,21 @@ fn loaded() -> Group {
 /// Runs for `seconds`, with each machine measuring what `delays` says of it and of whether it leads.
 /// Returns who led after each half second.
 fn run(group: &mut Group, seconds: usize, delays: impl Fn(usize, bool) -> Delays) -> Vec<usize> {
+    run_with(group, seconds, |member, leads| Measures {
+        delays: delays(member, leads),
+        ..Measures::default()
+    })
+}
+
+fn run_with(
+    group: &mut Group,
+    seconds: usize,
+    measures: impl Fn(usize, bool) -> Measures,
+) -> Vec<usize> {
     let half_second = |_| {
         for member in [A, B, C] {
-            let delays = delays(member, group.serves(member));
-            group.replica(member).set_delays(delays);
+            let measures = measures(member, group.serves(member));
+            group.replica(member).set_measures(measures);
         }
         group.run(500);
         group.run_until(|group| (0..3).any(|member| group.serves(member)));
@@ -102,4 +116,55 @@ fn a_home_on_probation_still_stands_in() {
     assert!(group.serves(B));
     group.replica(B).retire();
     assert!(group.run_until(|group| group.serves(A)) < 200);
+}
+
+/// A machine whose round trips take this long, and whose event loop is this busy. A lead takes 40% of a loop.
+fn machine(delays: Delays, round_trip_ms: u32, busy_percent: u8) -> Measures {
+    let conditions = Conditions { round_trip_us: 1000 * round_trip_ms, busy_percent };
+    let network_delay = Duration::from_millis(round_trip_ms.into());
+    Measures { delays, conditions, network_delay, lead_percent: 40 }
+}
+
+#[test]
+fn a_lead_leaves_a_slow_network_but_not_a_long_one_that_all_share() {
+    for (round_trips, leader) in
+        [([200, 200, 1], C), ([25, 1, 12], B), ([15, 1, 1], A), ([80, 30, 30], A)]
+    {
+        let leaders =
+            run_with(&mut loaded(), 30, |member, _| machine(QUICK, round_trips[member], 0));
+        assert_eq!(leaders[5..], [leader; 55], "{round_trips:?}");
+    }
+}
+
+#[test]
+fn a_lead_goes_only_where_there_is_room_unless_a_queue_there_would_be_far_quicker() {
+    let (slow, crawling) = (machine(SLOW_DISK, 1, 50), machine(QUICK, 200, 50));
+    let (full, roomy) = (machine(QUICK, 1, 70), machine(Delays { flush_us: 900, ..QUICK }, 1, 50));
+    for (machines, leader) in
+        [([slow, full, roomy], C), ([slow, full, full], A), ([crawling, full, full], B)]
+    {
+        let mut group = loaded();
+        assert_eq!(run_with(&mut group, 10, |member, _| machines[member])[5..], [leader; 15]);
+        let home = group.replica(A);
+        assert_eq!((home.leads_though_slow(), home.has_given_way()), (leader == A, leader != A));
+    }
+}
+
+#[test]
+fn a_lead_that_slows_any_machine_does_not_go_round_and_round() {
+    let leaders = run(&mut loaded(), 300, |_, leads| if leads { HALF_CPU } else { QUICK });
+    let moves = leaders.windows(2).filter(|pair| pair[0] != pair[1]).count();
+    assert!(moves <= 15, "{moves} moves");
+}
+
+#[test]
+fn a_home_that_keeps_being_deposed_tries_ever_less_often() {
+    let mut group = loaded();
+    for _ in 0..120 {
+        run(&mut group, 1, |_, _| QUICK);
+        group.machines[A].paused = true;
+        group.run(400);
+        group.machines[A].paused = false;
+    }
+    assert!(group.replica(A).term().0 <= 30, "{:?}", group.replica(A).term());
 }
