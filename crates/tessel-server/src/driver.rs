@@ -17,6 +17,7 @@ use tessel_io::disk::DiskJob;
 use tessel_io::{Effect, Input};
 use tessel_node::{Fence, NewMachine, Node as Core, Outdated};
 use tessel_store::{Folder, Store};
+use tessel_wire::capacity::Resource;
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
 
@@ -108,7 +109,7 @@ impl Driver {
         let started = self.started;
         let time = |now: Instant| Time(0) + (now - started);
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
-        self.core.note_headroom(&self.capacity.latest(), |it| self.store.stored_bytes(it));
+        self.pass_on_headroom();
         loop {
             if self.borrowers.have_loans() {
                 self.take_back(&mut stalls);
@@ -123,7 +124,7 @@ impl Driver {
                 }
             }
             if self.core.is_load_due(time(now)) {
-                self.core.note_headroom(&self.capacity.latest(), |it| self.store.stored_bytes(it));
+                self.pass_on_headroom();
                 self.capacity.set_vacated(self.core.vacated_bytes());
             }
             if let Some(took) = self.store.take_flush_time() {
@@ -164,6 +165,14 @@ impl Driver {
         stalls.note_work_elsewhere(cpu.min(now - began));
         self.network.workload().note_loans(now - began, cpu);
         self.core.take_back(loans, Time(0) + (now - self.started));
+    }
+
+    fn pass_on_headroom(&mut self) {
+        let headroom = self.capacity.latest();
+        self.core.note_headroom(&headroom, |it| self.store.stored_bytes(it));
+        if let Some(memory) = headroom.iter().find(|it| it.resource == Resource::Memory) {
+            self.network.set_free_memory(memory.free_bytes as usize);
+        }
     }
 
     fn check_ending(&self) -> Result<(), NodeError> {

@@ -11,7 +11,7 @@ use tessel_wire::{Answer, Seen};
 /// a few tens of megabytes.
 const HEAVY_BYTES: usize = 4 << 10;
 
-fn weight(answer: &Answer) -> usize {
+fn answer_weight(answer: &Answer) -> usize {
     if let Answer::Feed(reply) = answer {
         return reply.weight();
     }
@@ -19,16 +19,20 @@ fn weight(answer: &Answer) -> usize {
     seen.iter().map(Seen::weight).sum()
 }
 
+/// About how many bytes of values a message has that could be read again.
+pub fn weight(message: &ToWorker) -> usize {
+    match &message.response {
+        Response::Answers(all) | Response::Rerun(_, all) => all.iter().map(answer_weight).sum(),
+        Response::Snapshot(reply) => reply.weight(),
+        _ => 0,
+    }
+}
+
 /// What to tell a worker in place of a heavy message, so that it asks for the values later.
 pub fn spare(message: &ToWorker) -> Option<ToWorker> {
-    let (answers, response) = match &message.response {
-        Response::Answers(answers) => (answers, Response::Later),
-        Response::Rerun(reason, answers) => (answers, Response::Rerun(*reason, Vec::new())),
-        Response::Snapshot(reply) if reply.weight() >= HEAVY_BYTES => {
-            return Some(ToWorker { response: Response::Later, ..*message });
-        }
-        _ => return None,
+    let response = match message.response {
+        Response::Rerun(reason, _) => Response::Rerun(reason, Vec::new()),
+        _ => Response::Later,
     };
-    let is_heavy = answers.iter().map(weight).sum::<usize>() >= HEAVY_BYTES;
-    is_heavy.then_some(ToWorker { response, ..*message })
+    (weight(message) >= HEAVY_BYTES).then_some(ToWorker { response, ..*message })
 }

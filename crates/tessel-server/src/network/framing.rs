@@ -19,7 +19,7 @@ const TURN_BYTES: usize = 256 << 10;
 
 /// See the [module](self).
 pub struct Framing {
-    pieces: Pieces,
+    pub pieces: Pieces,
     /// Time zero for `pieces`.
     started: Instant,
     /// Set once a message has been lost. Nothing is sent after it, and the next flush fails.

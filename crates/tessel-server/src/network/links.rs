@@ -126,6 +126,9 @@ pub struct Links {
     /// The peers whose sockets are ready.
     ready: BTreeSet<NodeId>,
     unflushed: BTreeSet<NodeId>,
+    /// The peers for which large replies are waiting, and the bytes that those share equally.
+    answered: BTreeSet<NodeId>,
+    pub reply_budget_bytes: usize,
     buffer: Box<[u8]>,
 }
 
@@ -160,6 +163,8 @@ impl Links {
             review_at: None,
             ready: BTreeSet::new(),
             unflushed: BTreeSet::new(),
+            answered: BTreeSet::new(),
+            reply_budget_bytes: usize::MAX,
             buffer: vec![0; READ_BYTES].into(),
         }
     }
@@ -400,6 +405,7 @@ impl Links {
 
     fn unlink(&mut self, peer: NodeId, why: &Broken, now: Instant, inputs: &mut Vec<Input>) {
         let link = self.links.remove(&peer).expect("only a link can break");
+        self.answered.remove(&peer);
         tracing::info!(%peer, %why, "lost a link");
         inputs.push(match why {
             Broken::Closed if link.confirmed => Input::PeerLost(peer),
@@ -439,7 +445,13 @@ impl Links {
                 // If the socket has failed, the write says so.
                 _ = self.dialler.watch(connection);
             }
-            match framing.flush(connection, now) {
+            let flushed = framing.flush(connection, now);
+            match framing.pieces.has_replies() {
+                true => self.answered.insert(peer),
+                false => self.answered.remove(&peer),
+            };
+            framing.pieces.limit_replies(self.reply_budget_bytes / self.answered.len().max(1));
+            match flushed {
                 Ok(()) => self.unflushed.extend(framing.can_flush(connection, now).then_some(peer)),
                 Err(why) => self.unlink(peer, &why, now, inputs),
             }

@@ -13,6 +13,7 @@ mod links;
 mod shm_channels;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod workers;
 
 use std::io;
@@ -44,6 +45,9 @@ const INPUTS_AT_ONCE: usize = 32;
 /// answered than on the CPU time that it takes.
 const CROWD: usize = 128;
 
+/// Answers that wait may take one part in this many of the free memory. The allocator may need twice as much for them.
+const ANSWERS_SHARE: usize = 12;
+
 pub struct Network {
     reactor: Reactor,
     acceptor: Acceptor,
@@ -71,6 +75,13 @@ impl Network {
 
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.links.set_timeout(timeout);
+    }
+
+    /// Limits the answers that wait for workers to a share of the memory that is free, and likewise those for peers.
+    pub fn set_free_memory(&mut self, free_bytes: usize) {
+        let room = free_bytes.saturating_add(self.workers.turns.held_bytes());
+        let budget = limits::TRANSACTION_BYTES.max(room / ANSWERS_SHARE);
+        (self.workers.turns.budget_bytes, self.links.reply_budget_bytes) = (budget, budget);
     }
 
     /// Sleeps until there is something to do, or until `deadline`.
@@ -122,6 +133,7 @@ impl Network {
             self.links.next_timer(now),
             self.acceptor.next_timer(),
             self.workers.shm_channels().next_timer(),
+            self.workers.turns.next_timer(now),
         ];
         timers.into_iter().flatten().min()
     }

@@ -7,6 +7,7 @@
 //! - A worker's pings wait behind its other requests. So while those are slow to arrive, their bytes
 //!   count as pings.
 //! - A worker that asks for it is sent large answers in pieces, which other responses pass.
+//! - The large answers for all workers share a budget, and [take turns](super::turns) once that is used up.
 //! - Each `WorkerJoined` is followed by exactly one `WorkerLeft`.
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use tessel_wire::{RequestId, Timestamp, frame, limits};
 
 use super::bulk;
 use super::shm_channels::ShmChannels;
+use super::turns::{Turns, Verdict};
 use crate::acceptor::Caller;
 use crate::connection::{Broken, Connection};
 use crate::reactor::{Owner, Registry};
@@ -118,6 +120,7 @@ pub struct Workers {
     workers: FxHashMap<ConnId, Worker>,
     round_robin: RoundRobin,
     shm_channels: ShmChannels,
+    pub turns: Turns,
     joined: u64,
     buffer: Box<[u8]>,
 }
@@ -130,6 +133,7 @@ impl Workers {
             workers: FxHashMap::default(),
             round_robin: RoundRobin::default(),
             shm_channels,
+            turns: Turns::new(),
             joined: 0,
             buffer,
         })
@@ -238,7 +242,13 @@ impl Workers {
         let message = &*pack(message, worker.connection.format());
         let is_behind = worker.unsent() >= SPARE_BYTES;
         let lighter = is_behind.then(|| bulk::spare(message)).flatten();
-        worker.queue(lighter.as_ref().unwrap_or(message));
+        let message = lighter.as_ref().unwrap_or(message);
+        match self.turns.judge(id, message, worker.unsent()) {
+            Verdict::Send => worker.queue(message),
+            Verdict::SendInstead(lighter) => worker.queue(&lighter),
+            Verdict::Drop => {}
+        }
+        self.turns.note_unsent(id, worker.unsent());
         self.round_robin.enter(id, worker);
     }
 
@@ -253,6 +263,19 @@ impl Workers {
             }
         }
         self.shm_channels.ring();
+        if self.turns.is_anyone_waiting() {
+            self.give_turns(began, inputs);
+        }
+    }
+
+    fn give_turns(&mut self, now: Instant, inputs: &mut Vec<Input>) {
+        while let Some(id) = self.turns.stalled(now) {
+            tracing::warn!("dropped a worker that does not read, since others wait for its memory");
+            self.remove(id, &Broken::Closed, inputs);
+        }
+        while let Some((id, message)) = self.turns.next(now) {
+            self.send(id, &message, inputs);
+        }
     }
 
     fn write_next(&mut self, inputs: &mut Vec<Input>) {
@@ -260,6 +283,7 @@ impl Workers {
         let Some(worker) = self.workers.get_mut(&id) else { return };
         worker.in_writers = false;
         let flushed = worker.connection.flush();
+        self.turns.note_unsent(id, worker.unsent());
         self.shm_channels.ring_soon(worker.connection.take_alert());
         match flushed {
             Ok(()) => self.round_robin.enter(id, worker),
@@ -274,6 +298,7 @@ impl Workers {
 
     fn remove(&mut self, id: ConnId, why: &Broken, inputs: &mut Vec<Input>) {
         let mut worker = self.workers.remove(&id).expect("a worker is removed once");
+        self.turns.forget(id);
         if let Broken::Garbled(error) = why {
             tracing::warn!(%error, "dropped a worker");
             let response = Response::Invalid(error.to_string());

@@ -62,6 +62,7 @@ pub struct Pieces {
     streams: BTreeMap<StreamId, Stream>,
     last_served: StreamId,
     window: Window,
+    reply_limit: Option<usize>,
     /// The start of the message that is arriving on each of the peer's streams.
     arriving: BTreeMap<StreamId, Vec<u8>>,
     /// The bytes of the peer's pieces that have arrived, and how many of those the peer has been told of.
@@ -78,8 +79,18 @@ impl Pieces {
             self.next_out += 1;
             return Ok(());
         }
-        let pushed = self.streams.entry(id).or_default().push(id, message);
+        let pushed = self.streams.entry(id).or_default().push(id.limit(self.reply_limit), message);
         pushed.or_else(|Overrun| self.send(&stream::stand_in(message).ok_or(Overrun)?, out))
+    }
+
+    /// Hands reads back to their gateway while this many `bytes` of large replies are waiting.
+    pub fn limit_replies(&mut self, bytes: usize) {
+        self.reply_limit = Some(bytes);
+    }
+
+    /// Whether any large replies are waiting.
+    pub fn has_replies(&self) -> bool {
+        self.streams.contains_key(&StreamId::REPLIES)
     }
 
     /// Whether [`Self::poll`] has anything to write. Only `send` and `receive` can make this true.

@@ -16,7 +16,7 @@ pub struct StreamId(pub u64);
 
 impl StreamId {
     const REQUESTS: Self = Self(1 << 32);
-    const REPLIES: Self = Self(2 << 32);
+    pub const REPLIES: Self = Self(2 << 32);
     const OTHERS: Self = Self(3 << 32);
     /// The slices that a host preloads have this number plus the host's.
     const SLICES: u64 = 4 << 32;
@@ -37,11 +37,11 @@ impl StreamId {
         }
     }
 
-    /// The stream takes no more messages while this many bytes are waiting.
-    fn limit(self) -> usize {
+    /// The stream takes no more messages while this many bytes are waiting. Replies may have a lower limit.
+    pub fn limit(self, of_replies: Option<usize>) -> usize {
         match self {
             Self::REQUESTS | Self::OTHERS => 64 << 20,
-            Self::REPLIES => 256 << 20,
+            Self::REPLIES => of_replies.unwrap_or(usize::MAX).clamp(1, 256 << 20),
             // A leader limits its own appends and chunks in flight, and none may be refused for its size.
             _ => usize::MAX,
         }
@@ -162,12 +162,12 @@ impl Stream {
     }
 
     /// Adds `message`, unless it repeats one that is waiting. An empty stream takes any message.
-    pub fn push(&mut self, id: StreamId, message: &PeerMessage) -> Result<(), Overrun> {
+    pub fn push(&mut self, limit: usize, message: &PeerMessage) -> Result<(), Overrun> {
         let identity = Identity::of(message);
         if identity.is_some_and(|identity| self.identities.contains(&identity)) {
             return Ok(());
         }
-        if self.bytes >= id.limit() && !is_commit(message) {
+        if self.bytes >= limit && !is_commit(message) {
             return Err(Overrun);
         }
         let bytes = frame::encoded_len(message);

@@ -161,6 +161,15 @@ fn a_full_stream_drops_nothing_in_silence() {
         PeerMessage::FromHost(FromHost { id: RequestId(256), reply: Reply::Busy, .. })
     ));
 
+    let (mut short, mut out) = (Pieces::default(), Vec::new());
+    short.limit_replies(3 * limits::VALUE_BYTES);
+    let is_handed_back = |id| {
+        let (host, term, clock, reply) = (HostId(1), Term(1), Timestamp(1), reply.clone());
+        let answer = PeerMessage::FromHost(FromHost { host, id, term, clock, reply });
+        short.send(&answer, &mut out).is_ok() && !out.is_empty()
+    };
+    assert_eq!((0..9).map(RequestId).position(is_handed_back), Some(3));
+
     let hosts = [(HostId(1), vec![tessel_wire::NodeId(1); 1 << 20])].into();
     let map = PeerMessage::Map(Arc::new(tessel_wire::ClusterMap { hosts, ..Default::default() }));
     assert_eq!((0..100).position(|_| end.send(&map, &mut out).is_err()), Some(64));

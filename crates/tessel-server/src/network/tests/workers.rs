@@ -195,6 +195,54 @@ fn a_worker_that_is_behind_is_told_to_ask_again_for_large_values_and_is_still_wo
     }
 }
 
+fn answer(id: u64, answer: Answer) -> ToWorker {
+    ToWorker { id: RequestId(id), response: Response::Answers(vec![answer]), ..response(0) }
+}
+
+/// A node with the least budget, which a worker that has yet to read has used up. The kernel takes a part of its answers.
+fn short_of_memory() -> (Rig, Remote) {
+    let mut rig = Rig::first(&[]);
+    rig.network.set_free_memory(0);
+    let (hog, id) = rig.worker();
+    rig.network.send_to_worker(id, &response(40 << 20));
+    (rig, hog)
+}
+
+#[test]
+fn large_answers_take_turns_once_their_budget_is_used_up_and_others_pass_them() {
+    let (mut rig, hog) = short_of_memory();
+    let mut readers = [(); 20].map(|()| rig.worker());
+    let wake =
+        |answers| ToWorker { response: Response::Rerun(Reason::Woken, answers), ..response(0) };
+    let light = ToWorker { credits: 7, ..answer(2, Answer::Conflict) };
+    for (remote, id) in &mut readers {
+        for message in [&answer(1, heavy_answer()), &wake(vec![heavy_answer()]), &light] {
+            rig.network.send_to_worker(*id, message);
+        }
+        assert!(remote.message::<ToWorker>(&mut rig) == wake(Vec::new()));
+        assert!(remote.message::<ToWorker>(&mut rig) == light);
+    }
+    drop(hog);
+    // Most readers never ask again, and that holds up no one for long.
+    for (place, (remote, id)) in readers.iter_mut().enumerate() {
+        let later = ToWorker { id: RequestId(1), response: Response::Later, ..light };
+        assert!(remote.message::<ToWorker>(&mut rig) == later);
+        if place % 10 == 0 {
+            rig.network.send_to_worker(*id, &answer(1, heavy_answer()));
+            assert!(remote.message::<ToWorker>(&mut rig) == answer(1, heavy_answer()));
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_has_stopped_reading_is_dropped_once_another_waits_for_its_memory() {
+    let (mut rig, _hog) = short_of_memory();
+    let (mut remote, id) = rig.worker();
+    rig.network.send_to_worker(id, &answer(1, heavy_answer()));
+    assert!(remote.message::<ToWorker>(&mut rig).response == Response::Later);
+    assert_eq!(rig.left(), 1);
+}
+
 #[test]
 fn a_flood_from_one_worker_does_not_keep_another_waiting() {
     let mut rig = Rig::first(&[]);
