@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -156,6 +157,50 @@ def test_scattered_deletions_end_a_shortage_of_memory(tmp_path):
             t.atomically(lambda tx, keys: [entries.remove(tx, it) for it in keys], keys)
         for _ in range(20):
             eventually(has_room)
+
+
+def test_what_scattered_deletions_free_holds_values_of_another_size(tmp_path):
+    def store(keys, size):
+        with suppress(tessel.Full):
+            t.atomically(entries.insert_many, dict.fromkeys(keys, bytes(size)))
+            return True
+
+    with (
+        machines(1, tmp_path, "--memory-limit", "200MiB") as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        entries, count = t.map(), 0
+        for _ in range(3):
+            while store(range(count, count + 500), 1000):
+                count += 500
+            time.sleep(1.5)
+        for first in range(0, count, 500):
+            keys = [it for it in range(first, first + 500) if it % 10]
+            t.atomically(lambda tx, keys: [entries.remove(tx, it) for it in keys], keys)
+        removed_bytes = count * 900
+        for first in range(count, count + removed_bytes * 2 // 3 // 5000, 100):
+            eventually(lambda first=first: store(range(first, first + 100), 5000))
+
+
+def test_a_burst_of_large_reads_stays_within_the_memory_limit(tmp_path):
+    def read(connection):
+        pages = connection.lookup("pages")
+        ready.wait()
+        for _ in range(3):
+            assert len(connection.atomically(pages.get_many, range(8))) == 8
+
+    with (
+        machines(3, tmp_path, "--memory-limit", "256MiB") as cluster,
+        tessel.connect(cluster.address) as t,
+        ExitStack() as stack,
+    ):
+        t.register("pages", pages := t.map())
+        t.load(pages, ((it, os.urandom(500_000)) for it in range(8)))
+        readers = [stack.enter_context(tessel.connect(cluster.address)) for _ in range(150)]
+        ready = threading.Barrier(len(readers))
+        with ThreadPoolExecutor(len(readers)) as pool:
+            list(pool.map(read, readers))
+        assert max(map(peak_mib, cluster.nodes)) <= 256
 
 
 def has_caught_up(cluster):

@@ -86,6 +86,23 @@ impl Value {
         }
     }
 
+    /// Where in memory its bytes are, if they have an allocation that no clone shares.
+    pub fn sole_address(&self) -> Option<usize> {
+        let owners = match &self.0 {
+            Repr::Inline { .. } => 0,
+            Repr::Plain(plain) => ThinArc::strong_count(plain),
+            Repr::Handle(handle) => triomphe::Arc::strong_count(handle),
+            Repr::Link(link) => ThinArc::strong_count(link),
+            Repr::Shared(shared) => Arc::strong_count(shared),
+        };
+        (owners == 1).then(|| self.bytes().as_ptr().addr())
+    }
+
+    /// Moves it to a new allocation, and returns the original.
+    pub fn relocate(&mut self) -> Self {
+        std::mem::replace(self, Self::new(self.bytes(), self.refs().to_vec()))
+    }
+
     /// About how many bytes it takes to store or send.
     pub fn weight(&self) -> usize {
         self.bytes().len() + size_of_val(self.refs())

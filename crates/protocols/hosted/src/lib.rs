@@ -4,6 +4,7 @@
 // A method is documented when its name leaves something unsaid.
 #![allow(missing_docs)]
 
+mod compacting;
 pub mod cut;
 mod heat;
 mod loan;
@@ -26,13 +27,14 @@ use tessel_replica::{Lead, Replica};
 use tessel_state::Fetched;
 use tessel_wire::activity::{Awaited, Hot};
 use tessel_wire::backup::{Order, Report};
-use tessel_wire::capacity::Shortage;
+use tessel_wire::capacity::{Resource, Shortage};
 use tessel_wire::host::{Decision, FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::overrides::Overrides;
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, TxId, VarId};
 
+use self::compacting::Compacting;
 use self::heat::Heat;
 pub use self::loan::Loan;
 use self::preloading::{Delayed, Preloading};
@@ -72,6 +74,7 @@ pub struct HostedReplica {
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
     shrink: Shrink,
+    compacting: Compacting,
     shortage: Option<Shortage>,
     backlog_bytes: u64,
     /// Whether the host was added after its cluster was founded.
@@ -99,6 +102,7 @@ impl HostedReplica {
             round: 0,
             epoch: 0,
             shrink: Shrink::new(node),
+            compacting: Compacting::default(),
             shortage: None,
             backlog_bytes: 0,
             is_latecomer: false,
@@ -134,6 +138,8 @@ impl HostedReplica {
     pub fn set_fullness(&mut self, own: Fullness, shortage: Option<Shortage>, backlog_bytes: u64) {
         (self.shortage, self.backlog_bytes) = (shortage, backlog_bytes);
         self.replica.set_fullness(own);
+        self.compacting.is_wanted =
+            matches!(own, Fullness::Strained | Fullness::Short(Resource::Memory));
         self.tell_leader_of_room();
         if own == Fullness::Strained {
             self.images.save_memory();
@@ -342,6 +348,7 @@ impl HostedReplica {
         }
         self.replica.poll(now, effects);
         self.start_chores(effects);
+        self.compacting.poll(self.replica.speculative_mut(), now);
         self.images.poll(self.replica.speculative_mut(), now, effects);
         if self.follow_lead(now, out) {
             self.replica.poll(now, effects);
@@ -360,6 +367,7 @@ impl HostedReplica {
         let is_recounting = self.replica.speculative().state().heap().is_recounting();
         let recount_at = if is_recounting { self.recount_at } else { Time::NEVER };
         let timer = self.replica.next_timer().min(self.shrink.due).min(recount_at);
+        let timer = timer.min(self.compacting.next_timer());
         let timer = timer.min(self.images.next_timer()).min(self.held.due(self.leader.as_ref()));
         match (&self.leader, self.replica.lead()) {
             (Some(_), Lead::Serving(_)) if !self.waiting_probes.is_empty() => Time(0),

@@ -17,7 +17,7 @@ mod timer;
 use std::ops::Deref;
 
 use smallvec::SmallVec;
-use tessel_wire::{Cell, Shape, Timestamp, Value, VarId};
+use tessel_wire::{Cell, Content, Shape, Timestamp, Value, VarId};
 use triomphe::Arc;
 
 pub use self::array::Array;
@@ -79,6 +79,31 @@ impl Variable {
             Self::Table(table) => Arc::<Table>::make_mut(table),
             Self::Timer(timer) => Arc::<Timer>::make_mut(timer),
         }
+    }
+
+    /// The values that take memory of their own, from the index `from` on. A work queue's records are left out.
+    pub fn stored_values(&self, from: u64) -> Box<dyn Iterator<Item = (u64, &Value)> + '_> {
+        match self {
+            Self::Array(array) => Box::new(array.written_values(from)),
+            Self::Items(it) => Box::new(it.items.range(from..).map(|(&index, item)| (index, item))),
+            Self::One(_) | Self::Table(_) | Self::Timer(_) => self.values_from(from),
+        }
+    }
+
+    /// Moves one of the [stored values](Self::stored_values) to a new allocation, and returns the original.
+    pub fn relocate(&mut self, index: u64) -> Value {
+        if let Self::Items(items) = self {
+            return Arc::make_mut(items).items.get_mut(&index).expect("it is stored").relocate();
+        }
+        let mut cell = self.cell(index).expect("it is stored").clone();
+        let Content::Value(value) = &mut cell.content else { unreachable!("it is a value") };
+        let original = value.relocate();
+        match self {
+            // A table would take the write for a renewal of its entry.
+            Self::Table(table) => Arc::make_mut(table).put_back(index, cell),
+            _ => _ = self.make_mut().swap_cell(index, &mut cell),
+        }
+        original
     }
 
     /// The variable's items, if it is a bag or a queue.

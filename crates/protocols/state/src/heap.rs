@@ -19,7 +19,7 @@ use super::alarms::{Alarms, Pending};
 use super::living::{Live, Living};
 use super::recount::{Recount, Recounts, SLICE_REFS};
 use super::references::References;
-use super::{Bundle, Deadline, Displaced, Fetch, Fetched, TimerClock, Variable};
+use super::{Bundle, Compaction, Deadline, Displaced, Fetch, Fetched, TimerClock, Variable};
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;
@@ -68,11 +68,14 @@ pub struct Chores {
     pub displaced: Option<Vec<Displaced>>,
     /// About how much smaller the variables in memory are than they once were.
     vacated_bytes: usize,
+    /// The same, since the last [`Compaction`] began.
+    pub uncompacted_bytes: usize,
 }
 
 impl Chores {
     fn note_replaced(&mut self, old_bytes: usize, new_bytes: usize) {
         self.vacated_bytes = (self.vacated_bytes + old_bytes).saturating_sub(new_bytes);
+        self.uncompacted_bytes = (self.uncompacted_bytes + old_bytes).saturating_sub(new_bytes);
     }
 }
 
@@ -196,6 +199,10 @@ impl Heap {
     pub(super) fn recount(&mut self, allowance: usize) {
         let done = self.recounts.resume(&mut self.references, allowance);
         self.chores.bulky.extend(done.into_iter().filter(|it| it.weight() >= BULKY_BYTES));
+    }
+
+    pub(super) fn compact(&mut self, compaction: &mut Compaction) -> bool {
+        compaction.advance(&mut self.live)
     }
 
     /// Where a variable is, and its [`Mutation::Birth`] or else [`Timestamp::NEVER`].

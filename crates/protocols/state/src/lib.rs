@@ -6,6 +6,7 @@
 
 mod alarms;
 mod backlog;
+mod compaction;
 mod digest;
 mod dooms;
 mod dormant;
@@ -29,6 +30,7 @@ mod unborn;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use backlog::Backlog;
+pub use compaction::Compaction;
 pub use dooms::Dooms;
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};

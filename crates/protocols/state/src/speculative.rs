@@ -192,6 +192,11 @@ impl SpeculativeState {
         self.state.variables.recount(super::recount::SLICE_REFS);
     }
 
+    /// Does one slice of a compaction. Returns whether any is left.
+    pub fn compact(&mut self, compaction: &mut super::Compaction) -> bool {
+        self.state.variables.compact(compaction)
+    }
+
     /// What the mutations so far have left for the disk to do.
     pub fn chores(&mut self) -> &mut Chores {
         &mut self.state.variables.chores

@@ -8,11 +8,12 @@ use std::iter::once;
 use tessel_wire::forward::FORWARD;
 use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Cell, Content, Refusal, Shape, Timestamp, VarId, Write, limits};
+use tessel_wire::{Cell, Content, Refusal, Shape, Timestamp, Value, VarId, Write, limits};
 
 pub use self::pages::{PAGE_CELLS, prefetch};
 use self::pages::{Page, Pages};
 use crate::behaviour::cell_access;
+use crate::behaviour::value_of;
 use crate::paging::{Refers, scan_page};
 use crate::{Behaviour, KeyAccess, Mutations, lone};
 
@@ -29,6 +30,20 @@ pub struct Array {
 }
 
 impl Array {
+    /// The values that have been written, from the index `from` on.
+    pub(crate) fn written_values(&self, from: u64) -> impl Iterator<Item = (u64, &Value)> {
+        let first = self.pages.next_written(from as usize / PAGE_CELLS);
+        let pages = std::iter::successors(first, |number| self.pages.next_written(number + 1));
+        let indexes = pages.flat_map(|number| number * PAGE_CELLS..(number + 1) * PAGE_CELLS);
+        // An array of counts has no value to find, however long it is.
+        let has_values = value_of(&self.fill).is_some();
+        let written = indexes
+            .take_while(move |_| has_values)
+            .map(|index| index as u64)
+            .filter(move |&it| it >= from && self.is_stored(it));
+        written.filter_map(|index| Some((index, value_of(self.cell(index)?)?)))
+    }
+
     pub(crate) fn new(len: u64, content: Content, version: Timestamp) -> Self {
         let (len, fill) = (len.min(limits::ARRAY_LEN), Cell { version, content });
         Self { len, fill, unfilled: 0, pages: Pages::default(), refers: Refers::default() }

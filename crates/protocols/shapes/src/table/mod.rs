@@ -169,6 +169,11 @@ impl Table {
         old.unwrap_or_else(|| self.unwritten(index).clone())
     }
 
+    /// Replaces a written cell with an equal one.
+    pub(crate) fn put_back(&mut self, index: u64, cell: Cell) {
+        self.written.insert(index, cell);
+    }
+
     /// Notes whether the cell that has just replaced `old` holds the same entry.
     fn note_renewal(&mut self, index: u64, old: Option<&Cell>) {
         let cells = old.and_then(value_of).zip(value_of(self.get(index)));
