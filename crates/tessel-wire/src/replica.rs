@@ -219,6 +219,22 @@ pub enum Body {
     Preload(crate::preload::Message),
     /// Goes just behind `Slowness`. Since format 0.5.
     Conditions(Conditions),
+    /// The leader is there, and will speak this often. It has no answer. Since format 0.5.
+    Tempo(Tempo),
+    /// A follower asks its leader to end a rest. Since format 0.5.
+    Rouse,
+}
+
+/// How often a leader speaks to its followers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tempo {
+    /// The only tempo of format 0.4.
+    #[default]
+    Usual,
+    /// That of a busy host.
+    Quick,
+    /// That of an idle host. It goes just behind each heartbeat.
+    Resting,
 }
 
 /// How near a node has recently been to the others, and how much more work it could take.

@@ -249,6 +249,11 @@ impl Gateway {
         }
     }
 
+    /// Whether any call is parked here.
+    pub fn has_parks(&self) -> bool {
+        self.parking.len() > 0
+    }
+
     /// Finds out a transaction's outcome, and tells its participants.
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
         self.coordinator.recover(id, hosts, &mut self.transport, now);

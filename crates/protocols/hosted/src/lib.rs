@@ -16,7 +16,6 @@ mod timing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessel_base::detector::Detector;
 use tessel_base::{MachineTime, Time};
@@ -38,8 +37,8 @@ use self::compacting::Compacting;
 use self::heat::Heat;
 pub use self::loan::Loan;
 use self::preloading::{Delayed, Preloading};
-pub use self::replicas::Replicas;
 use self::replicas::Sleep;
+pub use self::replicas::{Readings, Replicas};
 use self::shrink::Shrink;
 use crate::cut::{HeldCommits, Images};
 
@@ -126,7 +125,8 @@ impl HostedReplica {
         Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
     }
 
-    fn take_readings(&mut self, (time, timeout): (MachineTime, Duration)) {
+    fn take_readings(&mut self, Readings { machine_time: time, timeout, has_parks }: Readings) {
+        self.replica.set_alert(has_parks);
         self.replica.set_timeout(timeout);
         self.machine_time = time;
         self.replica.set_machine_time(time);
@@ -242,6 +242,7 @@ impl HostedReplica {
                 );
             }
             _ => {
+                self.replica.rouse();
                 out.push(bounce(from, &message, self.replica.term()));
                 if message.request == Request::Probe {
                     self.waiting_probes.insert(from, message);
@@ -280,6 +281,7 @@ impl HostedReplica {
     }
 
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
+        self.replica.handle_broken_link(node);
         let Some(leader) = &mut self.leader else { return };
         leader.handle_broken_link(node, now);
         if is_dead {

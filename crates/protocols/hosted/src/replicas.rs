@@ -43,6 +43,15 @@ impl Sleep {
     pub(crate) const NEVER: Self = Self { is_asleep: false, timer: Time::NEVER, lead: NO_LEADER };
 }
 
+/// What the node knows at the start of a poll.
+#[derive(Clone, Copy, Default)]
+pub struct Readings {
+    pub machine_time: MachineTime,
+    /// The failure detector's.
+    pub timeout: Duration,
+    pub has_parks: bool,
+}
+
 #[derive(Default)]
 struct Roster {
     /// In order.
@@ -52,8 +61,7 @@ struct Roster {
     /// How many sleeping replicas know of no leader.
     leaderless: usize,
     has_lead_changed: bool,
-    /// The machine's clocks, and the failure detector's timeout, at the start of the last poll.
-    readings: (MachineTime, Duration),
+    readings: Readings,
 }
 
 impl Roster {
@@ -120,10 +128,10 @@ impl Replicas {
 /// Polling.
 impl Replicas {
     /// Wakes the replicas whose timers are due, and gives the new readings to all that are awake.
-    pub fn begin_poll(&mut self, machine_time: MachineTime, timeout: Duration, now: Time) {
+    pub fn begin_poll(&mut self, readings: Readings, now: Time) {
         self.assert_none_lent();
-        self.roster.readings = (machine_time, timeout);
-        self.each_awake(|hosted| hosted.take_readings((machine_time, timeout)));
+        self.roster.readings = readings;
+        self.each_awake(|hosted| hosted.take_readings(readings));
         while let Some(&(_, host)) = self.roster.timers.first().filter(|(due, _)| *due <= now) {
             self.roster.timers.pop_first();
             self.get_mut(&host).expect("a timer goes with its replica").sleep.timer = Time::NEVER;
@@ -240,7 +248,7 @@ fn a_poll_visits_only_the_replicas_that_were_changed_or_whose_timers_are_due() {
     }
     let poll = |replicas: &mut Replicas, now| {
         let mut visited = Vec::new();
-        replicas.begin_poll(MachineTime::default(), Duration::ZERO, now);
+        replicas.begin_poll(Readings::default(), now);
         replicas.each_awake(|hosted| {
             hosted.poll_replica(now, &mut Vec::new(), &mut Vec::new());
             visited.push(hosted.host.0);

@@ -48,7 +48,7 @@ use tessel_base::{ConnId, FEW_MEMBERS, MachineTime, Pace, Time};
 use tessel_gateway::{Gateway, Outgoing};
 use tessel_host::{Output, Owner};
 pub use tessel_hosted::Loan;
-use tessel_hosted::{HostedReplica, Replicas, bounce};
+use tessel_hosted::{HostedReplica, Readings, Replicas, bounce};
 use tessel_io::disk::{DiskEvent, Stored, StoredReplica};
 use tessel_io::{Effect, Input};
 use tessel_reclaim::{Reclaimer, Retention, Site};
@@ -347,7 +347,8 @@ impl Node {
         // A node that may be cut off would miss the gossip.
         self.detector.set_patient(self.is_large() && !self.replicas.is_any_leaderless());
         self.gateway.expect_leisure(self.is_large());
-        self.replicas.begin_poll(self.machine_time, timeout, now);
+        let (machine_time, has_parks) = (self.machine_time, self.gateway.has_parks());
+        self.replicas.begin_poll(Readings { machine_time, timeout, has_parks }, now);
         self.measure_machine(now);
         self.poll_shortages(now);
         self.answer_one_inquiry(now);

@@ -86,7 +86,7 @@ impl Outbox {
         detector.take_due().into_iter().for_each(|to| packets.add(to, PacketKind::Ping, false));
         for effect in &effects[first..] {
             if let Effect::Peer(to, message) = effect {
-                packets.add(*to, PacketKind::of(message), is_followers_answer(message));
+                packets.add(*to, PacketKind::of(message), is_last_word(message));
             }
         }
         if self.due.is_some_and(|due| due <= now) {
@@ -140,9 +140,9 @@ fn long_linger(message: &PeerMessage) -> Option<Duration> {
     rules::TidyingWaitsForPackets.kept().then_some(linger)
 }
 
-/// Whether this is a follower's answer to its leader. An idle leader then sends nothing for longer
+/// Whether this is a follower's answer to its leader, or a leader's pulse. The receiver may then send nothing for longer
 /// than the failure detector waits, so its silence means nothing.
-fn is_followers_answer(message: &PeerMessage) -> bool {
+fn is_last_word(message: &PeerMessage) -> bool {
     let PeerMessage::Replica(_, Message::Linked { body, .. }) = message else { return false };
     matches!(
         body,
@@ -151,5 +151,6 @@ fn is_followers_answer(message: &PeerMessage) -> bool {
             | Body::Checked { .. }
             | Body::Slowness { .. }
             | Body::Conditions(_)
+            | Body::Tempo(_)
     )
 }

@@ -52,7 +52,16 @@ impl PacketKind {
             PeerMessage::FromHost(it) => Self::of_reply(&it.reply),
             PeerMessage::Replica(
                 _,
-                Message::Linked { body: Body::Heartbeat { .. } | Body::Alive, .. },
+                Message::Linked {
+                    body:
+                        Body::Heartbeat { .. }
+                        | Body::Alive
+                        | Body::Tempo(_)
+                        | Body::Rouse
+                        | Body::Slowness { .. }
+                        | Body::Conditions(_),
+                    ..
+                },
             ) => Self::Heartbeat,
             PeerMessage::Replica(..) => Self::Replication,
             PeerMessage::Reclaim(_) => Self::Reclaiming,

@@ -19,7 +19,8 @@ use super::consensus::Stance;
 use crate::timing;
 
 /// A follower stands after this much silence from its leader: 250 to 300 ms. It waits longer by as
-/// much as the failure detector's timeout has risen, so that load alone causes no election.
+/// much as the failure detector's timeout has risen, so that load alone causes no election. A busy
+/// or an idle host has another timeout (`tempo`).
 pub const ELECTION_TIMEOUT_TICKS: usize = timing::ELECTION_TICKS as usize;
 /// A follower votes for no other candidate until its leader has been silent for this long. It is
 /// one tick less than the election timeout, since replicas tick out of step. It rises with the
@@ -44,7 +45,9 @@ impl Replica {
             self.tell(leader, Body::Retiring);
         }
         // A candidate's requests leave only once its own vote is flushed.
-        if self.consensus.stance() != Stance::Candidate || self.is_flushed() {
+        if self.tick_listener()
+            && (self.consensus.stance() != Stance::Candidate || self.is_flushed())
+        {
             self.consensus.set_silent_ticks(self.consensus.silent_ticks() + 1);
         }
         let candidate_ticks =
@@ -70,6 +73,7 @@ impl Replica {
     /// If `node` leads, stops waiting for it and polls the others. A false alarm costs only that
     /// poll, which they ignore.
     pub(super) fn doubt(&mut self, node: NodeId) {
+        self.handle_broken_link(node);
         if self.leader_state.is_none() && self.leader() == Some(node) {
             self.expire_election_timer();
         }
@@ -100,6 +104,7 @@ impl Replica {
         kind: ElectionKind,
         end: Point,
     ) {
+        self.prepare_for_poll();
         // A replica that granted both the others' pre-votes, and then cast no vote, would split the
         // election.
         let cannot_vote = kind == ElectionKind::PreVote

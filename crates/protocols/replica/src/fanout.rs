@@ -8,7 +8,7 @@
 //!
 //! A follower gets a heartbeat only if it has been sent no entry for [`IDLE_HEARTBEAT_TICKS`], or
 //! has answered nothing for longer. Followers learn what is committed from the next append or
-//! heartbeat.
+//! heartbeat. A busy or an idle host differs (`tempo`).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,6 +39,11 @@ pub struct Flow {
     held_bytes: Option<usize>,
     /// The ticks since the follower was last sent an entry or a heartbeat.
     idle_ticks: usize,
+    /// Whether the follower has said nothing since its last heartbeat.
+    pub owes_answer: bool,
+    /// When it was last sent an entry, and when it was last told of the quick tempo.
+    pub sent_at: Time,
+    pub pulsed_at: Time,
     /// The last read index round that the follower was sent.
     asked_round: u64,
     /// The last entry that the follower was sent.
@@ -68,7 +73,7 @@ impl Flow {
     fn note_sent(&mut self, index: u64, now: Time) {
         if std::mem::replace(&mut self.sent_index, index) < index {
             self.in_flight.push_back((index, now));
-            self.idle_ticks = 0;
+            (self.idle_ticks, self.sent_at) = (0, now);
         }
     }
 }
@@ -146,8 +151,11 @@ impl Replica {
             if !is_spare || is_late {
                 self.send_check(node, ticks);
             }
-            if ticks {
-                self.send_heartbeat_if_due(node);
+            if ticks
+                && !self.is_resting()
+                && self.follower(node).is_some_and(|it| it.is_due_a_heartbeat())
+            {
+                self.send_heartbeat(node);
             }
         }
         if let Some(leader_state) = &mut self.leader_state {
@@ -226,7 +234,7 @@ impl Replica {
         }
     }
 
-    fn send_heartbeat_if_due(&mut self, node: NodeId) {
+    pub(super) fn send_heartbeat(&mut self, node: NodeId) {
         let leaders_commit = self.consensus.committed();
         let matched = self.consensus.progress(node).matched;
         // A replica that has yet to join takes a run of heartbeats for proof of a quorum, and patience may
@@ -236,10 +244,8 @@ impl Replica {
             return;
         }
         let commit = matched.min(leaders_commit);
-        let Some(follower) = self.follower(node).filter(|it| it.is_due_a_heartbeat()) else {
-            return;
-        };
-        follower.flow.idle_ticks = 0;
+        let Some(follower) = self.follower(node) else { return };
+        (follower.flow.idle_ticks, follower.flow.owes_answer) = (0, true);
         self.tell(node, Body::Heartbeat { commit, leaders_commit });
     }
 }

@@ -27,6 +27,7 @@ use super::leader_transfer::LeaderTransfer;
 use super::preload::Loads;
 use super::slowness::Comparison;
 use super::snapshot_transfer::Outgoing;
+use super::tempo::Conductor;
 use crate::rules;
 use crate::timing;
 use crate::timing::{ABSENCE_TICKS, STUCK_DISK_TICKS};
@@ -79,6 +80,7 @@ pub struct LeaderState {
     pub streams: u64,
     pub leader_transfer: LeaderTransfer,
     pub loads: Loads,
+    pub conductor: Conductor,
 }
 
 struct Proposed {
@@ -148,6 +150,7 @@ impl LeaderState {
             streams: 0,
             leader_transfer: LeaderTransfer::default(),
             loads: Loads::default(),
+            conductor: Conductor::default(),
         };
         leader_state.apply_configuration(configuration, me);
         leader_state
@@ -298,8 +301,10 @@ impl Replica {
     }
 
     pub(super) fn tick_as_leader(&mut self) {
+        self.tick_conductor();
+        let silence = usize::from(!self.is_resting());
         let Some(leader_state) = &mut self.leader_state else { return };
-        leader_state.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
+        leader_state.followers.values_mut().for_each(|follower| follower.silent_ticks += silence);
         let outrun = self.consensus.committed() > self.consensus.flushed();
         if leader_state.is_cut_off(self.timeout_ticks)
             || self.cannot_save()
@@ -396,6 +401,7 @@ impl Replica {
     pub(super) fn heard_from_follower(&mut self, node: NodeId) {
         let Some(follower) = self.follower(node) else { return };
         (follower.silent_ticks, follower.has_hung_up) = (0, false);
+        follower.flow.owes_answer = false;
         self.set_window(node);
         self.send_snapshot_if_needed(node);
     }

@@ -68,6 +68,7 @@ impl Replica {
     /// declines to take it.
     pub fn retire(&mut self) {
         self.retiring = true;
+        self.rouse();
         self.call_roll();
     }
 

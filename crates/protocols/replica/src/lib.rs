@@ -6,6 +6,7 @@
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
+//! - `tempo` has heartbeats and the election timeout follow the host's activity;
 //! - `patience` waits longer for a leader while elections keep throwing large entries away;
 //! - `slowness` moves the leadership to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
@@ -49,6 +50,7 @@ mod shelving;
 mod slowness;
 mod snapshot_transfer;
 mod stall;
+mod tempo;
 #[cfg(test)]
 mod tests;
 mod timekeeping;
@@ -87,6 +89,7 @@ pub use self::slowness::Measures;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
+use self::tempo::Listener;
 use self::timekeeping::Timekeeper;
 use self::unpack::Unpacker;
 use self::writer::Writer;
@@ -158,6 +161,7 @@ pub struct Replica {
     /// For how many ticks a leader or its followers may be silent.
     timeout_ticks: usize,
     patience: Patience,
+    listener: Listener,
     /// The highest round given to [`Self::request_read_index`].
     wanted_round: u64,
     awaited: bool,
@@ -218,6 +222,7 @@ impl Replica {
             failed_elections: 0,
             timeout_ticks: election::ELECTION_TIMEOUT_TICKS,
             patience: Patience::default(),
+            listener: Listener::default(),
             wanted_round: 0,
             awaited: true,
             next_tick: now,
@@ -262,7 +267,7 @@ impl Replica {
                     && self.unpacker.can_read(&body)
                 {
                     self.skip_marked_terms(from, term);
-                    self.handle_linked(from, term, body);
+                    self.handle_linked(from, term, body, now);
                 }
                 self.call_back(from, now);
             }
@@ -334,6 +339,7 @@ impl Replica {
         if ticks {
             self.tick(now);
         }
+        self.listen(now);
         self.campaign_if_due();
         self.keep_up();
         self.propose_configuration(now);
@@ -342,6 +348,7 @@ impl Replica {
             self.ask_for_check(now);
         }
         self.fan_out(ticks, now);
+        self.conduct(ticks, now);
         self.hand_over_if_drained();
         self.write();
         self.watch_for_stall(now);
@@ -365,7 +372,8 @@ impl Replica {
     /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
         let hedge_at = self.leader_state.as_ref().map_or(Time::NEVER, |it| it.hedge_at);
-        let timer = self.next_tick.min(self.stall.next_timer()).min(hedge_at);
+        let timer =
+            self.next_tick.min(self.stall.next_timer()).min(hedge_at).min(self.tempo_timer());
         match (self.can_apply(), self.may_defer()) {
             (true, _) => Time::default(),
             (false, true) => timer,
@@ -495,7 +503,7 @@ impl Replica {
         );
     }
 
-    fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
+    fn handle_linked(&mut self, from: NodeId, term: Term, body: Body, now: Time) {
         let current = term == self.term();
         if let Body::Append { entries, .. } = &body
             && term < self.term()
@@ -507,6 +515,7 @@ impl Replica {
             && term >= self.term()
         {
             self.lag.hear_of(commit);
+            self.hear_leader(now);
         }
         if matches!(body, Body::TakeOver) {
             self.apply_what_was_left();
@@ -519,6 +528,8 @@ impl Replica {
                 self.handle_slowness(from, delays, probation_ticks)
             }
             Body::Conditions(conditions) if current => self.handle_conditions(from, conditions),
+            Body::Tempo(tempo) if current => self.handle_tempo(from, tempo, now),
+            Body::Rouse if current => self.rouse(),
             Body::Time { delays_us } if current => self.handle_time(delays_us),
             Body::Estimate(estimate) if current => self.handle_estimate(from, estimate),
             Body::Resign if current => self.doubt(from),

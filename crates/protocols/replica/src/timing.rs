@@ -21,7 +21,24 @@ pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 2, 25);
 /// Nor is a network whose round trips take less than this.
 pub const MIN_SLOW_ROUND_TRIP: Duration = part(HEARTBEAT, 2, 5);
 
-// A worker's connection.
+// Tempos.
+
+/// The longest that a busy leader is silent, and how much later than that it may be heard.
+pub const PULSE: Duration = part(HEARTBEAT, 1, 2);
+pub const PULSE_SLACK: Duration = part(PULSE, 3, 5);
+/// A follower that trusts a busy leader to be punctual votes for another after the first of these silences, and stands
+/// after the second.
+pub const QUICK_LEASE: Duration = part(HEARTBEAT, 7, 5);
+pub const QUICK_TIMEOUT: Duration = part(HEARTBEAT, 9, 5);
+/// It trusts no leader that has been punctual for less than this.
+pub const FIRST_TRUST: Duration = times(WAKE_DEADLINE, 3);
+/// It forgets the leases that ran out early once it has trusted its leaders for this long.
+pub const STRIKE_MEMORY: Duration = times(WAKE_DEADLINE, 300);
+/// A host rests once nothing has happened for this many ticks.
+pub const CALM_TICKS: usize = 10;
+/// The time between its heartbeats then.
+pub const REST_TICKS: usize = 12;
+pub const REST: Duration = times(HEARTBEAT, REST_TICKS as u32);
 
 /// The ticks between a leader's messages to a follower that answers, when there is nothing to log.
 pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;

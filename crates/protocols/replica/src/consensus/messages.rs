@@ -73,6 +73,8 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         | Body::Behind { .. }
         | Body::Slowness { .. }
         | Body::Conditions(_)
+        | Body::Tempo(_)
+        | Body::Rouse
         | Body::Time { .. }
         | Body::Estimate(_)
         | Body::Preload(_)

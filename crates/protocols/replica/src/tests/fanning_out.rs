@@ -38,13 +38,6 @@ fn write_often(group: &mut Group, times: usize) {
 }
 
 #[test]
-fn an_idle_host_sends_forty_messages_a_second() {
-    let mut group = measured(1);
-    group.run(10_000);
-    assert!((396..=404).contains(&group.sent.len()), "{}", group.sent.len());
-}
-
-#[test]
 fn a_busy_leader_sends_no_heartbeats_and_few_appends_to_its_spare() {
     let mut group = measured(1);
     write_often(&mut group, 20);

@@ -15,6 +15,7 @@ mod recoveries;
 mod seeded;
 mod slow_machines;
 mod strained;
+mod tempo;
 
 /// The home, and its two followers.
 const A: usize = 0;
