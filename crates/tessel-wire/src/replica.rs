@@ -233,7 +233,7 @@ pub enum Tempo {
     Usual,
     /// That of a busy host.
     Quick,
-    /// That of an idle host. It goes just behind each heartbeat.
+    /// That of an idle host.
     Resting,
 }
 

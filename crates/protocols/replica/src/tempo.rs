@@ -5,7 +5,7 @@
 //! | --- | --- | --- | --- |
 //! | quick | the host is busy, and round trips are short | 25 ms | 90 ms |
 //! | usual | otherwise, and in every cluster whose format is 0.4 | 100 ms | 250 to 300 ms |
-//! | resting | nothing has happened for half a second, and every follower is level | 600 ms | 750 to 800 ms, or 150 to 200 ms after it is roused |
+//! | resting | nothing has happened for half a second, and every follower is level | 300 ms, and is answered one time in six | 450 to 500 ms, or 150 to 200 ms after it is roused |
 //!
 //! - **Nothing here affects safety.** No read rests on a leader's lease, and no clock of leases or delays counts ticks. A
 //!   tick is as long at every tempo, so whatever else is counted in ticks keeps its length. A heartbeat still leaves
@@ -53,8 +53,9 @@ pub struct Conductor {
     rate: f32,
     /// For how many ticks nothing has happened.
     calm_ticks: usize,
-    /// When the next heartbeat of a rest is due.
+    /// In a rest, when the next announcement is due, and the next heartbeat.
     rest_ends: Time,
+    heartbeat_at: Time,
     /// When the next pulse is due, at the quick tempo.
     pulse_at: Option<Time>,
 }
@@ -66,6 +67,8 @@ pub struct Listener {
     is_alert: bool,
     /// The ticks that are left of the leader's rest.
     rest_ticks: usize,
+    /// Whether the leader has yet to show that it has heard a call to end its rest. It may be able only to speak.
+    has_roused: bool,
     quick: Option<Quick>,
     /// For how much longer the leader must be punctual before the short timeout is used.
     owed: Duration,
@@ -144,6 +147,7 @@ impl Replica {
         } else if std::mem::take(&mut self.listener.rest_ticks) > 0
             && let Some(leader) = self.leader()
         {
+            self.listener.has_roused = true;
             self.tell(leader, Body::Rouse);
         }
     }
@@ -169,7 +173,8 @@ impl Replica {
 /// Following.
 impl Replica {
     pub(super) fn handle_tempo(&mut self, from: NodeId, tempo: Tempo, now: Time) {
-        if self.leader_state.is_some() || self.leader() != Some(from) {
+        let is_deaf = tempo == Tempo::Resting && self.listener.has_roused;
+        if self.leader_state.is_some() || self.leader() != Some(from) || is_deaf {
             return;
         }
         self.consensus.set_silent_ticks(0);
@@ -181,12 +186,14 @@ impl Replica {
             listener.owed = listener.owed.max(timing::FIRST_TRUST);
         } else if tempo == Tempo::Resting {
             listener.rest_ticks = REST_TICKS;
+            // A leader rests only once all that it has committed is here.
+            self.lag.hear_of(self.consensus.committed());
         }
     }
 
     /// Notes a message of the current term that only a leader sends.
     pub(super) fn hear_leader(&mut self, now: Time) {
-        self.listener.rest_ticks = 0;
+        (self.listener.rest_ticks, self.listener.has_roused) = (0, false);
         self.listener.hear(now);
     }
 
@@ -271,7 +278,7 @@ impl Replica {
         if std::mem::replace(&mut conductor.tempo, tempo) == tempo {
             return;
         }
-        (conductor.rest_ends, conductor.pulse_at) = (Time(0), None);
+        (conductor.rest_ends, conductor.heartbeat_at, conductor.pulse_at) = Default::default();
         for node in self.follower_nodes() {
             // The other tempos are announced again and again.
             match self.follower(node) {
@@ -302,8 +309,12 @@ impl Replica {
             Tempo::Resting if ticks && conductor.rest_ends <= now => {
                 // Rests end on a common grid, so that a node's hosts share their packets.
                 conductor.rest_ends = now.floor(timing::REST) + timing::REST;
+                let next = now.floor(timing::RESTING_HEARTBEAT) + timing::RESTING_HEARTBEAT;
+                let is_due = std::mem::replace(&mut conductor.heartbeat_at, next) <= now;
                 for node in self.follower_nodes() {
-                    self.send_heartbeat(node);
+                    if is_due {
+                        self.send_heartbeat(node);
+                    }
                     self.announce(node, Tempo::Resting);
                 }
             }
@@ -317,7 +328,8 @@ impl Replica {
         for node in self.follower_nodes() {
             let Some(Follower { flow, silent_ticks, .. }) = self.follower(node) else { continue };
             // A follower that has missed the announcement would otherwise never hear it while entries flow.
-            let due = (flow.pulsed_at.max(flow.sent_at) + PULSE).min(flow.pulsed_at + timing::REST);
+            let due = (flow.pulsed_at.max(flow.sent_at) + PULSE)
+                .min(flow.pulsed_at + timing::WAKE_DEADLINE);
             if due > now {
                 next = next.min(due);
             } else if *silent_ticks < ELECTION_TIMEOUT_TICKS {

@@ -36,9 +36,11 @@ pub const FIRST_TRUST: Duration = times(WAKE_DEADLINE, 3);
 pub const STRIKE_MEMORY: Duration = times(WAKE_DEADLINE, 300);
 /// A host rests once nothing has happened for this many ticks.
 pub const CALM_TICKS: usize = 10;
-/// The time between its heartbeats then.
-pub const REST_TICKS: usize = 12;
+/// Its leader then speaks this often.
+pub const REST_TICKS: usize = 6;
 pub const REST: Duration = times(HEARTBEAT, REST_TICKS as u32);
+/// And asks for an answer this often.
+pub const RESTING_HEARTBEAT: Duration = times(REST, 6);
 
 /// The ticks between a leader's messages to a follower that answers, when there is nothing to log.
 pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;

@@ -112,13 +112,14 @@ fn a_host_that_falls_idle_or_becomes_busy_keeps_its_leader() {
 }
 
 #[test]
-fn an_idle_host_exchanges_a_heartbeat_with_each_follower_in_each_rest() {
+fn an_idle_leader_speaks_once_in_each_rest_and_is_seldom_answered() {
     let mut group = settled(1, 0.0);
-    group.run(6000);
+    group.run(18_000);
     let count =
         |test: fn(&Body) -> bool| group.sent.iter().filter_map(body).filter(|it| test(it)).count();
     let heartbeats = count(|it| matches!(it, Body::Heartbeat { .. }));
-    assert_eq!((heartbeats, group.sent.len()), (20, 60));
+    assert_eq!((heartbeats, group.sent.len()), (20, 160));
+    assert!(!group.replica(B).status().lagging);
 }
 
 #[test]
@@ -131,7 +132,7 @@ fn an_idle_hosts_frozen_leader_is_replaced_sooner_if_anyone_waits() {
         };
         (0..50).map(took).max().unwrap_or_default()
     };
-    assert!(worst(|_| {}) <= 815);
+    assert!(worst(|_| {}) <= 515);
     let probe = |group: &mut Group| {
         group.machines[A].paused = true;
         group.run(100);
@@ -144,13 +145,24 @@ fn an_idle_hosts_frozen_leader_is_replaced_sooner_if_anyone_waits() {
 }
 
 #[test]
+fn so_is_an_idle_leader_that_cannot_hear() {
+    for seed in 0..20 {
+        let mut group = settled(seed, 0.0);
+        group.block(|packet| packet.to == A);
+        group.run(100);
+        [B, C].into_iter().for_each(|member| group.replica(member).rouse());
+        assert!(group.run_until(|group| group.serves(B) || group.serves(C)) <= 600);
+    }
+}
+
+#[test]
 fn a_leader_notices_a_follower_that_stops_in_a_rest() {
     let mut group = settled(1, 0.0);
     group.machines[C].paused = true;
     let is_missed = |group: &Group| {
         group.machines[A].replica.iter().any(|it| it.silent_replicas().eq([node(C)]))
     };
-    assert!(group.run_until(is_missed) <= 1300);
+    assert!(group.run_until(is_missed) <= 2500);
 }
 
 #[test]
