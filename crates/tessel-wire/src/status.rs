@@ -38,8 +38,8 @@ pub struct NodeStatus {
 pub struct Slowness {
     pub delays: Delays,
     pub conditions: Conditions,
-    /// The hosts whose leadership the node has lost for being slow.
-    pub given_up: Vec<HostId>,
+    /// The hosts that the node leads because their homes have been slow.
+    pub withheld: Vec<HostId>,
     /// The hosts that it leads only because no quicker replica may take over.
     pub kept: Vec<HostId>,
 }

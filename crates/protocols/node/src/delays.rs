@@ -172,7 +172,7 @@ impl Node {
         Slowness {
             delays,
             conditions: Conditions { busy_percent: self.busy_percent(), ..conditions },
-            given_up: those(Replica::has_given_way),
+            withheld: those(Replica::is_home_too_slow),
             kept: those(Replica::leads_though_slow),
         }
     }

@@ -100,8 +100,7 @@ impl Replica {
         } else if wanted.contains(&self.me) {
             let quicker = self.much_quicker_followers();
             let quickest = quicker.filter(|(_, node)| is_fit(node) && wanted.contains(node)).min();
-            let is_back =
-                |home: &NodeId| is_fit(home) && !followers[home].comparison.is_on_probation();
+            let is_back = |home: &NodeId| is_fit(home) && !self.is_home_too_slow();
             Some(wanted[0]).filter(is_back).or(quickest.map(|(_, node)| node))
         } else {
             wanted.iter().copied().find(is_fit)

@@ -8,7 +8,8 @@
 //!
 //! One round trip cannot say which end is slow. So a machine's network is judged by the round trip to its nearest
 //! neighbour, which is long only if all its links are slow. A follower that has no room for the leader's work counts
-//! as slower by the queue that the work would meet there.
+//! as slower by the queue that the work would meet there. A home whose network is slow is not even tried, since
+//! its election could fail again and again.
 //!
 //! A replica that has given up the leadership for being slow is on **probation**: it gets it back only
 //! once it has been about as quick as the leader for [`timing::PROBATION`] longer than it has been
@@ -103,7 +104,7 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    pub fn is_on_probation(&self) -> bool {
+    fn is_on_probation(&self) -> bool {
         self.good_ticks < self.probation_ticks
     }
 
@@ -147,9 +148,12 @@ impl Replica {
         (self.slowness.measures, self.slowness.reported_in) = (Some(measures), None);
     }
 
-    /// Whether this replica has lost the leadership for being slow, and has not led since.
-    pub fn has_given_way(&self) -> bool {
-        self.leader_state.is_none() && self.slowness.gave_way_in.is_some()
+    /// Whether this replica leads, and keeps the leadership from a home that is on probation or has a slow network.
+    pub fn is_home_too_slow(&self) -> bool {
+        let own = self.slowness.measures.unwrap_or_default().conditions;
+        let is_far = |it: Conditions| micros(it.round_trip_us) >= slow_round_trip(own);
+        let home = self.comparisons().find(|(node, _)| self.wanted().first() == Some(node));
+        home.is_some_and(|(_, it)| it.is_on_probation() || it.conditions.is_some_and(is_far))
     }
 
     /// Whether this replica leads on a machine that has long been much slower than a follower's, and none may take over.

@@ -8,9 +8,12 @@ use crate::output::listed;
 
 /// A problem, if `node` is the home of a host that it is too slow to lead, or leads one for want of a successor.
 pub fn describe(survey: &Survey, node: NodeId) -> Option<String> {
-    let Slowness { delays, conditions, given_up, kept } = &survey.report(node)?.slowness;
-    let is_home = |host: &&HostId| survey.map.wanted(**host).first() == Some(&node);
-    let given_up = Vec::from_iter(given_up.iter().filter(is_home));
+    let Slowness { delays, conditions, kept, .. } = &survey.report(node)?.slowness;
+    let withheld = survey.nodes.values().flatten().flat_map(|report| &report.slowness.withheld);
+    let is_home = |host: &&HostId| {
+        survey.map.hosts.contains_key(host) && survey.map.wanted(**host).first() == Some(&node)
+    };
+    let given_up = Vec::from_iter(withheld.filter(is_home));
     let outcome = match (&given_up[..], &kept[..]) {
         ([], []) => return None,
         (_, []) => format!("has been slow, so other nodes lead {}", listed("host", given_up)),
@@ -32,10 +35,10 @@ pub fn describe(survey: &Survey, node: NodeId) -> Option<String> {
 fn a_slow_machine_is_a_problem_only_where_it_should_lead_or_does() {
     use tessel_wire::replica::Conditions;
     use tessel_wire::status::NodeStatus;
-    let said = |node, given_up: &[HostId], kept: &[HostId]| {
+    let said = |node, withheld: &[HostId], kept: &[HostId]| {
         let conditions = Conditions { round_trip_us: 200_400, busy_percent: 0 };
-        let (given_up, kept) = (given_up.to_vec(), kept.to_vec());
-        let slowness = Slowness { conditions, given_up, kept, ..Slowness::default() };
+        let (withheld, kept) = (withheld.to_vec(), kept.to_vec());
+        let slowness = Slowness { conditions, withheld, kept, ..Slowness::default() };
         let nodes = [(NodeId(node), Ok(NodeStatus { slowness, ..NodeStatus::default() }))].into();
         let hosts = [(HostId(1), [1, 2, 3].map(NodeId).to_vec())].into();
         let map = tessel_wire::ClusterMap { hosts, ..Default::default() }.into();

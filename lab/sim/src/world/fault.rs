@@ -239,6 +239,7 @@ impl World {
         for node in self.all_nodes() {
             self.bury_original(node);
             self.fill(node, Fullness::Roomy);
+            self.network.slow_links.remove(&node);
             let machine = self.machine(node);
             (machine.extra_flush, machine.time_slice, machine.map_stalled_until) =
                 Default::default();

@@ -1,6 +1,6 @@
 //! One machine is slow but alive. The workers on the others hardly notice.
 
-use tessel_sim::Weather;
+use tessel_sim::{Comeback, Weather};
 use tessel_wire::status::Role;
 
 use super::*;
@@ -56,6 +56,22 @@ fn a_lead_leaves_a_machine_whose_round_trips_outlast_an_election_timeout() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_home_that_restarts_on_a_slow_network_is_not_tried_again_and_again() {
+    tell(|world| {
+        world.inflict(Fault::Kill(ONE));
+        world.inflict(Fault::SlowLinks(ONE, ms(90)));
+        world.inflict(Fault::Restart(ONE, Comeback::Intact));
+        slowest_write(world, ms(8000))?;
+        let slowest = slowest_write(world, ms(20_000))?;
+        assert!(slowest < ms(10), "a write took {slowest:?}");
+        world.inflict(Fault::SlowLinks(ONE, ms(0)));
+        slowest_write(world, ms(13_000))?;
+        assert_eq!(leader_of_a(world), Some(ONE));
+        Ok(())
+    });
 }
 
 #[test]

@@ -145,8 +145,8 @@ fn a_lead_goes_only_where_there_is_room_unless_a_queue_there_would_be_far_quicke
     {
         let mut group = loaded();
         assert_eq!(run_with(&mut group, 10, |member, _| machines[member])[5..], [leader; 15]);
-        let home = group.replica(A);
-        assert_eq!((home.leads_though_slow(), home.has_given_way()), (leader == A, leader != A));
+        assert_eq!(group.replica(A).leads_though_slow(), leader == A);
+        assert_eq!(group.replica(leader).is_home_too_slow(), leader != A);
     }
 }
 
