@@ -515,7 +515,7 @@ impl Replica {
             && term >= self.term()
         {
             self.lag.hear_of(commit);
-            self.hear_leader(now);
+            self.hear_leader(matches!(body, Body::Append { .. }), now);
         }
         if matches!(body, Body::TakeOver) {
             self.apply_what_was_left();

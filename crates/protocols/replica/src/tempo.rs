@@ -178,7 +178,7 @@ impl Replica {
             return;
         }
         self.consensus.set_silent_ticks(0);
-        self.hear_leader(now);
+        self.hear_leader(true, now);
         let (term, listener) = (self.term(), &mut self.listener);
         listener.quick.take_if(|quick| tempo != Tempo::Quick || quick.term != term);
         if tempo == Tempo::Quick && listener.quick.is_none() {
@@ -191,9 +191,10 @@ impl Replica {
         }
     }
 
-    /// Notes a message of the current term that only a leader sends.
-    pub(super) fn hear_leader(&mut self, now: Time) {
-        (self.listener.rest_ticks, self.listener.has_roused) = (0, false);
+    /// Notes a message of the current term that only a leader sends. Each but a heartbeat `ends_rest`.
+    pub(super) fn hear_leader(&mut self, ends_rest: bool, now: Time) {
+        self.listener.rest_ticks *= usize::from(!ends_rest);
+        self.listener.has_roused = false;
         self.listener.hear(now);
     }
 

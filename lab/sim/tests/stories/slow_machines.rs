@@ -1,6 +1,6 @@
 //! One machine is slow but alive. The workers on the others hardly notice.
 
-use tessel_sim::{Comeback, Weather};
+use tessel_sim::Weather;
 use tessel_wire::status::Role;
 
 use super::*;
