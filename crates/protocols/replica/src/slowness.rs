@@ -23,6 +23,7 @@ use tessel_wire::replica::{Body, Conditions, Delays};
 use tessel_wire::{Format, NodeId, Term};
 
 use super::Replica;
+use super::leader_state::Follower;
 use crate::timing;
 
 const SLOW_FACTOR: u32 = 3;
@@ -205,9 +206,21 @@ impl Replica {
         }
         let is_unchanged = std::mem::replace(&mut slowness.end, end) == end;
         slowness.idle_ticks = count(slowness.idle_ticks, is_unchanged);
-        let (Some(own), Some(leader_state)) = (&slowness.measures, &mut self.leader_state) else {
+        let (Some(mut own), Some(leader_state)) = (slowness.measures, &mut self.leader_state)
+        else {
             return;
         };
+        // Large messages queue on any link, and a move would throw them away.
+        let is_sent_bulk = |(&node, it): (&NodeId, &Follower)| {
+            let lacks_from = self.consensus.progress(node).matched;
+            !it.is_silent()
+                && (it.snapshot_transfer.is_some()
+                    || self.consensus.log().has_large_entry_after(lacks_from))
+        };
+        if leader_state.loads.is_awaited() || leader_state.followers.iter().any(is_sent_bulk) {
+            own.network_delay = Duration::ZERO;
+        }
+        let own = &own;
         // An idle host gains nothing by moving, and its followers' disks may not have been timed.
         // But it may be idle only because this machine has all but stopped, as a full disk does.
         let longest = micros(own.delays.flush_us).max(2 * own.network_delay);

@@ -47,6 +47,11 @@ pub struct Loads {
 }
 
 impl Loads {
+    /// Whether a commit waits for any.
+    pub fn is_awaited(&self) -> bool {
+        self.all.iter().any(|it| it.is_awaited)
+    }
+
     /// Forgets which slices `node` has.
     pub fn forget(&mut self, node: NodeId) {
         self.all.iter_mut().for_each(|load| load.forget(node));
