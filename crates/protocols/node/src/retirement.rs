@@ -2,7 +2,8 @@
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over. A host with a dead member replaces it (`suspects.rs`) or logs
-//!    it out, so that this node can come back without it.
+//!    it out, so that this node can come back without it. A node that is out of service only waits a moment, so that
+//!    the word of its clean stop gets out.
 //! 2. The hosts log the goodbyes of the gateway's workers. The gateway still serves its other
 //!    workers, since a host may be away. A program's own node starts here.
 //! 3. The gateway finishes its commits and takes no new ones. Workers bring those to their next
@@ -86,6 +87,11 @@ impl Node {
         let has_told = || self.reclaimer.has_told_goodbyes(&self.gateway);
         let (is_done, limit) = match self.retirement {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
+            Retirement::HandingOver(limit)
+                if self.replicas.is_empty() && self.map().absent.contains(&self.id) =>
+            {
+                (false, limit - (timing::HAND_OVER_LIMIT - timing::CLOSE_LIMIT))
+            }
             Retirement::HandingOver(limit) => (
                 !replicas.any(|it| it.has_lead_to_give() || it.awaits_logging_out())
                     && !self.awaits_repair(),
