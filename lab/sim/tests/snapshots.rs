@@ -263,6 +263,8 @@ fn cut_proves_lead() {
         world.inflict(Fault::Skew(TWO, ms(0), 10));
         world.hold(|packet| match packet.message {
             PeerMessage::Replica(HostId(2), _) => [packet.from, packet.to].contains(&TWO),
+            // A request that came round the cut could make the old leader wait to log its clock.
+            PeerMessage::Envelope(_) => true,
             _ => {
                 (packet.from, packet.to) == (THREE, TWO) || (packet.from, packet.to) == (TWO, THREE)
             }

@@ -482,6 +482,8 @@ fn wide_requests_that_arrive_together_are_served_in_turns_of_their_own() {
     world.inflict(Fault::Pause(ONE));
     world.release();
     world.run_for(ms(20));
+    // The confirmations come one by one, and may rightly be answered together.
+    world.hold(|it| matches!(it.request(), Some(Request::Query(..))));
     let messages = |world: &World| {
         let replicas = world.node(ONE).unwrap().status().copies;
         replicas.into_iter().find(|it| it.host == A.host()).unwrap().leader.unwrap().messages
@@ -492,6 +494,7 @@ fn wide_requests_that_arrive_together_are_served_in_turns_of_their_own() {
         let handled = std::mem::replace(&mut before, messages(&world)).abs_diff(before);
         assert!(handled < calls.len() as u64, "one turn took {handled} requests and replies");
     }
+    world.release();
     calls.into_iter().for_each(|call| assert_done(&world, call));
 }
 
