@@ -38,6 +38,8 @@ figures are of the commit and the machine that it names. Older entries use older
 | [two-machines](two-machines.md) | commits wait for a second machine, and repairs do not | history: [founding](founding.md) replaced it |
 | [founding](founding.md) | a cluster is on one machine or on three and more, and stays so; why witnesses went | current |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
+| [slow machines](slow-machines.md) | leaving a slow network, going only where there is room, and three ways to flap | current |
+| [tempo](tempo.md) | quicker elections for a busy host, fewer heartbeats for an idle one, and what a kill costs other calls | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
 | [admission](admission.md) | one rule for when a restarted replica takes part, its exhaustive search, and what no rule can tell apart | current |
 | [dead-nodes](dead-nodes.md) | restarting beside a dead node: five replicas, and logging a member of three out | current |

@@ -81,6 +81,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Rewrites outran snapshots, and filled every disk](rewrites-outrun-snapshots.md).
 - [A full host went on growing](growth-was-estimated.md).
 - [Nodes used three times their memory limit](memory-limit-was-passed.md).
+- [A burst of large reads took a node past its memory limit](answers-pass-the-memory-limit.md).
 - [A repair or a drain overfilled the node that took the replica](moves-overfill-nodes.md).
 - [An unread dump took a node past its memory limit](unread-dump-keeps-memory.md).
 - [A restore ignored the memory limit](restore-ignores-memory-limit.md).
