@@ -67,9 +67,6 @@ impl Node {
 
 fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
     tessel_server::raise_file_limit();
-    if let Err(error) = memory::appoint_executor() {
-        tracing::debug!(%error, "cannot start an executor");
-    }
 
     let (node, console) = start(settings, sibling)?;
     let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());

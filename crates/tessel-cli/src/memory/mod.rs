@@ -5,7 +5,6 @@
 
 #![allow(unsafe_code)]
 
-mod executor;
 mod recycler;
 
 use std::ffi::c_long;
@@ -14,7 +13,6 @@ use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t, mi_thread_init};
 
-pub use self::executor::appoint_executor;
 use self::recycler::Recycler;
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
