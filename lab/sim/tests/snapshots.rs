@@ -260,11 +260,11 @@ fn cut_proves_lead() {
     needs(rules::CutProvesLead, |world| {
         world.complete(0, [Set(B)])?;
         world.run_for(ms(3000));
+        // This ends the host's rest. A call to end it would be held, and break a link just as the cut is made.
+        world.complete(0, [Read(B)])?;
         world.inflict(Fault::Skew(TWO, ms(0), 10));
         world.hold(|packet| match packet.message {
             PeerMessage::Replica(HostId(2), _) => [packet.from, packet.to].contains(&TWO),
-            // A request that came round the cut could make the old leader wait to log its clock.
-            PeerMessage::Envelope(_) => true,
             _ => {
                 (packet.from, packet.to) == (THREE, TWO) || (packet.from, packet.to) == (TWO, THREE)
             }

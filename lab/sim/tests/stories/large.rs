@@ -495,6 +495,7 @@ fn wide_requests_that_arrive_together_are_served_in_turns_of_their_own() {
         assert!(handled < calls.len() as u64, "one turn took {handled} requests and replies");
     }
     world.release();
+    world.run_for(ms(1000));
     calls.into_iter().for_each(|call| assert_done(&world, call));
 }
 
