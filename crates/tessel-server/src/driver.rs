@@ -118,7 +118,7 @@ impl Driver {
             if let Some(stall) = stalls.check(now, wake_at) {
                 self.core.note_stall(stall.slept, stall.imposed());
                 self.core.note_cpu(stall.cpu);
-                self.core.set_working_share(self.network.working_share());
+                self.core.set_working_share(self.network.workload().share);
                 if stall.is_long() {
                     tracing::warn!(length = ?stall.length, cpu = ?stall.cpu, "the node stood still");
                 }

@@ -104,11 +104,6 @@ impl Network {
         Ok(())
     }
 
-    /// The share of the time in which the loop has lately had work.
-    pub fn working_share(&self) -> f32 {
-        self.reactor.workload.share
-    }
-
     /// Has the next [`Self::wait`] keep looking for a moment before it sleeps.
     pub fn stay_awake(&mut self) {
         self.reactor.expects_input = true;
