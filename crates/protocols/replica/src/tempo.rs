@@ -65,8 +65,8 @@ pub struct Conductor {
 pub struct Listener {
     /// Whether the node must soon notice that it is cut off.
     is_alert: bool,
-    /// The ticks that are left of the leader's rest.
-    rest_ticks: usize,
+    /// The ticks that are left of the leader's rest, if the last that it announced was one.
+    rest_ticks: Option<usize>,
     /// Whether the leader has yet to show that it has heard a call to end its rest. It may be able only to speak.
     has_roused: bool,
     quick: Option<Quick>,
@@ -144,7 +144,7 @@ impl Replica {
     pub fn rouse(&mut self) {
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.conductor.calm_ticks = 0;
-        } else if std::mem::take(&mut self.listener.rest_ticks) > 0
+        } else if self.listener.rest_ticks.take().is_some()
             && let Some(leader) = self.leader()
         {
             self.listener.has_roused = true;
@@ -185,7 +185,7 @@ impl Replica {
             listener.quick = Some(Quick { term, heard_at: now, looks: 0, look_at: now + LOOKS[0] });
             listener.owed = listener.owed.max(timing::FIRST_TRUST);
         } else if tempo == Tempo::Resting {
-            listener.rest_ticks = REST_TICKS;
+            listener.rest_ticks = Some(REST_TICKS);
             // A leader rests only once all that it has committed is here.
             self.lag.hear_of(self.consensus.committed());
         }
@@ -193,7 +193,7 @@ impl Replica {
 
     /// Notes a message of the current term that only a leader sends. Each but a heartbeat `ends_rest`.
     pub(super) fn hear_leader(&mut self, ends_rest: bool, now: Time) {
-        self.listener.rest_ticks *= usize::from(!ends_rest);
+        self.listener.rest_ticks.take_if(|_| ends_rest);
         self.listener.has_roused = false;
         self.listener.hear(now);
     }
@@ -203,8 +203,8 @@ impl Replica {
         if self.listener.is_alert || !self.has_usual_timeout() {
             self.rouse();
         }
-        let is_resting = self.listener.rest_ticks > 0 && self.leader().is_some();
-        self.listener.rest_ticks = self.listener.rest_ticks.saturating_sub(1);
+        let is_resting = self.listener.rest_ticks > Some(0) && self.leader().is_some();
+        self.listener.rest_ticks = self.listener.rest_ticks.map(|it| it.saturating_sub(1));
         !is_resting || self.consensus.silent_ticks() < IDLE_HEARTBEAT_TICKS
     }
 
