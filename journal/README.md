@@ -129,5 +129,5 @@ figures are of the commit and the machine that it names. Older entries use older
 | [placement](placement.md) | planning among 1,000 nodes, replacing dead ones, and moving hosts by load | current |
 | [spreading-anew](spreading-anew.md) | giving a collection new parts while programs use it | current |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory | current |
-| [cores-of-a-node](cores-of-a-node.md) | two designs for a node on several cores, and a loop that does not spin beside a crowd | chosen, and not yet built |
+| [cores-of-a-node](cores-of-a-node.md) | three designs for a node on several cores, and a loop that does not spin beside a crowd | current |
 | [short-path-in-the-node](short-path-in-the-node.md) | fewer cache misses, allocations and turns in the event loop, and what each gained | current |

@@ -39,12 +39,12 @@ impl Layout {
         let processes = (common.workers as usize).div_ceil(common.workers_per_process);
         let is_told = common.node_cores.is_some() || common.worker_cores.is_some();
         let is_wanted = common.pinned && !is_told && common.address.is_empty();
-        if !is_wanted || !is_crowded(processes, common.nodes)? {
+        if !is_wanted || !is_crowded(processes, common.nodes())? {
             return Ok(None);
         }
         let ours = sched_getaffinity(None)?;
         let mut loops: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| ours.is_set(core)).collect();
-        let rest = Cores(loops.split_off(common.nodes));
+        let rest = Cores(loops.split_off(common.nodes()));
         Ok(Some(Self { loops, rest }))
     }
 

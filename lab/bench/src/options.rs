@@ -9,9 +9,9 @@ use rustix::thread::CpuSet;
 /// The flags that every scenario takes.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Common {
-    /// Nodes in the local cluster that the run starts
-    #[arg(long, default_value_t = 3, conflicts_with = "address")]
-    pub nodes: usize,
+    /// Nodes in the local cluster that the run starts [default: 3, or with --hosts one for every four cores]
+    #[arg(long, conflicts_with = "address")]
+    pub nodes: Option<usize>,
     /// Hosts in that cluster, which all get the same data [default: one for each node]
     #[arg(long, conflicts_with = "address")]
     pub hosts: Option<usize>,
@@ -98,10 +98,16 @@ pub struct Common {
 }
 
 impl Common {
+    /// How many nodes the local cluster has. Given only its hosts, it has the layout that the manual recommends.
+    pub(crate) fn nodes(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.nodes.unwrap_or_else(|| (cores / 4).min(self.hosts.unwrap_or(0)).max(3))
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
-        ensure!(self.nodes > 0, "--nodes must be at least 1");
-        ensure!(self.hosts.is_none_or(|it| it >= self.nodes), "--hosts must be at least --nodes");
-        let has_spare_zone = self.zones.is_none_or(|it| (3..=self.nodes).contains(&it));
+        ensure!(self.nodes() > 0, "--nodes must be at least 1");
+        ensure!(self.hosts.is_none_or(|it| it >= self.nodes()), "--hosts must be at least --nodes");
+        let has_spare_zone = self.zones.is_none_or(|it| (3..=self.nodes()).contains(&it));
         ensure!(has_spare_zone, "--zones must be at least 3, and at most --nodes");
         ensure!(self.workers > 0, "--workers must be at least 1");
         ensure!(self.seconds > 0, "--seconds must be at least 1");

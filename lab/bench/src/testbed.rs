@@ -119,7 +119,7 @@ impl Testbed {
         let mut local = None;
         let mut addresses = common.address.clone();
         if addresses.is_empty() {
-            observer(Event::Stage(format!("starting {} nodes", common.nodes)));
+            observer(Event::Stage(format!("starting {} nodes", common.nodes())));
             let (common, layout) = (common.clone(), layout.clone());
             let started = spawn_blocking(move || Local::start(&common, network, layout)).await??;
             if let Some(page) = started.cluster.node(0).page() {
@@ -240,7 +240,7 @@ impl Local {
         crate::pool::raise_file_limit()?;
         let folder =
             tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
-        let mut plan = Plan::new(tessel_launch::server_program()?, folder.path(), common.nodes);
+        let mut plan = Plan::new(tessel_launch::server_program()?, folder.path(), common.nodes());
         plan.cpus = common.node_cores.clone().unwrap_or_default().0;
         plan.one_cpu_each = common.one_core_each;
         plan.hosts = common.hosts;
@@ -248,7 +248,7 @@ impl Local {
         plan.pages = common.page;
         let runtime = Handle::current();
         let listen = |_| runtime.block_on(TcpListener::bind("127.0.0.1:0"));
-        let proxies = network.iter().flat_map(|_| 0..common.nodes).map(listen);
+        let proxies = network.iter().flat_map(|_| 0..common.nodes()).map(listen);
         let proxies = proxies.collect::<Result<Vec<_>, _>>()?;
         for proxy in &proxies {
             plan.advertise.push(proxy.local_addr()?.to_string());
@@ -261,7 +261,7 @@ impl Local {
         for (node, core) in layout.iter().flat_map(|layout| &layout.loops).enumerate() {
             cluster.node_mut(node).add_flags(&["--core", &core.to_string()]);
         }
-        for (node, zones) in (0..common.nodes).filter_map(|node| Some((node, common.zones?))) {
+        for (node, zones) in (0..common.nodes()).filter_map(|node| Some((node, common.zones?))) {
             let (machine, zone) = (format!("machine-{node}"), format!("zone-{}", node % zones));
             cluster.node_mut(node).add_flags(&["--machine", &machine, "--zone", &zone]);
         }

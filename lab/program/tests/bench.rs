@@ -154,7 +154,7 @@ fn dispatch_with_records() {
 
 #[test]
 fn dispatch_with_several_hosts_on_each_node() {
-    let result = passes_alone("dispatch --bins 5000 --seconds 2 --hosts 6", DISPATCH);
+    let result = passes_alone("dispatch --bins 5000 --seconds 2 --nodes 3 --hosts 6", DISPATCH);
     assert_eq!([&result["nodes"], &result["hosts"]], [3, 6]);
 }
 
@@ -207,6 +207,27 @@ fn a_crowd_is_pinned_if_there_are_cores_enough() {
 fn dispatch_across_a_kill_and_a_restart() {
     let flags = "dispatch --bins 5000 --rate 300 --seconds 4 --kill-at 1 --restart-at 2.5";
     assert!(passes_alone(flags, FAILOVER)["lead_changes"].as_u64() > Some(0));
+}
+
+#[test]
+fn real_dispatch_across_a_kill_on_nodes_that_lend_their_replicas() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags =
+        "dispatch --bins 5000 --seconds 4 --nodes 3 --hosts 6 --real --no-leases --kill-at 2";
+    let mut command = Command::new(built::tessel());
+    command.arg("bench").env("TESSEL_LENDING", "always");
+    let mut run = start(&mut command, &format!("{flags} --dir {}", dir.path().display()));
+    let _progress = under_way(&mut run);
+    let entries =
+        |folder: &Path| folder.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let has = |file: PathBuf, text: &str| {
+        String::from_utf8_lossy(&std::fs::read(file).unwrap_or_default()).contains(text)
+    };
+    let ours = entries(Path::new("/proc"))
+        .filter(|process| has(process.join("cmdline"), dir.path().to_str().unwrap()));
+    let mut threads = ours.flat_map(|process| entries(&process.join("task")));
+    assert!(threads.any(|thread| has(thread.join("comm"), "tessel-replicas")));
+    checked(&passes(run, FAILOVER), &REAL_CHECKS);
 }
 
 #[test]

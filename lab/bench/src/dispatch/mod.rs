@@ -58,7 +58,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let is_within = restart_all_at.is_none_or(|at| (0.0..seconds).contains(&at));
     ensure!(is_within, "--restart-all-at must be within --seconds");
     if let Some(kill_at) = kill_at {
-        ensure!(common.nodes >= 3, "--kill-at needs 3 nodes, for a host to have followers");
+        ensure!(common.nodes() >= 3, "--kill-at needs 3 nodes, for a host to have followers");
         ensure!((0.0..seconds).contains(&kill_at), "--kill-at must be within --seconds");
         let is_in_order = restart_at.is_none_or(|at| kill_at < at && at < seconds);
         ensure!(is_in_order, "--restart-at must be after --kill-at and within --seconds");
@@ -96,8 +96,8 @@ fn with_hosts_to_grow(options: &Options) -> Result<Options> {
     let times = grow.iter().map(|it| it.at).chain([common.seconds]);
     ensure!(times.is_sorted_by(|a, b| a < b), "--grow must be in order, and within --seconds");
     if let Some(most) = grow.iter().map(|it| it.nodes).max() {
-        ensure!(common.nodes >= 3, "--grow needs 3 nodes to start from");
-        common.hosts.get_or_insert(most.max(common.nodes));
+        ensure!(common.nodes() >= 3, "--grow needs 3 nodes to start from");
+        common.hosts.get_or_insert(most.max(common.nodes()));
     }
     Ok(options)
 }
