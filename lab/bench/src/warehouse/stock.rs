@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join_all;
 use tessel::Tessel;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,7 +17,7 @@ use crate::testbed::{Host, Testbed};
 
 /// Bins in one transaction.
 const BATCH: u32 = 4096;
-const HOSTS_AT_ONCE: usize = 16;
+const CONNECTIONS: usize = 16;
 /// At most this many wrong bins are reported for each host.
 const MOST_FAULTS: usize = 1000;
 
@@ -47,20 +47,24 @@ impl Stock {
         Self { start, moved }
     }
 
-    /// Reads every bin back, each host's through its own node where that is up.
+    /// Reads every bin back. A connection enrols at every host whose handles this process has, so
+    /// there are only a few, each to another host's node where that is up.
     pub async fn check(self, testbed: &Testbed, bins: &Bins) -> Result<Check> {
-        let this = Arc::new(self);
-        let audit = |(index, host): (HostIndex, &Host)| {
+        let (this, hosts) = (Arc::new(self), testbed.hosts.len());
+        let audit = |(first, host): (usize, &Host)| {
             let (this, bins) = (this.clone(), bins.clone());
-            let addresses = [&host.home, &testbed.hosts[testbed.hosts.len() - 1].home];
+            let addresses = [&host.home, &testbed.hosts[hosts - 1].home];
             let addresses = addresses.map(|endpoint| endpoint.address.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
-                let tessel = Tessel::connect(addresses).await?;
-                this.audit(&tessel, &bins, index).await
+                let (tessel, mut faults) = (Tessel::connect(addresses).await?, Vec::new());
+                for index in (first..hosts).step_by(CONNECTIONS) {
+                    faults.extend(this.audit(&tessel, &bins, index as HostIndex).await?);
+                }
+                anyhow::Ok(faults)
             }))
         };
-        let audits = stream::iter((0..).zip(&testbed.hosts)).map(audit).buffered(HOSTS_AT_ONCE);
-        let faults: Vec<Vec<String>> = audits.map(|faults| faults?).try_collect().await?;
+        let audits = testbed.hosts.iter().enumerate().take(CONNECTIONS).map(audit);
+        let faults = try_join_all(audits.map(async |audit| audit.await?)).await?;
         Ok(Check::none_of(CLAIM, faults.into_iter().flatten()))
     }
 
