@@ -4,6 +4,7 @@
 //! and looks for a way round to it, it and its neighbours never catch up. So all such checks draw on one
 //! budget. A node earns a tenth of the useful packets that it sends, and a little as time passes.
 //!
+//! - All the members may spend what they have earned on the same node. So beyond a hundred, each earns less in proportion.
 //! - Half of what it earns is reserved for [urgent](Haste::Urgent) checks, which may use the other half too.
 //! - A check that is refused is asked for again at its owner's next sweep. The one that fell due first is
 //!   granted first, so none waits for ever.
@@ -16,6 +17,8 @@ use crate::{Time, rules, timing};
 const PARTS: i64 = 1000;
 /// A node earns one packet for this many useful ones.
 const USEFUL_PER_RETRY: i64 = 10;
+/// That is so in a cluster of up to this many members.
+const MEMBERS_AT_FULL_RATE: i64 = 100;
 /// The most packets that each half of the budget can save up.
 const MOST_SAVED: i64 = 128;
 
@@ -37,6 +40,7 @@ pub struct RetryBudget {
     common: Account,
     /// How long an idle node takes to earn a packet.
     interval: Duration,
+    members: i64,
     earned_until: Time,
 }
 
@@ -52,6 +56,7 @@ impl RetryBudget {
     /// Sets what time alone earns. All the `members` may be checking on the same node, so each of many gets
     /// little. It also gets less while the failure detector's `timeout` shows congestion.
     pub fn set_pace(&mut self, members: usize, timeout: Duration) {
+        self.members = members as i64;
         let pairs = u32::try_from(members.pow(2)).unwrap_or(u32::MAX);
         let interval = timing::times(timing::RETRY_INTERVAL_PER_PAIR, pairs);
         self.interval = timing::stretch(interval.min(timing::MAX_RETRY_INTERVAL), timeout);
@@ -59,7 +64,8 @@ impl RetryBudget {
 
     /// Notes that the node has sent this many useful packets.
     pub fn earn(&mut self, packets: u32) {
-        self.add(i64::from(packets) * PARTS / USEFUL_PER_RETRY);
+        let earned = i64::from(packets) * PARTS / USEFUL_PER_RETRY;
+        self.add(earned * MEMBERS_AT_FULL_RATE / self.members.max(MEMBERS_AT_FULL_RATE));
     }
 
     /// Gives each half this many packets, for a check that has proved to be useful.
@@ -119,11 +125,14 @@ mod tests {
     }
 
     #[test]
-    fn useful_packets_earn_a_tenth_as_many() {
-        let mut budget = spent();
-        granted(&mut budget, Haste::Urgent);
-        budget.earn(200);
-        assert_eq!(granted(&mut budget, Haste::Urgent), 20);
+    fn useful_packets_earn_a_tenth_as_many_and_fewer_among_over_a_hundred_members() {
+        for (members, earned) in [(3, 20), (100, 20), (1000, 2)] {
+            let mut budget = spent();
+            budget.set_pace(members, timing::MIN_TIMEOUT);
+            granted(&mut budget, Haste::Urgent);
+            budget.earn(200);
+            assert_eq!(granted(&mut budget, Haste::Urgent), earned);
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@
 //!
 //! In a large cluster only a node's neighbours, which share hosts with it, judge it quickly. They elect new
 //! leaders, and those announce themselves. Every other node is **patient**: unless its wait is
-//! [urgent](Haste::Urgent), it sends nothing until the peer has been silent for [`timing::PATIENCE`].
+//! [urgent](Haste::Urgent), it sends nothing until the peer has been silent for [`timing::PATIENCE`] or more.
 //!
 //! No safety rule rests on a suspicion.
 
@@ -53,7 +53,8 @@ pub struct Detector {
     typical_round_trip: Decaying,
     /// What every check on a late or silent node draws on.
     pub budget: RetryBudget,
-    is_patient: bool,
+    /// It is zero unless the node is patient.
+    patience: Duration,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
     /// The peers that some part of the node has found to be suspect since it was last asked.
@@ -114,7 +115,7 @@ impl Detector {
             typical,
             typical_round_trip,
             budget: RetryBudget::default(),
-            is_patient: false,
+            patience: Duration::ZERO,
             due,
             suspected,
             contended_until,
@@ -130,15 +131,24 @@ impl Detector {
         self.me
     }
 
-    /// Sets whether the node can rely on others to tell it of failures.
-    pub fn set_patient(&mut self, is_patient: bool) {
-        self.is_patient = is_patient && rules::LateAnswersAreAwaitedQuietly.kept();
+    /// Sets whether the node can rely on others, of so many `members`, to tell it of failures.
+    pub fn set_patient(&mut self, is_patient: bool, members: usize) {
+        self.patience = match is_patient && rules::LateAnswersAreAwaitedQuietly.kept() {
+            true => timing::PATIENCE.max(timing::PATIENCE_PER_MEMBER * members as u32),
+            false => Duration::ZERO,
+        };
+    }
+
+    /// Whether the node is patient, and has just heard from so many peers that it cannot be the one that is cut off.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        let is_fresh = |peer: &&Peer| peer.heard > Time(0) && now - peer.heard < timing::LOST_AFTER;
+        !self.patience.is_zero() && self.peers.values().filter(is_fresh).nth(FEW_MEMBERS).is_some()
     }
 
     /// For how long a wait causes no message, whatever the timeout is.
     pub fn patience(&self, haste: Haste) -> Duration {
         let is_quiet = haste == Haste::Patient || !rules::UrgentChecksAreQuick.kept();
-        if self.is_patient && is_quiet { timing::PATIENCE } else { Duration::ZERO }
+        if is_quiet { self.patience } else { Duration::ZERO }
     }
 
     /// Whether `node` seems to be down or cut off. The caller has been waiting for its answer from
@@ -160,7 +170,7 @@ impl Detector {
             // The peer has all that was sent to it, and is taking its time over the answer.
             (None, None) => (since + quiet).max(peer.heard + quiet.max(timing::MAX_TIMEOUT)),
         };
-        let is_assured = haste == Haste::Urgent && peer.ping.is_none();
+        let is_assured = haste == Haste::Urgent && peer.ping.is_none() && peer.heard <= since;
         if ping_at <= now && (self.budget.take(EXCHANGE, haste, ping_at, now) || is_assured) {
             let first_sent = peer.ping.map_or(now, |ping| ping.first_sent);
             let pause = (now - first_sent).clamp(timeout, timeout.max(timing::MAX_TIMEOUT));
@@ -460,6 +470,21 @@ mod tests {
                 .for_each(|peer| _ = detector.suspects(NodeId(peer), Time(0), Haste::Urgent, now));
         }
         assert!((300..700).contains(&detector.take_due().len()));
+    }
+
+    #[test]
+    fn long_urgent_waits_for_live_peers_ping_them_only_as_the_budget_allows() {
+        let (mut detector, mut pings) = (Detector::default(), 0);
+        detector.budget.set_pace(1000, MIN_TIMEOUT);
+        for now in (1..500).map(|step| Time(0) + 10 * MS * step) {
+            (1..=100)
+                .for_each(|peer| _ = detector.suspects(NodeId(peer), Time(0), Haste::Urgent, now));
+            for peer in detector.take_due() {
+                pings += 1;
+                exchange(&mut detector, peer, MS, now - timing::SAMPLE_INTERVAL);
+            }
+        }
+        assert!((100..300).contains(&pings), "{pings}");
     }
 
     #[test]

@@ -345,7 +345,8 @@ impl Node {
         let timeout = self.timeout(now);
         self.detector.budget.set_pace(self.cluster_size(), timeout);
         // A node that may be cut off would miss the gossip.
-        self.detector.set_patient(self.is_large() && !self.replicas.is_any_leaderless());
+        let is_patient = self.is_large() && !self.replicas.is_any_leaderless();
+        self.detector.set_patient(is_patient, self.cluster_size());
         self.gateway.expect_leisure(self.is_large());
         let (machine_time, has_parks) = (self.machine_time, self.gateway.has_parks());
         self.replicas.begin_poll(Readings { machine_time, timeout, has_parks }, now);

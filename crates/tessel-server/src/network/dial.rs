@@ -41,6 +41,9 @@ const HOLD: Duration = Duration::from_secs(1);
 /// kernel that acknowledges, so a peer that is only busy does not trip this. Nor does it once its
 /// [buffer is full](super::closed_window).
 const STALL: Duration = Duration::from_millis(300);
+/// Or this long for each member, if that is longer. A machine that stands still stalls all its links at once,
+/// and must then shake hands with every member again.
+const STALL_PER_MEMBER: Duration = Duration::from_millis(3);
 /// How often the kernel checks on a peer that has yet to greet. If its machine has lost power and come
 /// back, only a packet from here draws the reset.
 const KEEPALIVE: Duration = Duration::from_secs(1);
@@ -67,7 +70,11 @@ pub struct Dialler {
 impl Dialler {
     /// Has the kernel end `connection` if it stalls.
     pub fn watch(&self, connection: &Connection) -> io::Result<()> {
-        connection.socket().set_tcp_user_timeout(Some(STALL * self.slowdown))
+        connection.socket().set_tcp_user_timeout(Some(self.stall_limit()))
+    }
+
+    pub fn stall_limit(&self) -> Duration {
+        (STALL * self.slowdown).max(STALL_PER_MEMBER * self.addresses.map.members.len() as u32)
     }
 
     fn pause(&self, least: Duration) -> Duration {

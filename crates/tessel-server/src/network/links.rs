@@ -82,8 +82,8 @@ struct Link {
     /// Whether the peer is known to use this link. If not, it may be a dial that the peer had given
     /// up.
     confirmed: bool,
-    /// The [`Dialler::slowdown`] that the kernel was last told of.
-    slowdown: u32,
+    /// The [`Dialler::stall_limit`] that the kernel was last told of.
+    stall_limit: Duration,
     small_packets_until: Option<Instant>,
     /// Whether the kernel may have bytes left to send, and what the last review found.
     needs_review: bool,
@@ -98,7 +98,7 @@ impl Link {
             framing: Framing::new(),
             theirs,
             confirmed,
-            slowdown: 0,
+            stall_limit: Duration::ZERO,
             small_packets_until: None,
             needs_review: false,
             is_window_closed: false,
@@ -195,7 +195,8 @@ impl Links {
         // A longer timeout must reach every link at once, since one may be stalling already. A
         // shorter timeout can wait for the link's next write.
         if mem::replace(&mut self.dialler.slowdown, slowdown) < slowdown {
-            let behind = self.links.iter().filter(|(_, link)| link.slowdown < slowdown);
+            let limit = self.dialler.stall_limit();
+            let behind = self.links.iter().filter(|(_, link)| link.stall_limit < limit);
             self.unflushed.extend(behind.map(|(&peer, _)| peer));
         }
     }
@@ -439,9 +440,10 @@ impl Links {
             let Some(link) = self.links.get_mut(&peer) else { continue };
             link.needs_review = true;
             self.review_at.get_or_insert_with(|| now + closed_window::REVIEW_EVERY);
-            let Link { connection, framing, slowdown, small_packets_until, .. } = link;
+            let Link { connection, framing, stall_limit, small_packets_until, .. } = link;
             connection.keep_packets_small(small_packets_until.is_some_and(|until| now < until));
-            if mem::replace(slowdown, self.dialler.slowdown) != self.dialler.slowdown {
+            let limit = self.dialler.stall_limit();
+            if mem::replace(stall_limit, limit) != limit {
                 // If the socket has failed, the write says so.
                 _ = self.dialler.watch(connection);
             }

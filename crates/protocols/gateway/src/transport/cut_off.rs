@@ -7,6 +7,10 @@
 //!
 //! A worker that is told of a host looks for a node that can reach it, for a moment. It is told again
 //! while the trouble lasts. The gateway sets that pace, because it knows how many workers are looking.
+//!
+//! Each look takes several connections, and in a large cluster every gateway may lose the same slow host at once.
+//! So a gateway that is in touch with many other nodes leaves a broken link to the relays. It tells its workers
+//! only of the hosts that a wakeup may depend on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -96,7 +100,8 @@ impl CutOffCheck {
             (self.told, self.told_since) = (BTreeSet::new(), now);
         }
         let parked = hosts.iter().flat_map(|&host| parked_on(host).map(move |conn| (host, conn)));
-        let named = |conn| hosts.iter().take(HOSTS_NAMED).map(move |&host| (host, conn));
+        let named = Vec::from_iter(transport.worth_moving_for().take(HOSTS_NAMED));
+        let named = |conn| named.iter().map(move |&host| (host, conn));
         let before = std::mem::replace(&mut self.was_waiting, waiting.collect());
         let kept_waiting = self.was_waiting.iter().filter_map(|(conn, &(oldest, served))| {
             before.get(conn).filter(|it| it.0 == oldest || it.1 == served).map(|_| *conn)

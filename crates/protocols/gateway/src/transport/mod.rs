@@ -163,6 +163,8 @@ pub struct Transport {
     check_at: Time,
     /// See [`Self::out_of_reach`].
     out_of_reach: Vec<HostId>,
+    /// Whether the node [was in touch](Detector::is_in_touch) when those were found.
+    is_in_touch: bool,
     /// How many searches have found a leader that was not known, since the last poll.
     useful_searches: u32,
     /// The requests for help that each host's replicas are to get at the next poll.
@@ -190,6 +192,7 @@ impl Transport {
             breaks: Breaks::default(),
             check_at: Time::NEVER,
             out_of_reach: Vec::new(),
+            is_in_touch: false,
             useful_searches: 0,
             pleas: BTreeMap::new(),
             ask_for_map_at: Time(0),
@@ -347,6 +350,12 @@ impl Transport {
     /// silent, or the search for their leader has been long. An election is neither.
     pub fn out_of_reach(&self) -> &[HostId] {
         &self.out_of_reach
+    }
+
+    /// Those of them for which a worker that is merely kept waiting should look for another node.
+    pub fn worth_moving_for(&self) -> impl Iterator<Item = HostId> {
+        let is_worth_it = |host: &HostId| !self.is_in_touch || self.routes[host].is_needed();
+        self.out_of_reach.iter().copied().filter(is_worth_it)
     }
 
     /// For each host that owes a vote, when the oldest such vote was asked for.
@@ -559,14 +568,15 @@ impl Transport {
         self.out_of_reach.clear();
         for (&host, route) in &mut self.routes {
             if route.next_check() <= now {
-                to_probe
-                    .extend(route.check(detector, now).map(|due| (route.haste(now), due, host)));
+                to_probe.extend(
+                    route.check(detector, now).map(|due| (route.haste(detector, now), due, host)),
+                );
             }
             if let Some(asked_at) = route.asked_at() {
                 // A silent replica may lead, behind a broken link. Suspecting it starts a detour.
                 let is_silent = |&replica: &NodeId| {
                     !detector.has_heard(replica, asked_at)
-                        && detector.suspects(replica, asked_at, route.haste(now), now)
+                        && detector.suspects(replica, asked_at, route.haste(detector, now), now)
                 };
                 let silent = self.map.holders(host).filter(is_silent).count();
                 if 2 * silent > self.map.holders(host).count()
@@ -579,6 +589,7 @@ impl Transport {
             next = next.min(route.next_check());
         }
         self.check_at = next.max(now + timing::SWEEP_INTERVAL);
+        self.is_in_touch = !self.out_of_reach.is_empty() && detector.is_in_touch(now);
         to_probe.sort();
         for (haste, due, host) in to_probe {
             if detector.budget.take(PROBE_PACKETS, haste, due, now) {

@@ -76,11 +76,17 @@ impl Route {
         self.hurried_until = now + timing::URGENCY_MEMORY;
     }
 
-    /// Patience is only for a leader that has been heard from. News of the next may predate this node's start.
-    pub fn haste(&self, now: Time) -> Haste {
-        match self.urgent > 0 || now < self.hurried_until {
+    /// Whether an urgent request is waiting for the host.
+    pub fn is_needed(&self) -> bool {
+        self.urgent > 0
+    }
+
+    /// Patience is only for a leader whose node has been heard from. News of the next may predate this node's start.
+    pub fn haste(&self, detector: &Detector, now: Time) -> Haste {
+        let is_known = |leader| self.term > Term(0) || detector.has_heard(leader, Time(0));
+        match self.is_needed() || now < self.hurried_until {
             true => Haste::Urgent,
-            false if self.term == Term(0) || !self.is_sound() => Haste::Ordinary,
+            false if !self.is_sound() || !self.leader.is_some_and(is_known) => Haste::Ordinary,
             false => Haste::Patient,
         }
     }
@@ -156,7 +162,7 @@ impl Route {
         let is_trusted = self.leader.is_some_and(|leader| {
             let is_prompt = |sounded_at| now - sounded_at < detector.timeout_for(leader, now);
             self.sounded_at.is_none_or(is_prompt)
-                && !detector.suspects(leader, owed_from, self.haste(now), now)
+                && !detector.suspects(leader, owed_from, self.haste(detector, now), now)
         });
         if is_trusted {
             self.search = None;

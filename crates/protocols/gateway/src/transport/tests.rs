@@ -87,3 +87,53 @@ fn a_leader_that_is_found_after_a_long_search_counts_as_new_whatever_its_term() 
     transport.handle(OTHER, FromHost { host: HOST, id, term, clock, reply }, later);
     assert!(matches!(transport.next_event(), Some(Event::NewTerm(HOST))));
 }
+
+/// The detector of a node among 1,000, which has heard from the nodes up to this one at time 1.
+fn having_heard(last: u32) -> Detector {
+    use tessel_wire::peer::{Echo, Timing};
+
+    let mut detector = Detector::new(NodeId(999));
+    detector.set_patient(true, 1000);
+    for peer in (1..=last).map(NodeId) {
+        detector.stamp(peer, Time(0));
+        let echo = Some(Echo { sent_us: 0, held_us: 0 });
+        let pong = Timing { sent_us: None, echo, is_ping: false, is_contended: false };
+        detector.handle(peer, pong, Time(1));
+    }
+    detector
+}
+
+/// Polls for most of a second, in which no replica answers a request that has this `purpose`.
+fn wait_in_vain(transport: &mut Transport, detector: &mut Detector, purpose: Purpose) {
+    transport.ask(HOST, Request::Watch(Vec::new()), purpose, Time(2));
+    (1..90).for_each(|sweep| transport.poll(detector, Time(2) + timing::SWEEP_INTERVAL * sweep));
+}
+
+#[test]
+fn the_first_request_to_a_node_that_has_been_heard_from_is_awaited_patiently() {
+    for (last_heard, is_pinged) in [(0, true), (HOME.0, false)] {
+        let (mut transport, mut detector) = (transport(), having_heard(last_heard));
+        wait_in_vain(&mut transport, &mut detector, Purpose::Introduction(HOST));
+        assert_eq!(detector.take_due().contains(&HOME), is_pinged);
+    }
+}
+
+#[test]
+fn a_node_that_is_in_touch_tells_waiting_workers_of_a_lost_host_only_for_a_wakeups_sake() {
+    let (ordinary, urgent) = (Purpose::Introduction(HOST), Purpose::Watch);
+    for (peers, purpose, is_told) in
+        [(16, ordinary, true), (17, ordinary, false), (17, urgent, true)]
+    {
+        let (mut transport, mut detector) = (transport(), having_heard(peers));
+        transport.handle_broken_link(HOME, true, Time(2));
+        transport.route(HOST).leader = None;
+        wait_in_vain(&mut transport, &mut detector, purpose);
+        let (mut check, conn) = (CutOffCheck::default(), tessel_base::ConnId(1));
+        let hints = [0, 1].map(|second| {
+            let (waiting, now) = ([(conn, (RequestId(1), 0))], Time(second * 1_000_000));
+            check.hints(|_| std::iter::empty(), waiting.into_iter(), &transport, now)
+        });
+        assert_eq!(transport.out_of_reach(), [HOST]);
+        assert_eq!(hints.concat() == [(HOST, conn)], is_told, "{peers} peers");
+    }
+}
