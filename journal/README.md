@@ -120,6 +120,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC | both are deleted |
 | [fleet-of-0.3](fleet-of-0.3.md) | 29 runs on 10 to 80 machines: admission on a starved machine, and the loop's settings | current |
 | [thousand-nodes](thousand-nodes.md) | 1,000 nodes on one machine and on 167: what grows, and two collapses | current |
+| [fleet-of-0.5](fleet-of-0.5.md) | 1,000 nodes and 80 machines with 0.5: how two slow machines brought down the rest, the tail, and failovers | current |
 | [suspicion](suspicion.md) | why a weak minority brought a large cluster down: the retry budget, patience, gossip of leaders and waiting acknowledgements | current |
 | [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines and on 32 cores | current |
 | [first-figures](first-figures.md) | every run behind the first full performance page | history |
