@@ -69,3 +69,9 @@ the consumer shared eight cores of a busy machine. The aim was to keep 90% of th
 - The feed stands still while any host or the directory is unavailable.
 - An operator's override may lose commits that a consumer has seen, so it ends every consumer.
 - A reclaimed variable may be on either side of a cut. Nothing refers to it on either.
+
+## Going on beside a host that is down: not built
+
+A consumer that follows nothing on a dead host could be given the transactions that used only live hosts. But a position is one stamp, which means that every host's changes up to it have been
+passed on, and a consumer resumes only from a position that every host has recorded. It may also resume with other variables, and would then skip the dead host's changes in silence. So this needs a
+position for each host, which is a new stored form in five clients.

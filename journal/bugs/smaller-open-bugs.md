@@ -6,6 +6,8 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 ## Full disks and memory
 
 - At `Full`, jobs that are never finished can add a few megabytes a day, and each failover allows a little more growth.
+- A full node does not [pack](scattered-deletions-free-no-memory.md) the records of work queues, and does not bound a large answer
+  [while its read waits for another host](answers-pass-the-memory-limit.md). No test shows either.
 
 ## Values
 
@@ -30,6 +32,7 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 
 ## Calls that wait too long
 
+- Among over 16 nodes, the leader of an idle host that can send but not hear [keeps it for about 2 s](../tempo.md#what-it-costs). No test shows this.
 - Among over twelve nodes, a light worker [only alternates with one that floods a single host](rate-stays-low-at-a-hot-bin.md), where it should go first.
 - A call with a short limit can time out if it goes on from a `deduct` that cannot succeed, to read or store a handle at a host that is down. Use `take` there.
 - A commit of megabytes never ends while its link breaks more often than the commit takes to cross
