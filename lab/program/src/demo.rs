@@ -29,7 +29,7 @@ pub fn run() -> Result<ExitCode> {
 
 fn options() -> dispatch::Options {
     let mut options = dispatch::Options::default();
-    options.common.nodes = NODES;
+    options.common.nodes = Some(NODES);
     options.common.workers = WORKERS;
     options.common.seconds = SECONDS;
     options.common.warm_up = 1;
