@@ -29,6 +29,9 @@ These are plain release builds on a quiet machine of 32 cores, with the tempos s
 | others' p99 meanwhile, ms | 167, 135, 152 | 60, 66, 45 |
 
 In the simulator an idle node sends 8.2 to 8.8 packets a second, among 3 nodes or 12. Among 12, the one that leads the directory and calls the roll sends 18.
+Six real nodes on a loaded machine sent 9.3 to 10.2, and that one 17.8, in one run.
+
+For starvation, 4 nodes and 32 workers shared two cores at 1,500 calls a second, and 16 busy loops joined them for 12 s. No lead moved in two runs, with tempos or without.
 
 ## What it costs
 
