@@ -1,6 +1,7 @@
 """Runs the work of `tessel bench orders` on PostgreSQL, and prints the result as JSON.
 
-It starts a primary and two standbys, and needs the package asyncpg.
+It starts a primary and two standbys, and needs the package asyncpg. With --rust, the program in
+../postgres makes the calls.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from subprocess import PIPE
 from threading import Barrier, Event
 
 import asyncpg
@@ -34,6 +36,10 @@ CREATE TABLE orders (key text PRIMARY KEY, lines int[], picks int NOT NULL DEFAU
 CREATE TABLE jobs (id bigserial PRIMARY KEY, key text NOT NULL, leased_until timestamptz);
 CREATE INDEX ON jobs (id) WHERE leased_until IS NULL;
 """
+SETTING = "SELECT max_units FROM settings"
+INSERT = "INSERT INTO orders (key) VALUES ($1) ON CONFLICT DO NOTHING RETURNING true"
+LINES = "SELECT lines FROM orders WHERE key = $1"
+READY = "SELECT id FROM jobs WHERE leased_until IS NULL ORDER BY id LIMIT 1"
 TAKE = """
 UPDATE lots SET count = count - $2
 WHERE sku = $1 AND lot = (SELECT lot FROM lots WHERE sku = $1 ORDER BY expires LIMIT 1)
@@ -57,22 +63,21 @@ UPDATE orders SET picks = picks + 1 FROM finished WHERE orders.key = finished.ke
 
 async def place(db: asyncpg.Connection, key: str, request: Request) -> tuple[list[Line], bool]:
     """Returns the order's lines, and whether it is new. Call it in a transaction."""
-    max_units = await db.fetchval("SELECT max_units FROM settings")
-    insert = "INSERT INTO orders (key) VALUES ($1) ON CONFLICT DO NOTHING RETURNING true"
-    if not await db.fetchval(insert, key):
-        return lines_of(await db.fetchval("SELECT lines FROM orders WHERE key = $1", key)), False
+    max_units = await db.fetchval(SETTING)
+    if not await db.fetchval(INSERT, key):
+        return lines_of(await db.fetchval(LINES, key)), False
     lines = []
     # Rows are locked in the order of their SKUs, or else busy ones would deadlock.
     for sku, units in sorted(request.wanted):
         if units > max_units:
             raise ValueError(f"{key} asks for too many units")
         lines.append((sku, await db.fetchval(TAKE, sku, units), units))
-    await db.execute(STORE, key, [list(line) for line in lines])
+    await db.execute(STORE, key, [number for line in lines for number in line])
     return lines, True
 
 
-def lines_of(stored: list[list[int]]) -> list[Line]:
-    return [(sku, lot, units) for sku, lot, units in stored]
+def lines_of(stored: list[int]) -> list[Line]:
+    return list(zip(stored[::3], stored[1::3], stored[2::3], strict=True))
 
 
 class Worker:
@@ -109,10 +114,9 @@ class Worker:
         return None
 
     async def wait_for_job(self) -> None:
-        ready = "SELECT id FROM jobs WHERE leased_until IS NULL ORDER BY id LIMIT 1"
         while not self.is_drained:
             is_last = self.all_placed.is_set()
-            if await self.pool.fetchval(ready):
+            if await self.pool.fetchval(READY):
                 return
             self.is_drained = is_last
             await asyncio.sleep(POLL_SECONDS)
@@ -120,6 +124,10 @@ class Worker:
 
 async def keep_session(db: asyncpg.Connection) -> None:
     """Replaces the pool's reset, which would add a round trip to every call."""
+
+
+def rate_of_one(options: argparse.Namespace) -> float | None:
+    return options.rate and options.rate / ((options.workers + 1) // 2)
 
 
 def work(
@@ -145,19 +153,44 @@ def work(
                 await asyncio.gather(*(worker.pick_all() for _ in range(in_flight)))
             else:
                 end = began + (options.warm_up + options.seconds) * 1_000_000
-                rate = options.rate and options.rate / ((options.workers + 1) // 2)
-                await offer(customers, worker.place, began, end, in_flight, rate)
+                await offer(customers, worker.place, began, end, in_flight, rate_of_one(options))
             return worker.calls, began
 
     return asyncio.run(run())
+
+
+def work_in_rust(
+    options: argparse.Namespace, folder: str, number: int, ready: Barrier, all_placed: Event
+) -> tuple[list[Call], int]:
+    """As `work`. The header of ../postgres/src/main.rs says what the two exchange."""
+    sql = {"setting": SETTING, "insert": INSERT, "lines": LINES, "take": TAKE, "store": STORE}
+    plan = vars(options) | {
+        "server": f"host={folder} port={PRIMARY} user=postgres",
+        "worker": number,
+        "seconds": options.warm_up + options.seconds,
+        "rate": rate_of_one(options),
+        "poll_seconds": POLL_SECONDS,
+        "sql": sql | {"ready": READY, "claim": CLAIM, "pick": PICK},
+    }
+    command = [options.rust, json.dumps(plan, default=str)]
+    with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True) as rust:
+        assert rust.stdin and rust.stdout
+        rust.stdout.readline()
+        ready.wait(STARTING_SECONDS)
+        print(file=rust.stdin, flush=True)
+        if number % 2:
+            all_placed.wait()
+        calls, began = json.loads(rust.communicate()[0])
+    return [Call(kind, key, *times, lines=lines_of(it)) for kind, key, *times, it in calls], began
 
 
 def run_workers(options: argparse.Namespace, folder: str) -> tuple[list[Call], range]:
     """Returns every call, and the measured time."""
     with multiprocessing.Manager() as manager, ProcessPoolExecutor(options.workers) as processes:
         ready, all_placed = manager.Barrier(options.workers), manager.Event()
+        run = work_in_rust if options.rust else work
         workers = [
-            processes.submit(work, options, folder, number, ready, all_placed)
+            processes.submit(run, options, folder, number, ready, all_placed)
             for number in range(options.workers)
         ]
         try:
@@ -212,6 +245,7 @@ def parse_options() -> argparse.Namespace:
     flag("--warm-up", type=int, default=2)
     flag("--rate", type=float, help="orders a second (default: as fast as they can)")
     flag("--seed", type=int, default=random.getrandbits(32))
+    flag("--rust", metavar="PROGRAM", help="have this build of ../postgres make the calls")
     flag("--dir", help="where to make the servers' folder")
     flag("--programs", type=Path, help="PostgreSQL's bin folder (default: ask pg_config)")
     options = parser.parse_args()
