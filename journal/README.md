@@ -132,3 +132,4 @@ figures are of the commit and the machine that it names. Older entries use older
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory | current |
 | [cores-of-a-node](cores-of-a-node.md) | three designs for a node on several cores, and a loop that does not spin beside a crowd | current |
 | [short-path-in-the-node](short-path-in-the-node.md) | fewer cache misses, allocations and turns in the event loop, and what each gained | current |
+| [counting-instructions](counting-instructions.md) | an exact measure of what a commit costs the nodes, prefetching for many inputs at once, and a codec that lost | current |
