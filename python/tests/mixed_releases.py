@@ -214,7 +214,12 @@ def test_a_map_is_altered_only_once_finalised_and_then_refuses_the_last_release(
             with pytest.raises(tessel.Misuse, match="finalised"):
                 t.alter(lots, add_indexes={"day": ["day"]})
             return
-        assert t.alter(lots, add_indexes={"day": ["day"]})
+        watch = [OLD, "watch", "lots[1]", "--address", address, "--timeout", str(PATIENCE)]
+        with subprocess.Popen(watch, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watcher:
+            watcher.stdout.readline()
+            assert t.alter(lots, add_indexes={"day": ["day"]}, hosts=[1])
+            # It would otherwise take the deletion of the old tables for the end of the entry.
+            assert watcher.communicate(timeout=PATIENCE)[0] == b"" and watcher.returncode
         command = [OLD, "get", "lots", "--address", address, "--timeout", str(PATIENCE)]
         refused = subprocess.run(command, capture_output=True, text=True)
         assert refused.returncode and "of another kind" in refused.stderr, refused

@@ -18,7 +18,10 @@ const EPOCH: i64 = 7;
 
 /// A world with a record table on each of two hosts.
 fn two_tables() -> (World, [VarId; 2]) {
-    let mut world = World::ready(3, 1, 1).unwrap();
+    two_tables_in(World::ready(3, 1, 1).unwrap())
+}
+
+pub fn two_tables_in(mut world: World) -> (World, [VarId; 2]) {
     world.expect_spreads();
     let tables = transact(&mut world, async |tx| {
         let tables =

@@ -1,6 +1,7 @@
 //! Promises about load, many callers and long waits, which random seeds are too short or too small
 //! to test.
 
+mod altering;
 mod backlogs;
 mod barriers;
 mod batches;
