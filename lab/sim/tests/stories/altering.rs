@@ -95,7 +95,9 @@ impl Map {
         };
         for record in suspects {
             let mend = async |tx: &Tx| {
-                tx.write(self.twin(record, epoch), tx.read(self.twin(record, 0)).await?)
+                let twin = self.twin(record, epoch);
+                tx.name_epoch(twin.var, epoch.into())?;
+                tx.write(twin, tx.read(self.twin(record, 0)).await?)
             };
             insist(worker, mend, &pause).await;
         }
