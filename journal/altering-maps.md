@@ -60,6 +60,36 @@ These change where or how a record is stored, so the alteration builds new recor
 
 `tessel spread` stays, for arrays, plain maps and record maps. Their handles, elements and expiries have needs that twins do not meet, and clients of 0.4 can follow it.
 
+## What it costs
+
+These are runs of `examples/alter_rates.rs`, with three nodes and the client on eight cores, in a release build without link-time optimisation. The machine's
+other cores were overloaded. Every write changes the new index, and each run ends by checking the index's order and length.
+
+| records, and writes a second | alteration | took | writers' p99 before, during and after, in ms | stolen CPU |
+| --- | --- | ---: | --- | ---: |
+| 3 million, 5,000 | an index | 21.4 s | 10.1, 14.1, 8.9 | 6.4 s |
+| the same | an index | 21.3 s | 5.3, 13.3, 14.8 | 4.7 s |
+| 3 million, 10,000 | an index | 40.0 s | 8.4, 777, 78 | 13.7 s |
+| 1 million, 5,000 | an index and a counter | 27.0 s | 4.2, 14.7, 9.2 | 4.0 s |
+| 3 million, 5,000 | an index and a counter | over 80 s | the run was cut short | |
+
+The goal was a minute, with the p99 at most doubled. Only the first run met both. In the third the writers were near their limit once they had two trees, and
+the alteration does not slow down for them. To pace the mending by its own latency is the next thing to try. For an index, a node's memory peaked at most 35 MB above
+the 650 MB with which it had started. Thirty million records have not been tried.
+
+A map that is never altered costs its host one lookup for each table that a commit writes. In profiles of `dispatch --records` that was about 0.4% of the nodes' own code.
+Six alternating pairs of runs could not show so little. Nodes took 78 to 97 µs a commit before and 79 to 101 after, which is 6% more on average. But the workers, whose path
+gained one branch, took 7% more.
+
+## How it is checked
+
+`tests/processes/altering` runs the command against a dictionary and sorted lists, with twelve writers, snapshots and the feed. It kills and pauses nodes, kills, resumes and cancels the
+command, and restores a backup and a dump from the middle. With the check left out it failed in its fourth round, and with no twin following a count in its first.
+The library does not run in the simulator, so the story `altering` repeats only the steps there, with a few cells and killed nodes.
+
+An outside test then found two wrong answers that neither had. Bounds that are empty as text read no tree, so a worker never learnt that their field had become a number.
+And a cancelled command took another's copy for its own, and reported success.
+
 ## Expiry, which was not built
 
 A host removes an expired entry by itself, and knows nothing of trees. These were the options for an ordered map.
