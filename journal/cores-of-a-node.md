@@ -5,7 +5,7 @@
 One thread does all of a node's work. With 8 nodes and workers as tasks, `dispatch` stops at about 130,000 commits a second, with the loops full and half of 32 cores idle.
 There were two designs. One divides a node into **parts** (network, gateway, replicas) with a thread each. The other runs several **whole nodes** as threads of one process, which share links and a log.
 
-**Whole nodes were chosen. They are not built yet.** The trials are in `08d44495` and `57f20dcf`, behind switches, with `trial.py` to run them.
+**Whole nodes were chosen at first, and that was a mistake. What was built is a third design, [lending](#lending).** The trials of the first two are in `08d44495` and `57f20dcf`, behind switches, with `trial.py` to run them.
 
 ## The trials
 
@@ -49,6 +49,60 @@ Whole nodes also leave the protocols and the simulator's orders as they are. The
 
 An older profile gave system calls, decoding and rings a quarter of the loop, and with 8 nodes they were expected to be nearly half. The loop's time is instead spread thinly over cache misses:
 no function of Tessel's has over 3%, and the largest group is the table of outcomes, at 5%.
+
+## Lending
+
+### Why whole nodes were dropped
+
+Their trial gained a half with 16 nodes, but those had 16 hosts. The main job has 8, and one of those has two ninths of the work. With 8 hosts, whole nodes can only take the gateway and the
+followers off that host's thread, at the price of more hops. That is the trial of gateways on threads, which gained 4%. Shared links and a shared log would help a user with several large machines, and not this job.
+
+Two measurements on 32 cores, with tasks, pointed elsewhere.
+
+- **Half of a loop's time at moderate load is the cost of a turn.** The loops were 77% busy at 100,000 a second, and 91% at 184,000 with even keys. That fits 385 µs a turn and 29 µs a commit. So a design that
+  gives each part its own loop pays for more turns.
+- **The busiest loop divides almost in half.** Its leader took 40%, its followers 11%, the gateway 23%, and the I/O with its coding 21%. Serving requests and applying entries need nothing but their replica.
+
+### The design
+
+After a poll, an overloaded loop moves each replica that has work into a *loan*, and other threads run the loans. The loop meanwhile writes, rests, reads and feeds its gateway. It takes the loans back before it polls again.
+`node/src/lending.rs` has the invariants.
+
+The threads share nothing, so their timing decides nothing. The protocols gained no message, and the 126 places where the node reaches into its parts are unchanged. The only new orders are that a request waits for
+a turn, that a follower applies a turn later, and that a gateway's traffic passes a log's. Three seeds in seven run with those.
+
+The price is one more turn for each step at a host. So a loop lends only once its turns take over 1 ms, and not while calls wait long for locks. It stops once one thread could do a turn in 600 µs.
+
+| option | why not |
+| --- | --- |
+| A loop for each part, with queues between them | It needs the reclaimer, the detector and the fence to work by messages, and it pays for more turns. |
+| Fork and join twice within a turn | It adds no turn, but by the profile two thirds of the turn would stay serial. It was not built. |
+| Lending the leader's acknowledgements and votes too | Each would add another turn to a commit, to move 4% of the loop. |
+
+### What it gains alone
+
+These ran flat out on 32 cores, in a plain release build, with 8 hosts, 2 million bins and 2,400 workers, for 4 s. Each is one run, in the order of the columns. Stolen CPU is in brackets.
+
+| | not lending | lending |
+| --- | --- | --- |
+| tasks, thousands a second | 153 (0%), 140 (4%) | 181 (0%), 147 (5%) |
+| their node µs | 52, 61 | 63, 70 |
+| processes, thousands a second | 162 (0%) | 154 (0%) |
+| their node µs | 60 | 76 |
+| processes offered 150,000: thousands done | 122 (4%) | 118 (4%) |
+| tasks on 4 nodes | 98, on an earlier commit | 132 (1%) |
+| tasks on 3 nodes and 8 cores, on a busy machine | 60, 63 | 63, 71 |
+
+[The costs of 0.5](cost-of-0.5.md) have later runs, with a profile. An earlier set lost a fifth of its CPU to the machine's host. There tasks did 82 and 85 thousand, and processes 83 and 56: a turn then waits for the slower of two cores.
+
+- **It adds a fifth to the node's CPU time,** from more turns and from messages that cross cores. So it pays only where cores are idle. With worker processes the machine is already full.
+- A pace of 400 µs was no quicker than 600. With no rest between turns, tasks did 195,000 in one run. That was not kept, since workers of low priority need the rest.
+- The loop keeps about 60% of the work, and over a third of that is the gateway's. So lending cannot give more than about 1.6 times.
+
+### A bug that the seeds found
+
+A follower that had fetched dormant variables left the entry that wakes them for its next loan. The node then sent them back to the disk, and the loan fetched them again, for ever. Ten seeds of 1,400 kept garbage.
+`FetchedVariablesWakeAtOnce` is the rule.
 
 ## A loop beside a crowd
 
