@@ -147,3 +147,16 @@ async fn a_consumer_that_is_behind_follows_the_map_into_its_new_tables() {
     let values = Vec::from_iter(changes.iter().map(|it| it.value_as::<Value>().unwrap()));
     assert_eq!(values, [json!({ "count": 2 }), json!({ "count": 3 }), json!(4)]);
 }
+
+#[tokio::test]
+async fn bounds_that_were_empty_as_text_find_their_entries_once_the_field_is_a_number() {
+    let (t, _folder) = alone().await;
+    let lots: Lots = t.ordered_map(&Schema::new().index("price", &["price"])).await.unwrap();
+    let priced = (0..20).map(|n| ((n, 0), json!({ "price": n.to_string() })));
+    t.load(&lots, priced, drop).await.unwrap();
+    let range = Range::by("price").start("9").through("11");
+    let find = async || t.atomically(async |tx| lots.range(tx, range.clone()).await).await.unwrap();
+    assert_eq!(find().await, []);
+    t.alter(&lots, &Alteration::new().number("price"), drop).await.unwrap();
+    assert_eq!(Vec::from_iter(find().await.iter().map(|(key, _)| key.0)), [9, 10, 11]);
+}

@@ -1,6 +1,6 @@
 //! Finding the entries of a tree that are in a [`Range`].
 
-use tessel_wire::Key;
+use tessel_wire::{Key, Shape};
 use tessel_worker::tree::{Entry, Span};
 
 use super::layout::{ALIAS, Order, OrderedLayout, entry_in, hash_in, start_of_alias};
@@ -82,6 +82,10 @@ impl<'a> Search<'a> {
 
     /// The first `most` entries of the range.
     pub async fn run(&self, tx: &Tx, tables: &RecordLayout, most: usize) -> Attempt<Vec<Entry>> {
+        // These bounds may allow entries once a field is a number. Only a missing tree shows that the layout is outdated.
+        if self.spans.is_empty() && !self.order.fields.is_empty() {
+            tx.core.count(self.order.trees[0].at(Shape::TURNOVER)).await?;
+        }
         let Some(prefix) = self.spelled.first() else {
             return self.read(tx, tables, &self.spans, most).await;
         };

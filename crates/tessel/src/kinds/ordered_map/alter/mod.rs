@@ -41,6 +41,7 @@ use tokio::sync::mpsc;
 pub(super) use self::findings::COPY_INTEGERS;
 pub use self::findings::{Choices, Findings};
 pub use self::request::Alteration;
+use self::request::check_hosts;
 use self::run::{Patience, Run};
 pub use self::run::{Progress, Step};
 use super::TOrderedMap;
@@ -152,9 +153,11 @@ impl Run {
         loop {
             let found = self.find().await?;
             let Some(pending) = found.layout.pending.as_ref().filter(|it| it.id == own.id) else {
-                return match own.has_led_to(&found.layout, &before) {
+                return match own.has_led_to(&found, &before) {
                     true => Ok(true),
-                    false => Err(Error::Invalid("the alteration has been cancelled".into())),
+                    false => Err(Error::Invalid(
+                        "the alteration has been cancelled, or another has followed it".into(),
+                    )),
                 };
             };
             own = pending.clone();
@@ -180,6 +183,11 @@ impl Run {
             let Found { layout, tables, .. } = &found;
             let before = layout.orders.clone();
             if alteration.resumes {
+                // A restore onto fewer hosts may have left a plan that cannot be built.
+                let unbuilt = layout.pending.as_ref().filter(|it| !it.is_published());
+                if let Some(new) = unbuilt.and_then(|it| it.records.as_ref()) {
+                    check_hosts(&self.tessel, &new.hosts).await?;
+                }
                 return Ok(layout.pending.clone().map(|pending| (before, pending)));
             }
             let plan = alteration.plan(layout, tables).map_err(Error::Invalid)?;
@@ -333,8 +341,14 @@ impl Pending {
     }
 
     /// Whether it has been completed, for a map that had the orders `before`.
-    fn has_led_to(&self, layout: &OrderedLayout, before: &[Order]) -> bool {
+    fn has_led_to(&self, Found { layout, tables, .. }: &Found, before: &[Order]) -> bool {
         are_as_planned(&layout.orders, &self.orders, before)
+            && self.records.as_ref().is_none_or(|new| {
+                // A restore may have moved published tables to other hosts than the plan's.
+                new.tables == *tables
+                    || (&new.hosts, &new.tables.counters, new.tables.prefix_len)
+                        == (&tables.hosts(), &tables.counters, tables.prefix_len)
+            })
     }
 }
 
@@ -352,4 +366,44 @@ fn are_as_planned(orders: &[Order], planned: &[Order], before: &[Order]) -> bool
 /// Epochs are drawn at random, since a worker may remember one from a commit that a failover has lost.
 fn new_epoch() -> i64 {
     (random() >> 2) as i64 + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Dynamic, HostId, Schema};
+
+    async fn empty_map() -> (Tessel, TOrderedMap<u32, Dynamic>, tempfile::TempDir) {
+        let folder = tempfile::tempdir().unwrap();
+        let t = Tessel::open(folder.path()).await.unwrap();
+        let map = t.ordered_map(&Schema::new()).await.unwrap();
+        (t, map, folder)
+    }
+
+    #[tokio::test]
+    async fn a_plan_for_a_host_that_is_not_there_can_only_be_cancelled() {
+        let (t, map, _folder) = empty_map().await;
+        let (reports, _reported) = mpsc::unbounded_channel();
+        let elsewhere = Alteration::new().spread_over(&[HostId(9)]);
+        Run::new(t.clone(), map.erase(), reports).begin(&elsewhere).await.unwrap();
+        let why = t.alter(&map, &Alteration::new().resume(), drop).await.unwrap_err().to_string();
+        assert!(why.contains("the cluster has no host 9"), "{why}");
+        assert!(t.alter(&map, &Alteration::new().cancel(), drop).await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn an_alteration_that_was_cancelled_does_not_take_another_copy_for_its_own() {
+        let (t, map, _folder) = empty_map().await;
+        let (reports, _reported) = mpsc::unbounded_channel();
+        let paused = Run::new(t.clone(), map.erase(), reports);
+        let [own, other] = ["own", "other"].map(|field| Alteration::new().counter(field));
+        let (before, plan) = paused.begin(&own).await.unwrap().unwrap();
+        t.alter(&map, &Alteration::new().cancel(), drop).await.unwrap();
+        t.alter(&map, &other, drop).await.unwrap();
+        assert!(!plan.has_led_to(&paused.find().await.unwrap(), &before));
+
+        let (before, plan) = paused.begin(&own).await.unwrap().unwrap();
+        t.alter(&map, &Alteration::new().resume(), drop).await.unwrap();
+        assert!(plan.has_led_to(&paused.find().await.unwrap(), &before));
+    }
 }

@@ -144,13 +144,8 @@ impl Alteration {
             Some(hosts) if hosts.is_empty() => tessel.spread_hosts().await?,
             Some(hosts) => hosts.clone(),
         };
-        let all = tessel.hosts().await?;
-        match hosts.iter().find(|host| !all.contains(host)) {
-            Some(host) => {
-                Err(Error::Invalid(format!("the cluster has no host {host} for variables")))
-            }
-            None => Ok(self.clone().spread_over(&hosts)),
-        }
+        check_hosts(tessel, &hosts).await?;
+        Ok(self.clone().spread_over(&hosts))
     }
 
     /// What it makes of a map. The orders that have to be built have no trees yet.
@@ -261,5 +256,14 @@ impl Alteration {
         numbers.sort();
         numbers.dedup();
         Ok(Choices { numbers, texts, has_bytes })
+    }
+}
+
+/// Fails unless the cluster has all these hosts.
+pub(super) async fn check_hosts(tessel: &Tessel, hosts: &[HostId]) -> Result<()> {
+    let all = tessel.hosts().await?;
+    match hosts.iter().find(|host| !all.contains(host)) {
+        Some(host) => Err(Error::Invalid(format!("the cluster has no host {host} for variables"))),
+        None => Ok(()),
     }
 }
