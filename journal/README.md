@@ -76,6 +76,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [idioms](idioms.md) | the rates of sixteen ordinary idioms, and why five are slow | current |
 | [joined-reads](joined-reads.md) | reads that a body starts together, in one request | current |
 | [short-path-in-the-worker](short-path-in-the-worker.md) | what a freshly woken worker pays for, and what each cut gained | current |
+| [waking-cold](waking-cold.md) | why aligned code and huge pages make a woken worker cheaper, and what else was tried | current |
 | [library](library.md) | what a round trip costs | current |
 | [python](python.md) | the package, and the kinds of variable that came with it | partly: the native half is now shared with the other [clients](clients.md) |
 | [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | partly: [stored coroutines](bugs/stored-coroutine.md) are now searched for, and [keys](bugs/equal-keys-miss.md) have one encoding |

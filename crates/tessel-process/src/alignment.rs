@@ -8,7 +8,7 @@
 //!   needs one entry for 2 MiB of code.
 //!
 //! The kernel loads a program at a multiple of its sections' largest alignment. So padding does both, with no
-//! flag for the linker. `journal/short-path-in-the-worker.md` has the measurements.
+//! flag for the linker. `journal/waking-cold.md` has the measurements.
 
 #![allow(unsafe_code)]
 
@@ -27,7 +27,7 @@ const MADV_COLLAPSE: c_int = 25;
 ///
 /// A program that contains this call is loaded at a multiple of 16 MiB, so that its processes share the processor's
 /// branch predictions. The call then asks for its code to be in huge pages, which all those processes share too.
-/// Together they took a third off a worker's CPU time on AMD's Zen 5. Where the kernel cannot do one, nothing fails.
+/// The gain depends on the machine, from nothing to a third of a worker's CPU time. Where the kernel cannot do one, nothing fails.
 ///
 /// It is not the default because **it weakens address randomisation**: the address of the program's own code and
 /// statics has 12 fewer random bits, which usually leaves 16 or 20. Its libraries and stack keep all of theirs.
