@@ -5,7 +5,7 @@ by kind showed why: 54 of the 90 packets of each commit were pings, probes, sear
 dead, every node investigated each of them, and admission counted none of that. Overload that falls on all nodes alike causes no such storm, which is why
 [the earlier tests](overload.md) missed it. It takes a weak minority.
 
-Nothing here has been run on many machines yet.
+[On 1,000 nodes](fleet-of-0.5.md) this design was not enough, and four more rules were added.
 
 ## The design
 
