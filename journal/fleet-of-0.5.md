@@ -59,9 +59,12 @@ The rest is from reading the code, since the dials' owners were not recorded. Th
 | the flaw | the rule now |
 | --- | --- |
 | A gateway that had lost a host told every worker that was kept waiting. Each then dialled up to five nodes, and many moved. The budget counted none of that. | A gateway that has heard from over 16 nodes in the last second tells workers only of hosts that a wakeup may depend on. |
-| A tenth of the packets of 1,000 nodes is many times what one machine can take. | Beyond 100 members a node earns less in proportion. Beyond 400 its patience grows, to 5 s among 1,000. |
+| A tenth of the packets of 1,000 nodes is many times what one machine can take. | Beyond 100 members a node earns less in proportion. Beyond 400 its patience with a leader grows, to 5 s among 1,000. |
 | A gateway was not patient at its first use of a host, and a new load is all first uses. An urgent wait was also assured of every ping that followed an answer. | It is patient once it has heard from the node. Only a wait's first ping is assured. |
 | A machine that stood still for 300 ms could lose all its links, and had to shake hands with every node again. | A link may stall for 3 ms for each member, if that is longer. |
+
+In the runs, a participant's patience with a late decision grew too. Seed 34 of `--sponsors` then kept garbage for too long, behind the intent of a commit whose abort had been lost.
+Few hosts wait for any one gateway, so that patience is 2 s again. That form has not run on many machines.
 
 In a large cluster, a broken link now costs an ordinary call more time, and a link that has been cut is dialled afresh later. A host that every worker is parked on would still set off the workers' search.
 

@@ -31,6 +31,8 @@ pub enum Haste {
     Ordinary,
     /// The answer is merely late.
     Patient,
+    /// It is merely late, and every other node may be waiting for the same peer.
+    OneOfMany,
 }
 
 /// See the [module](self).

@@ -53,7 +53,7 @@ pub struct Detector {
     typical_round_trip: Decaying,
     /// What every check on a late or silent node draws on.
     pub budget: RetryBudget,
-    /// It is zero unless the node is patient.
+    /// The longest patience, which is zero unless the node is patient.
     patience: Duration,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
@@ -147,8 +147,11 @@ impl Detector {
 
     /// For how long a wait causes no message, whatever the timeout is.
     pub fn patience(&self, haste: Haste) -> Duration {
-        let is_quiet = haste == Haste::Patient || !rules::UrgentChecksAreQuick.kept();
-        if is_quiet { self.patience } else { Duration::ZERO }
+        match haste {
+            Haste::OneOfMany => self.patience,
+            Haste::Urgent | Haste::Ordinary if rules::UrgentChecksAreQuick.kept() => Duration::ZERO,
+            _ => self.patience.min(timing::PATIENCE),
+        }
     }
 
     /// Whether `node` seems to be down or cut off. The caller has been waiting for its answer from
@@ -249,7 +252,7 @@ impl Detector {
     /// Takes in a peer's [`Timing`]. If that completes a round trip, returns how much of the round
     /// trip was spent in queues.
     pub fn handle(&mut self, from: NodeId, timing: Timing, now: Time) -> Option<Duration> {
-        let (timeout, patience) = (self.timeout_for(from, now), self.patience(Haste::Patient));
+        let (timeout, patience) = (self.timeout_for(from, now), self.patience(Haste::OneOfMany));
         let peer = self.peers.entry(from).or_default();
         peer.to_echo = timing.sent_us.map(|sent_us| (sent_us, now)).or(peer.to_echo);
         if timing.is_ping {
@@ -470,6 +473,14 @@ mod tests {
                 .for_each(|peer| _ = detector.suspects(NodeId(peer), Time(0), Haste::Urgent, now));
         }
         assert!((300..700).contains(&detector.take_due().len()));
+    }
+
+    #[test]
+    fn patience_grows_with_the_cluster_only_where_all_may_wait_for_one_peer() {
+        let mut detector = Detector::default();
+        detector.set_patient(true, 1000);
+        let patiences = [Haste::Patient, Haste::OneOfMany].map(|it| detector.patience(it));
+        assert_eq!(patiences, [2000 * MS, 5000 * MS]);
     }
 
     #[test]

@@ -52,7 +52,7 @@ pub const LAST_WORD_LINGER: Duration = times(WAKE_DEADLINE, 4);
 pub const ACKNOWLEDGEMENT_DELAY: Duration = WAKE_DEADLINE;
 /// In a large cluster, a peer that is merely late is left alone for this long.
 pub const PATIENCE: Duration = times(WAKE_DEADLINE, 2);
-/// Or for this long for each member, if that is longer, since all of them may then check on it at once.
+/// A gateway leaves a late leader alone for this long for each member, if that is longer, since all may then check on it.
 pub const PATIENCE_PER_MEMBER: Duration = part(PATIENCE, 1, 400);
 /// A host that has had no leader for this long may have moved, or been restored from an old disk.
 pub const LOST_AFTER: Duration = WAKE_DEADLINE;

@@ -87,7 +87,7 @@ impl Route {
         match self.is_needed() || now < self.hurried_until {
             true => Haste::Urgent,
             false if !self.is_sound() || !self.leader.is_some_and(is_known) => Haste::Ordinary,
-            false => Haste::Patient,
+            false => Haste::OneOfMany,
         }
     }
 
