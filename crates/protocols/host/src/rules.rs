@@ -72,6 +72,8 @@ tessel_base::rules! {
     WritersOfCopiesAwaitReaders,
     /// The holder of a queue's front does not give way to the older consumers that are waiting for it.
     FrontHolderGoesFirst,
+    /// A claim that meets an undecided submit waits for its job at first, and holds no votes.
+    NewClaimsRaiseNoBarrier,
     /// A reader that waits for an item or a lock holds no votes.
     QueuedReadersHoldNoVotes,
     /// It does once it has waited long, or it could be blocked and queued by turns for ever.

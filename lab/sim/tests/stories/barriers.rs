@@ -24,7 +24,7 @@ fn hold_decisions(world: &mut World) {
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
 }
 
-/// Two claims meet an undecided submit, so each raises a barrier. One gets the job, and the other waits for the next.
+/// Two claims meet an undecided submit, and each may raise a barrier. One gets the job, and the other waits for the next.
 #[test]
 fn a_claim_that_waits_for_a_job_holds_up_no_submit() {
     let is_prompt = || {
@@ -45,7 +45,33 @@ fn a_claim_that_waits_for_a_job_holds_up_no_submit() {
         let next = submit(world, queue, 3);
         the_call(world, next).end.is_some()
     };
-    assert_eq!([is_prompt(), rules::QueuedReadersHoldNoVotes.broken_in(is_prompt)], [true, false]);
+    let with_barriers = || [is_prompt(), rules::QueuedReadersHoldNoVotes.broken_in(is_prompt)];
+    assert!(is_prompt());
+    assert_eq!(rules::NewClaimsRaiseNoBarrier.broken_in(with_barriers), [true, false]);
+}
+
+/// The claim meets a submit whose decision is late.
+#[test]
+fn a_claim_that_waits_for_one_submit_holds_up_no_other() {
+    let is_prompt = || {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        let queue = work_queue(world);
+        submit(world, queue, 1);
+        transact(world, async move |tx| queue.claim(tx, HOUR).await);
+        let first = Cell::new(None);
+        world.hold(move |packet| match packet.request() {
+            Some(&Request::Decide(id, _)) => {
+                first.set(first.get().or(Some(id)));
+                first.get() == Some(id)
+            }
+            _ => false,
+        });
+        submit(world, queue, 2);
+        begin(world, 1, async move |tx| queue.claim(tx, HOUR).await);
+        let next = submit(world, queue, 3);
+        the_call(world, next).end.is_some()
+    };
+    assert_eq!([is_prompt(), rules::NewClaimsRaiseNoBarrier.broken_in(is_prompt)], [true, false]);
 }
 
 /// The counter always has intents, and rivals keep taking the items.

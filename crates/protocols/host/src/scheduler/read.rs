@@ -65,6 +65,15 @@ impl Scheduler {
             self.relax_barrier(reader, view.now - arrived);
             return true;
         };
+        // A claim is better served by the job than by hearing that there is none. It is attempted again as it ends
+        // this wait, so one that would pass over a busy queue does not starve.
+        let is_claim = |ask: &Ask| ask.key == key && ask.want.is_claim();
+        if query.asks().iter().any(is_claim)
+            && Patience::of(query, arrived, view.now) == Patience::ForAll
+            && rules::NewClaimsRaiseNoBarrier.kept()
+        {
+            return true;
+        }
         let counts = exact_counts(query, view);
         if counts.contains(&key) {
             self.barriers.raise(reader, key, counts, arrived, view);
