@@ -18,7 +18,7 @@ pub const MIN_CREDITS: usize = 2;
 /// The keys that one request reads, relies on, writes or parks on.
 pub const KEYS: usize = 1 << 18;
 /// The keys of a transaction that may go in a batch.
-pub const BATCH_MEMBER_KEYS: usize = 512;
+pub const BATCH_MEMBER_KEYS: usize = 16;
 /// The hosts of one request.
 pub const HOSTS: usize = 1024;
 /// What a node holds for one connection's open requests, counting only those that are not small.

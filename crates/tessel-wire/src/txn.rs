@@ -258,7 +258,9 @@ impl Seen {
             (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
                 Some(ReadCondition::Version(key, self.version))
             }
-            (found, _) if let Some(by) = found.left_by() => Some(ReadCondition::LeftBy(key, by)),
+            (&Found::SpeculativeValue { by, .. } | &Found::SpeculativeItem { by, .. }, _) => {
+                Some(ReadCondition::LeftBy(key, by))
+            }
             (Found::Missing, _) => Some(ReadCondition::Version(key, Timestamp::NEVER)),
             (Found::Within, &Want::Within(bounds)) => Some(ReadCondition::Within(key, bounds)),
             (&Found::Item { index, .. }, _) => {
@@ -310,21 +312,13 @@ pub enum Found {
     },
     Inspection(Box<Inspection>),
     Jobs(Box<Report>),
-    /// A count once a batch's earlier members, of which `by` is the last, have changed it. Like a
-    /// speculative value, it has no validity interval. Since format 0.5, and only for a worker.
-    SpeculativeCount {
-        count: i64,
-        by: TxId,
-    },
 }
 
 impl Found {
     /// The member of a batch whose commit this answer follows from, if it is speculative.
     pub fn left_by(&self) -> Option<TxId> {
         match *self {
-            Self::SpeculativeValue { by, .. }
-            | Self::SpeculativeItem { by, .. }
-            | Self::SpeculativeCount { by, .. } => Some(by),
+            Self::SpeculativeValue { by, .. } | Self::SpeculativeItem { by, .. } => Some(by),
             _ => None,
         }
     }

@@ -62,7 +62,6 @@ impl Gateway {
             transport::Event::Unreachable(id, host) => {
                 self.reads.on_answer(id, Err(host), &mut self.transport)
             }
-            transport::Event::BatchIsStuck(batch) => self.combiner.on_stuck(batch, now),
             transport::Event::Stuck(id, host) => {
                 for (caller, priority) in self.reads.waiting_for(id) {
                     self.scheduler.on_stuck(priority, host, &mut self.transport, now);
@@ -148,14 +147,6 @@ impl Gateway {
         match event {
             combiner::Event::Answer(caller, answers) => {
                 self.answer_early(caller, Response::Answers(answers), now)
-            }
-            combiner::Event::Recall(caller, priority) => {
-                self.reads.cancel(caller, &mut self.transport);
-                self.scheduler.keep_from_hosts(priority, true, &mut self.transport)
-            }
-            combiner::Event::Send(caller, priority, queries) => {
-                self.scheduler.send_to_hosts(priority, &queries);
-                self.scatter(caller, priority, queries, now)
             }
             combiner::Event::CommitBatch(batch) => self.commit_batch(batch, now),
         }

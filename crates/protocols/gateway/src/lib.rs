@@ -128,11 +128,6 @@ impl Gateway {
         self.scheduler.on_joined(conn, now);
     }
 
-    /// Notes that the worker on a connection knows only an earlier format than this node does.
-    pub fn handle_old_format(&mut self, conn: ConnId, format: tessel_wire::Format) {
-        self.sessions.set_format(conn, format);
-    }
-
     /// What the worker on a connection has proved itself to be.
     pub fn role(&self, conn: ConnId) -> Role {
         self.sessions.role(conn)

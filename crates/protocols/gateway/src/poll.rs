@@ -14,7 +14,7 @@ type Step = fn(&mut Gateway, &mut Detector, Time);
 const STEPS: [Step; 11] = [
     |it, detector, now| it.transport.poll(detector, now),
     |it, _, now| it.poll_leases(now),
-    |it, detector, now| it.combiner.poll(detector.timeout(now), &mut it.transport, now),
+    |it, detector, now| it.combiner.poll(detector.timeout(now), now),
     |it, _, now| it.reads.poll_straddles(now),
     |it, _, now| it.coordinator.poll(&mut it.transport, now),
     |it, _, now| it.looks.poll(&mut it.transport, now),

@@ -159,21 +159,16 @@ impl Gateway {
         // If this worker's clock is ahead, every call that starts later would otherwise be older.
         transport.clock.observe(priority.drawn, now);
         sessions.open(caller, Open::Query { priority, since: now });
-        let had_locks = scheduler.may_have_locks(priority);
         scheduler.on_query(caller.conn, (priority, attempt), &queries, transport, now);
         combiner.abandon(priority);
         if combiner::is_batchable(&queries) && scheduler.may_batch(priority) {
             let at_hosts = scheduler.priority(priority, Occasion::Read, &mut transport.clock, now);
-            let format = sessions.format(caller.conn);
-            combiner.offer(caller, priority, at_hosts, queries.clone(), format);
-            if combiner.joins_rota(caller) {
-                return scheduler.keep_from_hosts(priority, had_locks, transport);
-            }
+            combiner.offer(caller, priority, at_hosts, queries.clone());
         }
         self.scatter(caller, priority, queries, now);
     }
 
-    pub(crate) fn scatter(
+    fn scatter(
         &mut self,
         to: Caller,
         priority: Priority,

@@ -49,8 +49,6 @@ tessel_base::rules! {
 
     /// A first attempt's commit is not sent if it has read a value that other calls on its node are queuing to write.
     DoomedCommitsAreNotSent,
-    /// While one key is the bottleneck, reruns hold no locks, and gateways take turns with a batch each.
-    RerunsJoinTheRota,
     /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,
     /// The members of a batch name the same epochs, since a host would take one member's word for them all.

@@ -52,8 +52,6 @@ pub const FAILOVER_WINDOW: Duration = times(UNREACHABLE_AFTER, 2);
 pub const AGE_MEMORY: Duration = WAKE_DEADLINE;
 /// How long a rerun's first read keeps its locks on some hosts while it waits at another.
 pub const YIELD_TIMEOUT: Duration = part(KEEPALIVE, 1, 5);
-/// For how long the rota counts as moving after a batch that was worth while.
-pub const ROTA_MEMORY: Duration = STUCK_AFTER;
 /// The first pause before the rerun of a call that keeps losing its locks. Each is twice the last.
 pub const FIRST_RESPITE: Duration = times(YIELD_TIMEOUT, 2);
 

@@ -18,8 +18,6 @@ use crate::disk::{DiskEvent, DiskJob};
 pub enum Input {
     /// A worker connected. It will be sent a welcome. The text says who it is, for the log.
     WorkerJoined(ConnId, Role, String),
-    /// The worker that has just joined knows only this format, which is earlier than the node's.
-    WorkerIsOld(ConnId, tessel_wire::Format),
     /// A worker's message.
     Worker(ConnId, FromWorker),
     /// A worker's connection ended, for whatever reason.

@@ -278,7 +278,6 @@ impl Node {
         self.load_meter.inputs += 1;
         match input {
             _ if self.outdated.is_some() => {}
-            Input::WorkerIsOld(conn, format) => self.gateway.handle_old_format(conn, format),
             Input::WorkerJoined(conn, role, who) => {
                 self.audit.join(conn, who);
                 self.gateway.handle_joined(conn, role, now);

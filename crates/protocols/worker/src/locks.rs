@@ -36,8 +36,6 @@ const COPIES_FROM: u32 = 8;
 const VERSIONS_OF_A_RIVALRY: u32 = 3;
 /// How many times a pop that is offered to batches may lose before its call takes other locks.
 const MAX_POPS_LOST: u32 = 2;
-/// How many times a call that has been cut short may run again without locks.
-const MAX_DRY_RUNS: u32 = 2;
 /// How many times a call may start afresh because its connection ended under its commit.
 const MAX_INTERRUPTIONS: u32 = 2;
 
@@ -52,7 +50,6 @@ pub struct Locks {
     pub was_answered: bool,
     pops_lost: u32,
     interruptions: u32,
-    dry_runs: u32,
     /// Most calls never ask for a lock, and so have none of this.
     history: Option<Box<History>>,
 }
@@ -85,18 +82,8 @@ impl Default for Locks {
 
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (may_hold, was_answered, pops_lost, interruptions, dry_runs, history) =
-            Default::default();
-        Self {
-            priority,
-            attempt: 1,
-            may_hold,
-            was_answered,
-            pops_lost,
-            interruptions,
-            dry_runs,
-            history,
-        }
+        let (may_hold, was_answered, pops_lost, interruptions, history) = Default::default();
+        Self { priority, attempt: 1, may_hold, was_answered, pops_lost, interruptions, history }
     }
 
     pub fn has_history(&self) -> bool {
@@ -131,16 +118,6 @@ impl Locks {
     pub fn try_pop_again(&mut self) -> bool {
         self.pops_lost += 1;
         self.attempt == 1 && self.pops_lost <= MAX_POPS_LOST
-    }
-
-    /// Whether a call that has written, and was then cut short, may run as a first attempt once more. With locks, it
-    /// would keep the busy key that it lost on while it read the rest, and no batch could take it.
-    pub fn try_to_see_the_end(&mut self) -> bool {
-        self.dry_runs += 1;
-        self.attempt == 1
-            && !self.may_hold
-            && self.dry_runs <= MAX_DRY_RUNS
-            && rules::CallsSeeTheirEndFirst.kept()
     }
 
     /// Whether a call whose connection ended under its commit may run as a first attempt once more. It

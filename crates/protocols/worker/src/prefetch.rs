@@ -20,7 +20,7 @@ const TAKES: usize = 8;
 const MAX_KINDS: usize = 1024;
 
 /// What the last attempt suggests that the next will need.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Prefetch {
     /// The first thing that the body asked of each key, items aside.
     pub asks: SmallMap<Key, Want>,

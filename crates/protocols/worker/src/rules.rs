@@ -38,8 +38,6 @@ tessel_base::rules! {
 
     /// A body that sees a speculative value sees only the answers that came with that value.
     SpeculativeValuesComeAlone,
-    /// A wide call that has written and is then cut short runs on to its end without locks, so that a batch can take it.
-    CallsSeeTheirEndFirst,
 
     // Trees.
 

@@ -53,7 +53,6 @@ impl Sighting {
             (&self.want, &self.seen.found),
             (_, Found::Count(_) | Found::Missing)
                 | (Want::Exact, Found::Value(_) | Found::SpeculativeValue { .. })
-                | (Want::Exact, Found::SpeculativeCount { .. })
                 | (Want::Listing(_), Found::Listing(_))
                 | (Want::Within(_), Found::Within)
                 | (Want::Jobs(_), Found::Jobs(_))
@@ -520,9 +519,7 @@ impl Known {
             (Found::Count(len), Want::Item { .. }) if len != self.items.len() as i64 => {
                 return Err(Stop::Conflict);
             }
-            (Found::Count(count) | Found::SpeculativeCount { count, .. }, _) => {
-                Some(Content::Count(count))
-            }
+            (Found::Count(count), _) => Some(Content::Count(count)),
             (Found::Missing, _) => None,
             (Found::Within, Want::Within(bounds)) => {
                 let before = self.bounds;

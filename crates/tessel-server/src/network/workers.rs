@@ -178,12 +178,8 @@ impl Workers {
             pieces: None,
         };
         self.round_robin.enter(id, &mut worker);
-        let format = worker.connection.format();
         self.workers.insert(id, worker);
         inputs.push(Input::WorkerJoined(id, role, who));
-        inputs.extend(
-            (format < tessel_wire::Format::NEWEST).then_some(Input::WorkerIsOld(id, format)),
-        );
     }
 
     pub fn note(&mut self, id: ConnId, event: &Event) {

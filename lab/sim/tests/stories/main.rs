@@ -26,7 +26,6 @@ mod overrides;
 mod passed_over;
 mod preloading;
 mod refused_takes;
-mod rota;
 mod runs_of_claims;
 mod slow_machines;
 mod spreading;

@@ -2,7 +2,7 @@
 //! node's calls to the next without a round trip to its host.
 //!
 //! Two sorts of call can be combined, if they expect to need only one round of reads: a rerun that
-//! rewrites a value or a count, and a consumer that pops a queue. Such a call queues for its locks like any
+//! rewrites a value, and a consumer that pops a queue. Such a call queues for its locks like any
 //! other, and is also listed here among the [waiting] calls. When one of them is granted its locks,
 //! and enough others want the same keys, they all run as one **batch**:
 //!
@@ -16,14 +16,13 @@
 //!
 //! - No safety rule rests on the locks. The hosts validate the snapshot as they would any read.
 //!   That includes all that was shown beside a member's write, even to a call that then left.
-//! - A call keeps its priority until the combiner answers it, so it loses nothing if a
+//! - A call stays in the hosts' wait queues until the combiner answers it, so it loses nothing if a
 //!   batch leaves it out. A call that is too slow for a batch, or keeps failing in batches, runs
 //!   alone from then on.
 //! - Where many keys are hot, each key has its own batches. A batch's [`Scope`] keeps it from
-//!   waiting for another hot key. Where one key is the bottleneck, calls wait in the [rota] instead of at their hosts.
+//!   waiting for another hot key.
 //! - A batch lasts only a short time, and no worker can lengthen that.
 
-mod rota;
 mod snapshot;
 mod waiting;
 
@@ -36,7 +35,6 @@ use tessel_base::Time;
 use tessel_wire::host::Request;
 use tessel_wire::*;
 
-use self::rota::Rota;
 use self::snapshot::Snapshot;
 pub use self::waiting::is_batchable;
 use self::waiting::{Entry, Scope, WaitingCall, WaitingCalls, asks};
@@ -56,10 +54,6 @@ const MIN_CALLS: usize = 3;
 pub enum Event {
     /// A waiting query has been answered from a snapshot, and no longer needs its hosts.
     Answer(Caller, Vec<Answer>),
-    /// A query that is queued at its hosts is to wait in the [rota] instead.
-    Recall(Caller, Priority),
-    /// A query has left the [rota], and is to queue at its hosts.
-    Send(Caller, Priority, Vec<(HostId, Query)>),
     /// A batch has ended, and is to be committed.
     CommitBatch(Finished),
 }
@@ -92,8 +86,6 @@ struct Batch {
 
 #[derive(Clone, Debug)]
 enum Stage {
-    /// It waits for the [rota]'s key, and has no calls yet.
-    Queued(RequestId),
     Reading(Reading),
     Running(Box<Running>),
 }
@@ -110,9 +102,7 @@ struct Reading {
 struct Running {
     snapshot: Snapshot,
     /// The calls whose bodies are running, and the keys that each has read.
-    bodies: BTreeMap<Priority, Vec<Key>>,
-    /// How many of those bodies use each key, and whether one is to write it.
-    in_use: FxHashMap<Key, (usize, bool)>,
+    bodies: BTreeMap<Priority, Vec<Ask>>,
     /// The calls to answer next, unless a running body is in the way.
     ready: VecDeque<Entry>,
     /// For each key of a running body, the calls that wait for that body to end, oldest first.
@@ -126,28 +116,10 @@ impl Running {
     /// A key on which this call would conflict with a running body.
     fn conflict(&self, call: &WaitingCall) -> Option<Key> {
         let conflicts = |ask: &&Ask| {
-            self.in_use.get(&ask.key).is_some_and(|&(_, is_written)| is_written || writes(ask))
+            let mut others = self.bodies.values().flatten();
+            others.any(|other| other.key == ask.key && ask.lock.max(other.lock) >= Lock::Exclusive)
         };
         asks(&call.queries).find(conflicts).map(|ask| ask.key)
-    }
-
-    fn start_body(&mut self, call: &WaitingCall) {
-        for ask in asks(&call.queries) {
-            let (users, is_written) = self.in_use.entry(ask.key).or_default();
-            (*users, *is_written) = (*users + 1, *is_written || writes(ask));
-        }
-        self.bodies.insert(call.priority, asks(&call.queries).map(|ask| ask.key).collect());
-    }
-
-    fn end_body(&mut self, call: Priority) {
-        for key in self.bodies.remove(&call).into_iter().flatten() {
-            let (users, _) = self.in_use.get_mut(&key).expect("a running body's keys are in use");
-            *users -= 1;
-            if *users == 0 {
-                self.in_use.remove(&key);
-                self.freed.push(key);
-            }
-        }
     }
 
     /// The next call that no running body is in the way of. The calls behind a hot key are not
@@ -169,15 +141,10 @@ impl Running {
     }
 }
 
-fn writes(ask: &Ask) -> bool {
-    ask.lock >= Lock::Exclusive
-}
-
 /// See the [module](self).
 #[derive(Clone, Debug)]
 pub struct Combiner {
     waiting: WaitingCalls,
-    rota: Rota,
     /// The batches, by the priority that the hosts know each by.
     batches: BTreeMap<Priority, Batch>,
     /// The batches that [`Self::poll`] has taken out, for [`Self::next_event`] to advance.
@@ -193,9 +160,9 @@ pub struct Combiner {
 
 impl Combiner {
     pub fn new(seed: u64) -> Self {
-        let (waiting, rota, batches, due, batch_of, events) = Default::default();
+        let (waiting, batches, due, batch_of, events) = Default::default();
         let times = BatchTimes::new(timing::MIN_TIMEOUT);
-        Self { waiting, rota, batches, due, batch_of, last_secret: Secret(seed), times, events }
+        Self { waiting, batches, due, batch_of, last_secret: Secret(seed), times, events }
     }
 
     /// Lists a [batchable](is_batchable) query that is about to queue at its hosts.
@@ -205,9 +172,8 @@ impl Combiner {
         priority: Priority,
         host_priority: Priority,
         queries: Vec<(HostId, Query)>,
-        format: Format,
     ) {
-        self.waiting.add(caller, (priority, host_priority), queries, format);
+        self.waiting.add(caller, (priority, host_priority), queries);
     }
 
     /// Unlists a query that has been answered or cancelled.
@@ -229,17 +195,14 @@ impl Combiner {
         now: Time,
     ) -> Option<Vec<(HostId, Query)>> {
         let entry = self.waiting.claim_start(caller)?;
-        let call = self.waiting.get(entry).expect("the call that starts a batch is waiting");
-        let scope = match self.rota.has_batch() {
-            true if self.rota.is_written_by(call) => return None,
-            true => Scope::of(call),
-            false => self.waiting.scope(entry),
-        };
+        let scope = self.waiting.scope(entry);
         let calls = self.choose_calls(&[entry], entry.host_priority, &scope, transport, now);
         if calls.len() < MIN_CALLS {
             return None;
         }
-        let priority = self.new_priority(Timestamp(entry.host_priority.drawn.0.saturating_sub(1)));
+        self.last_secret.0 = self.last_secret.0.wrapping_add(1);
+        let drawn = Timestamp(entry.host_priority.drawn.0.saturating_sub(1));
+        let priority = Priority { drawn, session: self.last_secret.session() };
         let mut batch = Batch {
             calls,
             scope,
@@ -256,14 +219,12 @@ impl Combiner {
 
     /// Takes in one host's part of a batch's snapshot.
     pub fn on_snapshot(&mut self, batch: Priority, host: HostId, answer: Answer) {
-        let Some(Batch { stage, is_notified, .. }) = self.batches.get_mut(&batch) else { return };
-        match stage {
-            Stage::Queued(_) => *is_notified = true,
-            Stage::Reading(reading) => {
-                reading.parts.entry(host).and_modify(|part| part.2 = Some(answer));
-                *is_notified = reading.parts.values().all(|(.., answer)| answer.is_some());
-            }
-            Stage::Running(_) => {}
+        if let Some(Batch { stage: Stage::Reading(reading), is_notified, .. }) =
+            self.batches.get_mut(&batch)
+            && let Some((.., slot)) = reading.parts.get_mut(&host)
+        {
+            *slot = Some(answer);
+            *is_notified = reading.parts.values().all(|(.., answer)| answer.is_some());
         }
     }
 
@@ -275,9 +236,8 @@ impl Combiner {
     }
 
     /// Finds the batches that can advance or have timed out. Drain [`Self::next_event`] afterwards.
-    pub fn poll(&mut self, timeout: Duration, transport: &mut Transport, now: Time) {
+    pub fn poll(&mut self, timeout: Duration, now: Time) {
         self.times = BatchTimes::new(timeout);
-        self.check_rota(transport, now);
         let is_due = |_: &_, batch: &mut Batch| batch.is_notified || batch.deadline <= now;
         self.due.extend(self.batches.extract_if(.., is_due));
     }
@@ -298,7 +258,7 @@ impl Combiner {
 
     pub fn next_timer(&self) -> Time {
         let due = |batch: &Batch| if batch.is_notified { Time(0) } else { batch.deadline };
-        self.batches.values().map(due).fold(self.rota.next_timer(), Time::min)
+        self.batches.values().map(due).min().unwrap_or(Time::NEVER)
     }
 
     /// Advances the due batches one at a time, so that one batch's locks are released before the
@@ -307,9 +267,6 @@ impl Combiner {
     pub fn next_event(&mut self, transport: &mut Transport, now: Time) -> Option<Event> {
         while self.events.is_empty() && !self.due.is_empty() {
             self.advance_next_due(transport, now);
-        }
-        if self.events.is_empty() && self.rota.needs_batch() {
-            self.move_rota(transport, now);
         }
         self.events.pop_front()
     }
@@ -325,15 +282,11 @@ impl Combiner {
         }
     }
 
-    fn new_priority(&mut self, drawn: Timestamp) -> Priority {
-        self.last_secret.0 = self.last_secret.0.wrapping_add(1);
-        Priority { drawn, session: self.last_secret.session() }
-    }
-
     fn end_body(&mut self, priority: Priority) -> Option<&mut Running> {
         let batch = self.batches.get_mut(&self.batch_of.remove(&priority)?)?;
         let Stage::Running(running) = &mut batch.stage else { return None };
-        running.end_body(priority);
+        let asks = running.bodies.remove(&priority).into_iter().flatten();
+        running.freed.extend(asks.map(|ask| ask.key));
         batch.is_notified = true;
         Some(running)
     }
@@ -364,14 +317,6 @@ impl Combiner {
         transport: &mut Transport,
         now: Time,
     ) -> bool {
-        // A turn in the rota serves a whole gateway, and its next is far off.
-        let stretch = if self.rota.is_its_batch(priority) { 2 } else { 1 };
-        if let Stage::Queued(_) = batch.stage {
-            batch.calls = self.begin_turn(priority, transport, now);
-            batch.deadline = now + self.times.snapshot * stretch;
-            self.read_snapshot(priority, batch, 1, transport, now);
-            return !batch.calls.is_empty();
-        }
         if let Stage::Reading(Reading { reads, parts }) = &mut batch.stage {
             let parts = std::mem::take(parts).into_values();
             let answers = parts.filter_map(|(_, asks, answer)| Some((asks, answer?)));
@@ -389,18 +334,17 @@ impl Combiner {
                 return true;
             }
             self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
-            let (bodies, in_use, behind, freed, commit) = Default::default();
+            let (bodies, behind, freed, commit) = Default::default();
             let ready = batch.calls.iter().copied().collect();
             batch.stage = Stage::Running(Box::new(Running {
                 snapshot,
                 bodies,
-                in_use,
                 ready,
                 behind,
                 freed,
                 commit,
             }));
-            batch.deadline = now + self.times.run * stretch + self.times.drain;
+            batch.deadline = now + self.times.run + self.times.drain;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
         if now + self.times.drain < batch.deadline && !running.commit.is_full() {
@@ -441,15 +385,13 @@ impl Combiner {
     /// Answers each call that no running body is in the way of, which starts its body.
     fn start_bodies(&mut self, batch: Priority, running: &mut Running) {
         while let Some((entry, call)) = running.next_free(&self.waiting) {
-            let Some(answers) = running.snapshot.answer(&call.queries, call.format) else {
-                continue;
-            };
+            let Some(answers) = running.snapshot.answer(&call.queries) else { continue };
             if rules::BatchValidatesWhatItShows.kept() {
                 let conditions = running.snapshot.conditions_of(&call.queries, &answers);
                 let Some(conditions) = conditions else { continue };
                 running.commit.rely_on(conditions);
             }
-            running.start_body(call);
+            running.bodies.insert(call.priority, asks(&call.queries).cloned().collect());
             self.batch_of.insert(call.priority, batch);
             self.waiting.remove(entry.caller);
             self.events.push_back(Event::Answer(entry.caller, answers));
@@ -459,10 +401,6 @@ impl Combiner {
     fn finish(&mut self, priority: Priority, batch: Batch, transport: &mut Transport, now: Time) {
         self.waiting.unreserve(&batch.calls, priority);
         let (commit, too_slow) = match batch.stage {
-            Stage::Queued(request) => {
-                transport.cancel(request);
-                Default::default()
-            }
             Stage::Reading(Reading { parts, .. }) => {
                 for (host, (request, ..)) in parts.into_iter().filter(|(_, it)| it.2.is_none()) {
                     transport.cancel(request);
@@ -480,6 +418,5 @@ impl Combiner {
         };
         let finished = Finished { commit, priority, locked: batch.locked, too_slow };
         self.events.push_back(Event::CommitBatch(finished));
-        self.end_turn(priority);
     }
 }

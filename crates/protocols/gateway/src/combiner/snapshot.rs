@@ -31,7 +31,7 @@ pub struct Snapshot {
 /// What the members so far have done to one key.
 #[derive(Clone, Debug, Default)]
 struct Change {
-    /// The last member that set the value, added to the count, or took from the queue.
+    /// The last member that set the value, or took from the queue.
     by: Option<TxId>,
     value: Option<Value>,
     taken: usize,
@@ -80,11 +80,11 @@ impl Snapshot {
 
     /// Answers a call's queries, unless the snapshot cannot answer one of their asks. A speculative
     /// take (a request for an item of a later `or_else` branch) gets no answer. A host does the
-    /// same once it has found an item for an earlier branch. The call's worker knows `format`.
-    pub fn answer(&self, queries: &[(HostId, Query)], format: Format) -> Option<Vec<Answer>> {
+    /// same once it has found an item for an earlier branch.
+    pub fn answer(&self, queries: &[(HostId, Query)]) -> Option<Vec<Answer>> {
         let answer = |(host, query): &(HostId, Query)| {
             let asks = query.asks().iter().take_while(|ask| ask.want != Want::SpeculativeTake);
-            let seen = asks.map(|ask| self.get(ask, format)).collect::<Option<_>>()?;
+            let seen = asks.map(|ask| self.get(ask)).collect::<Option<_>>()?;
             self.hosts.get(host).map(|&(clock, term)| Answer::Read { seen, clock, term })
         };
         queries.iter().map(answer).collect()
@@ -183,16 +183,12 @@ impl Snapshot {
         }
     }
 
-    fn get(&self, ask: &Ask, format: Format) -> Option<Seen> {
+    fn get(&self, ask: &Ask) -> Option<Seen> {
         let ((_, seen), change) = (self.read.get(&ask.key)?, self.change(ask.key));
         let found = match (&ask.want, &seen.found, change.by) {
             (Want::Lock(_), ..) => Found::Lock,
             (Want::Exact, Found::Value(_), Some(by)) => {
                 Found::SpeculativeValue { value: change.value?, by }
-            }
-            (Want::Exact, &Found::Count(count), Some(by)) if format >= Format::V0_5 => {
-                let count = count.checked_add(change.net()).filter(|&it| it >= 0)?;
-                Found::SpeculativeCount { count, by }
             }
             (Want::Exact, Found::Value(_) | Found::Count(_) | Found::Missing, _)
                 if !self.changes.contains_key(&ask.key) =>
@@ -260,11 +256,7 @@ impl Snapshot {
                 Some(())
             }
             (Write::Set(..), _) | (_, Some(Found::Value(_) | Found::Missing)) => None,
-            (&Write::Add(_, delta), found) => {
-                change.by =
-                    Some(id).filter(|_| matches!(found, Some(Found::Count(_)))).or(change.by);
-                change.add(delta)
-            }
+            (&Write::Add(_, delta), _) => change.add(delta),
             (Write::Put(_, value), _) => change.add(1).filter(|()| fits(value)),
             (&Write::Take(item), _) => {
                 self.item(write.cell(), change.taken).filter(|(index, _)| *index == item.index)?;
@@ -274,30 +266,6 @@ impl Snapshot {
             _ => None,
         }
     }
-}
-
-#[test]
-fn a_changed_count_is_shown_only_to_a_worker_that_can_decode_it() {
-    let host = HostId(1);
-    let ask = Ask { key: VarId::root(host).head(), want: Want::Exact, lock: Lock::Batch };
-    let version = Timestamp(5);
-    let seen = vec![Seen { found: Found::Count(7), version, since: version, durable: true }];
-    let answer = Answer::Read { seen, clock: version, term: Term(1) };
-    let (mut snapshot, _) = Snapshot::of([(vec![ask.clone()], answer)].into_iter()).unwrap();
-    let [first, second] = [1, 2].map(|it| TxId::new(version, SessionId(it), [host]));
-    let take = |condition| {
-        let (conditions, writes) = (vec![condition], vec![Write::Add(ask.key, -2)]);
-        [(host, Part { conditions, writes, ..Part::default() })]
-    };
-    let [stored, left] =
-        [ReadCondition::Version(ask.key, version), ReadCondition::LeftBy(ask.key, first)];
-    snapshot.commit(first, &take(stored)).unwrap();
-    let shown = snapshot.get(&ask, Format::V0_5).unwrap().found;
-    assert_eq!(shown, Found::SpeculativeCount { count: 5, by: first });
-    assert_eq!(snapshot.get(&ask, Format::V0_4), None);
-    assert_eq!(snapshot.commit(second, &take(stored)), None);
-    assert!(snapshot.commit(second, &take(left)).unwrap().contains(&stored));
-    assert_eq!(snapshot.commit(second, &take(left)), None);
 }
 
 #[test]
@@ -311,7 +279,7 @@ fn a_write_of_the_same_bytes_makes_no_answer_speculative() {
     let mut answer_after_writing = |byte| {
         let part = Part { writes: vec![Write::Set(ask.key, value(byte))], ..Part::default() };
         snapshot.commit(TxId::new(version, SessionId(1), [host]), &[(host, part)]).unwrap();
-        snapshot.get(&ask, Format::NEWEST).unwrap()
+        snapshot.get(&ask).unwrap()
     };
     assert_eq!(answer_after_writing(1), seen);
     assert!(answer_after_writing(2).found.left_by().is_some());

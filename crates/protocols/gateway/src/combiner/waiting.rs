@@ -11,8 +11,6 @@ use crate::ids::Caller;
 
 /// The most calls in one batch.
 const MAX_CALLS: usize = 256;
-/// A batch takes no more calls once they have this many asks.
-const MAX_ASKS: usize = 8192;
 /// A key counts as the cluster's bottleneck if it is written by at least one in this many of the
 /// waiting calls that span hosts.
 const BOTTLENECK_IS_ONE_IN: usize = 4;
@@ -30,13 +28,6 @@ pub enum Scope {
     Only(Vec<Key>),
 }
 
-impl Scope {
-    /// Only the keys of this call.
-    pub fn of(call: &WaitingCall) -> Self {
-        Self::Only(asks(&call.queries).map(|ask| ask.key).collect())
-    }
-}
-
 /// Identifies one waiting query. Entries sort in the order of the hosts' wait queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry {
@@ -52,11 +43,8 @@ pub struct Entry {
 pub struct WaitingCall {
     pub priority: Priority,
     pub queries: Vec<(HostId, Query)>,
-    /// The newest format that its worker knows.
-    pub format: Format,
-    pub entry: Entry,
+    entry: Entry,
     has_started_batch: bool,
-    has_left_rota: bool,
     /// The batch that intends to take this call.
     reserved_by: Option<Priority>,
 }
@@ -78,8 +66,8 @@ pub fn asks(queries: &[(HostId, Query)]) -> impl Iterator<Item = &Ask> {
     queries.iter().flat_map(|(_, query)| query.asks()).filter(|it| it.want != Want::SpeculativeTake)
 }
 
-/// Whether a batch may answer these queries: first reads of not too many keys, of which at least one is a
-/// value or count to be written or a queue to be taken from.
+/// Whether a batch may answer these queries: first reads of a few keys, of which at least one is a
+/// value to be written or a queue to be taken from.
 pub fn is_batchable(queries: &[(HostId, Query)]) -> bool {
     let is_plain = |ask: &Ask| match &ask.want {
         Want::Item { taken } => taken.is_empty() && ask.lock == Lock::Batch,
@@ -106,11 +94,11 @@ impl WaitingCall {
         self.reserved_by.is_none_or(|batch| host_priority <= batch)
     }
 
-    pub fn spans_hosts(&self) -> bool {
+    fn spans_hosts(&self) -> bool {
         self.queries.len() > 1
     }
 
-    pub fn written(&self) -> impl Iterator<Item = Key> {
+    fn written(&self) -> impl Iterator<Item = Key> {
         asks(&self.queries).filter(|ask| ask.lock == Lock::Batch).map(|ask| ask.key)
     }
 }
@@ -121,20 +109,11 @@ impl WaitingCalls {
         caller: Caller,
         (priority, host_priority): (Priority, Priority),
         queries: Vec<(HostId, Query)>,
-        format: Format,
     ) {
         self.last_number += 1;
         let entry = Entry { host_priority, number: self.last_number, caller };
-        let (has_started_batch, has_left_rota, reserved_by) = Default::default();
-        let call = WaitingCall {
-            priority,
-            queries,
-            format,
-            entry,
-            has_started_batch,
-            has_left_rota,
-            reserved_by,
-        };
+        let call =
+            WaitingCall { priority, queries, entry, has_started_batch: false, reserved_by: None };
         call.written().for_each(|key| _ = self.writers.entry(key).or_default().insert(entry));
         self.spanning += usize::from(call.spans_hosts());
         self.calls.insert(caller, call);
@@ -154,39 +133,11 @@ impl WaitingCalls {
 
     /// Whether several calls are waiting to write `key`.
     pub fn is_contested(&self, key: Key) -> bool {
-        self.writer_count(key) > 1
-    }
-
-    pub fn writer_count(&self, key: Key) -> usize {
-        self.writers.get(&key).map_or(0, BTreeSet::len)
-    }
-
-    /// Single-host calls are not counted: this node's own workers may contend for a key that few
-    /// other nodes want.
-    pub fn is_bottleneck(&self, key: Key) -> bool {
-        let many = self.spanning.div_ceil(BOTTLENECK_IS_ONE_IN);
-        let entries = self.writers.get(&key).into_iter().flatten();
-        entries.filter(|it| self.calls[&it.caller].spans_hosts()).take(many).count() == many
-    }
-
-    /// The calls that have not left the rota, and that no batch intends to take.
-    pub fn unreserved(&self) -> impl Iterator<Item = &WaitingCall> {
-        self.calls.values().filter(|call| call.reserved_by.is_none() && !call.has_left_rota)
-    }
-
-    pub fn of(&self, caller: Caller) -> Option<&WaitingCall> {
-        self.calls.get(&caller)
+        self.writers.get(&key).is_some_and(|calls| calls.len() > 1)
     }
 
     pub fn get(&self, entry: Entry) -> Option<&WaitingCall> {
         self.calls.get(&entry.caller).filter(|call| call.entry == entry)
-    }
-
-    /// Notes that a call has left the rota, which is not to recall it.
-    pub fn send_on(&mut self, entry: Entry) -> Option<&WaitingCall> {
-        let call = self.calls.get_mut(&entry.caller).filter(|call| call.entry == entry)?;
-        call.has_left_rota = true;
-        Some(call)
     }
 
     /// Lets a call start a batch, but only once, so that it runs alone if that batch fails.
@@ -211,14 +162,21 @@ impl WaitingCalls {
 
     pub fn scope(&mut self, starter: Entry) -> Scope {
         let call = self.get(starter).expect("the call that starts a batch is waiting");
+        // Single-host calls are not counted: this node's own workers may contend for a key that few
+        // other nodes want.
+        let many = self.spanning.div_ceil(BOTTLENECK_IS_ONE_IN);
+        let is_bottleneck = |key: &Key| {
+            let entries = self.writers.get(key).into_iter().flatten();
+            entries.filter(|it| self.calls[&it.caller].spans_hosts()).take(many).count() == many
+        };
         let Some(key) = self
             .bottleneck
             .into_iter()
             .chain(call.written())
-            .filter(|&key| self.is_bottleneck(key))
-            .max_by_key(|&key| self.writer_count(key))
+            .filter(is_bottleneck)
+            .max_by_key(|key| self.writers.get(key).map(BTreeSet::len))
         else {
-            return Scope::of(call);
+            return Scope::Only(asks(&call.queries).map(|ask| ask.key).collect());
         };
         self.bottleneck = Some(key);
         Scope::All
@@ -246,20 +204,13 @@ impl WaitingCalls {
         host_priority: Priority,
         scope: &Scope,
     ) -> Vec<Entry> {
-        let mut size = 0;
         let mut found: Vec<_> = first
             .iter()
             .filter_map(|&entry| self.get(entry))
             .filter(|it| it.may_join(host_priority))
-            .take(MAX_CALLS)
-            .take_while(|it| {
-                let has_room = size < MAX_ASKS;
-                size += asks(&it.queries).count();
-                has_room
-            })
             .collect();
         let mut entries: BTreeSet<_> = found.iter().map(|call| call.entry).collect();
-        let (mut searched, mut examined) = (FxHashSet::default(), FxHashSet::default());
+        let mut searched = FxHashSet::default();
         let is_free = |key| {
             self.writers
                 .get(&key)
@@ -271,14 +222,12 @@ impl WaitingCalls {
                 let others = self.writers[&key].iter().take(MAX_CALLS);
                 for other in others.map(|entry| &self.calls[&entry.caller]) {
                     if entries.len() < MAX_CALLS
-                        && size < MAX_ASKS
-                        && examined.insert(other.entry.number)
                         && other.may_join(host_priority)
                         && asks(&other.queries).all(|ask| is_free(ask.key))
                         && entries.insert(other.entry)
+                        && matches!(scope, Scope::All)
                     {
-                        size += asks(&other.queries).count();
-                        found.extend(matches!(scope, Scope::All).then_some(other));
+                        found.push(other);
                     }
                 }
             }

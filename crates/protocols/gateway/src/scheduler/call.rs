@@ -126,10 +126,6 @@ impl Call {
     pub fn ask_for_lock(&mut self, host: HostId, key: Key) {
         self.locks.count += 1;
         self.locks.keys |= 1 << (FxBuildHasher.hash_one(key) % u64::from(u128::BITS));
-        self.note_host(host);
-    }
-
-    pub fn note_host(&mut self, host: HostId) {
         add_once(&mut self.locks.hosts, host);
     }
 

@@ -227,25 +227,6 @@ impl Scheduler {
         }
     }
 
-    /// Notes that a call's query waits at this gateway instead, and releases the locks that the call had.
-    pub fn keep_from_hosts(
-        &mut self,
-        claimed: Priority,
-        had_locks: bool,
-        transport: &mut Transport,
-    ) {
-        let Some(call) = self.calls.get_mut(&claimed) else { return };
-        for host in call.locks.hosts.drain(..).filter(|_| had_locks) {
-            transport.tell(host, host::Request::Leave(call.priority));
-        }
-    }
-
-    /// Notes that such a query is to be sent after all.
-    pub fn send_to_hosts(&mut self, claimed: Priority, queries: &[(HostId, Query)]) {
-        let Some(call) = self.calls.get_mut(&claimed) else { return };
-        queries.iter().for_each(|&(host, _)| call.note_host(host));
-    }
-
     /// Releases one of a call's locks.
     pub fn unlock(&mut self, claimed: Priority, key: Key, transport: &mut Transport) {
         if let Some(call) = self.calls.get(&claimed) {

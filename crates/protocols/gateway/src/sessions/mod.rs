@@ -18,7 +18,7 @@ use tessel_base::{ConnId, Time};
 use tessel_placement as placement;
 use tessel_wire::demand;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
-use tessel_wire::{ClusterMap, Format, HostId, NodeId, Priority, RequestId, Role, SessionId, TxId};
+use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Role, SessionId, TxId};
 
 use self::clock_limiter::ClockLimiter;
 use super::ids::{Caller, ParkId};
@@ -61,8 +61,6 @@ pub enum Open {
 #[derive(Clone, Debug, Default)]
 struct Conn {
     role: Role,
-    /// The newest format that the worker knows.
-    format: Format,
     /// The session whose secret the worker has shown.
     session: Option<SessionId>,
     last_heard: Time,
@@ -98,14 +96,6 @@ pub struct Sessions {
 impl Sessions {
     pub fn len(&self) -> usize {
         self.conns.len()
-    }
-
-    pub fn format(&self, conn: ConnId) -> Format {
-        self.conns.get(&conn).map_or(Format::OLDEST, |it| it.format)
-    }
-
-    pub fn set_format(&mut self, conn: ConnId, format: Format) {
-        self.conns.entry(conn).and_modify(|it| it.format = format);
     }
 
     /// Registers a new connection, and sends its worker a welcome.

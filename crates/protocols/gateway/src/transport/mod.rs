@@ -108,8 +108,6 @@ pub enum Event {
     Unreachable(FetchId, HostId),
     /// The fetch is waiting at this host for a transaction that has long been undecided.
     Stuck(FetchId, HostId),
-    /// The same for the batch that has this priority.
-    BatchIsStuck(Priority),
 }
 
 /// A gateway's message for a node, which may be its own.
@@ -503,7 +501,6 @@ impl Transport {
             Reply::Look(look) => Event::Look(host, look),
             Reply::Stuck => match self.pending.get(&id) {
                 Some(&Pending { purpose: Purpose::Query(fetch), .. }) => Event::Stuck(fetch, host),
-                Some(&Pending { purpose: Purpose::Snapshot(it), .. }) => Event::BatchIsStuck(it),
                 _ => return,
             },
             Reply::NotLeader | Reply::Busy => return self.take_back(id, from, false, now),

@@ -51,8 +51,6 @@ use crate::rules;
 
 /// From this attempt on a call defers nothing, so that its locks cover all that it uses.
 const IN_PLACE_FROM: u32 = 4;
-/// An attempt that relies on this many keys costs much to repeat, and would keep its locks for long.
-const WIDE_KEYS: usize = 8;
 
 /// The result of a call to [`Worker::atomically`].
 #[derive(Debug)]
@@ -101,8 +99,6 @@ pub struct Call {
     /// While the call is parked, the locks of its rerun, for which the gateway may reserve an item.
     next: Option<Locks>,
     prefetch: Prefetch,
-    /// What the present attempt has prefetched, if a batch may have answered that.
-    batch_plan: Option<Box<Prefetch>>,
     cuts: Cuts,
     stamps: Stamps,
     /// Whether the last attempt's body retried.
@@ -212,7 +208,6 @@ impl Worker {
             next: None,
             handed: None,
             prefetch: Prefetch::default(),
-            batch_plan: None,
             cuts: Cuts::default(),
             stamps: Stamps::new(),
             retried: false,
@@ -296,7 +291,6 @@ impl Call {
                 state.attempt.is_frugal = self.is_frugal;
                 Ok(mem::replace(&mut state.last_stamps, mem::take(&mut self.stamps)))
             });
-            self.batch_plan = self.prefetch.may_batch.then(|| self.prefetch.clone().into());
             // A failed prefetch is ignored. If the body still needs those keys, it will ask for
             // them itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
@@ -479,21 +473,9 @@ impl Call {
             self.prefetch = Prefetch::default();
             return;
         }
-        // What a batch has shown it may never come true, so the body will probably go its earlier way again.
-        let was_misled = attempt.view.has_speculative_value() && attempt.changes.is_empty();
-        if let Some(plan) = self.batch_plan.take().filter(|_| was_misled && saw_the_end) {
-            self.prefetch = *plan;
-            return self.locks().advance(&[], true);
-        }
-        let is_wide = attempt.view.condition_count() >= WIDE_KEYS;
-        let was_cut_short = !saw_the_end && !self.retried && !attempt.changes.is_empty();
-        if is_wide && was_cut_short && self.locks().try_to_see_the_end() {
-            return;
-        }
         // An attempt that presumed a deduction probably met no conflicting call, and locks would
-        // only hold up a busy count. A small one that assumed a copied variable may have lost to its writer.
-        let may_blame_copy = !self.stamps.is_empty() && attempt.may_presume && !is_wide;
-        if !attempt.has_presumed() && !may_blame_copy {
+        // only hold up a busy count. One that assumed a copied variable may have lost to its writer.
+        if !attempt.has_presumed() && (self.stamps.is_empty() || !attempt.may_presume) {
             let changes: Vec<_> = attempt.changes.accesses().collect();
             // Little is known of an attempt that was cut short, so what it has written gets one try at a batch.
             let is_likely =

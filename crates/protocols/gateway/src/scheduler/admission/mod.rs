@@ -56,9 +56,6 @@ use crate::ids::Caller;
 use crate::timing;
 use crate::transport::Transport;
 
-/// For how many of a request's locks it is noted whether their wait queues move.
-const LOCKS_NOTED: usize = 16;
-
 /// A request that has not started.
 #[derive(Clone, Debug)]
 pub struct Waiting {
@@ -353,7 +350,7 @@ impl Admission {
         let is_resolve = waiting.is_resolve();
         let Waiting { caller, request, bytes, large, .. } = waiting;
         let is_resumed = has_waited && only_reads(&request) && !is_new(&request);
-        let locks: SmallVec<_> = keys_to_lock(&request).take(LOCKS_NOTED).collect();
+        let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
             _ if is_resolve => Use::Active,
             true => Use::Stuck,
