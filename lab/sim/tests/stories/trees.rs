@@ -55,6 +55,7 @@ fn what_followed_a_range_comes_with_its_leaf_next_time() {
     let shapes = [Shape::RecordTable, Shape::One(Content::Count(5))];
     let vars = world.create(0, shapes.map(|shape| Create(A.host(), shape))).unwrap();
     let (tree, count, rounds) = (vars[0], vars[1].head(), Rc::new(Cell::new(0)));
+    world.expect_trees(vec![tree]);
     let counted = rounds.clone();
     world.hold(move |packet| {
         let is_read =
