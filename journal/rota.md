@@ -1,7 +1,7 @@
 # Orders as first written: wide batches, and a rota
 
 **The rota lost, and was reverted with wide batches.** It is the trial of what an earlier study called a lane. The commit is "Let wide calls and counts join
-batches, and have gateways take turns at a bottleneck". Two smaller rules came of the same traces, and were kept.
+batches, and have gateways take turns at a bottleneck". Two smaller rules came of the same traces, and one of them was kept.
 
 ## The problem
 
@@ -15,7 +15,7 @@ batches, and have gateways take turns at a bottleneck". Two smaller rules came o
 Figures for 8 cores are from a machine with a load average of 60 to 150, without link-time optimisation. Those for 32 cores are from an idle one, with switches in one release build.
 Both had 8 nodes and runs of 3 or 4 s. **Each figure is one run.** No unchanged build ran beside those on 32 cores.
 
-## What was kept
+## Two smaller rules
 
 | `orders --partition --only`: orders a second; their p99 in ms | 32 cores | 8 cores |
 | --- | --- | --- |
@@ -26,8 +26,9 @@ Both had 8 nodes and runs of 3 or 4 s. **Each figure is one run.** No unchanged 
 **A new claim raises no barrier.** A claim in place that met an undecided submit held the votes of later submits, so that it could learn that the queue was empty. It now waits for the job.
 After 90 ms it raises a barrier as before, so a claim that would pass over a busy queue does not starve.
 
-**Sequels.** Each line took three rounds: a leaf, its records, and a bound on a count. A worker now remembers what followed each range, and asks for that with the leaf.
+**Sequels.** Each line took three rounds: a leaf, its records, and a bound on a count. A worker was made to remember what followed each range, and to ask for that with the leaf.
 That gained 14% where the cores were full, and nothing on 32. The queue's host may have been the limit there. The barrier's rule was not timed without sequels.
+One run did not pay for another mechanism, so the commit "Prefetch what followed a range last time along with its leaves" was reverted.
 
 ## The trial
 
@@ -90,7 +91,7 @@ Offered 70,000, it fell to 34,600, with 13 s of CPU stolen.
 ## PostgreSQL
 
 `lab/bench/python/on_postgres.py` ran PostgreSQL 18.6, with two standbys of which either had to flush. It alternated with `orders --partition --only` on 3 nodes, on 8 cores of the busy machine, for 3 s.
-Tessel's build had the two kept rules, and the rota too, which such runs have no use for. Its Python package was a build with assertions.
+Tessel's build had both of those rules, and the rota too, which such runs have no use for. Its Python package was a build with assertions.
 
 | orders a second; their p99 in ms | PostgreSQL, 8 orders open | Tessel, 128 open |
 | --- | --- | --- |

@@ -112,9 +112,6 @@ impl Tx {
             if state.guess(&wants, self.worker()) {
                 return Ok(None);
             }
-            if state.attempt.trees.is_some() {
-                state.note_sequel(&wants, self.worker());
-            }
             wants.extend(state.attempt.view.guessed().iter().map(|&key| (key, Want::Exact)));
             let checks = state.stamp_checks(&wants, self.home());
             wants.extend(checks.iter().map(|check| check.want()));
@@ -356,8 +353,7 @@ impl State {
         // A report at a tally stays true only while its queue's heads do, so it must not be older than those.
         let is_report = matches!((key.index, want), (tessel_wire::jobs::TALLY, Want::Jobs(_)));
         let prefetched = self.prefetched.remove(&slot_of(key, want));
-        let sighting = prefetched.filter(|it| it.key == key && it.answers(want) && !is_report)?;
-        Some(Sighting { want: want.clone(), ..sighting })
+        prefetched.filter(|it| it.key == key && it.want == *want && !is_report)
     }
 
     fn receive(

@@ -61,14 +61,6 @@ impl Sighting {
         )
     }
 
-    /// Whether it answers this question about its key. A count that is within some bounds is within any wider ones.
-    pub fn answers(&self, want: &Want) -> bool {
-        match (want, &self.want, &self.seen.found) {
-            (Want::Within(wider), &Want::Within(bounds), Found::Within) => wider.covers(bounds),
-            _ => *want == self.want,
-        }
-    }
-
     fn condition(&self) -> Option<ReadCondition> {
         self.seen.condition(self.key, &self.want)
     }

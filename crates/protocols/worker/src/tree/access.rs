@@ -19,7 +19,6 @@ use twox_hash::XxHash64;
 use super::Notes;
 use super::inbox::{Inbox, Mail};
 use super::page::{Page, ROOT, Span};
-use super::sequel::Sequels;
 use crate::attempt::Halt;
 use crate::snapshot::Source;
 use crate::tx::State;
@@ -30,12 +29,9 @@ const CACHED_PAGES: usize = 8192;
 /// After this many passes have followed stale pages, the next ones rely on every page that they follow.
 const MAX_STALE_PASSES: u32 = 6;
 
-/// What a worker remembers of trees. Any of it may be stale.
+/// The inner pages that a worker has seen. Any of them may be stale.
 #[derive(Default)]
-pub struct Cache {
-    inner: FxHashMap<Key, Arc<Page>>,
-    pub(super) sequels: Sequels,
-}
+pub struct Cache(FxHashMap<Key, Arc<Page>>);
 
 /// Why a step of a pass has no result.
 pub(super) enum Pause {
@@ -257,7 +253,7 @@ impl Pass<'_> {
     }
 
     fn guess(&mut self, cell: Key) -> Result<Option<Arc<Page>>, Pause> {
-        match (self.fetched(cell), self.cache.inner.get(&cell)) {
+        match (self.fetched(cell), self.cache.0.get(&cell)) {
             (Some(value), _) => Ok(self.notes.page_in(cell, value)?),
             (_, Some(cached)) => Ok(Some(cached.clone())),
             _ => {
@@ -352,15 +348,13 @@ impl Tx {
     pub(super) fn forget_page(&self, state: &mut State, cell: Key) {
         self.unlock_page(state, cell);
         state.attempt.trees.get_or_insert_default().glimpsed.remove(&cell);
-        self.worker().0.pages.write().inner.remove(&cell);
+        self.worker().0.pages.write().0.remove(&cell);
     }
 
     /// Fetches some pages, and prefetches `others` with them. Returns false if a table is not there.
     pub(super) async fn glimpse(&self, pages: BTreeSet<Key>, others: &[Key]) -> Result<bool, Stop> {
         let ask = |&key| Ask { key, want: Want::Exact, lock: Lock::None };
-        let mut asks = Vec::from_iter(others.iter().chain(&pages).map(ask));
-        asks.extend(self.with(|state| Ok(state.sequel_beside(&asks)))?);
-        let fetched = self.fetch(asks).await?;
+        let fetched = self.fetch(others.iter().chain(&pages).map(ask).collect()).await?;
         self.with(|state| {
             if fetched.conflict {
                 return Err(Stop::Conflict);
@@ -389,10 +383,10 @@ impl Tx {
 
 impl Cache {
     fn keep(&mut self, cell: Key, page: Arc<Page>) {
-        if self.inner.len() >= CACHED_PAGES {
-            self.inner.clear();
+        if self.0.len() >= CACHED_PAGES {
+            self.0.clear();
         }
-        self.inner.insert(cell, page);
+        self.0.insert(cell, page);
     }
 }
 

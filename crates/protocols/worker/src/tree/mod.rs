@@ -19,7 +19,6 @@ mod edit;
 mod inbox;
 mod page;
 mod range;
-mod sequel;
 mod shape;
 
 use std::collections::BTreeSet;
@@ -48,7 +47,6 @@ pub(crate) struct Notes {
     pub has_removed: bool,
     /// The [epochs](crate::epochs) that it has named, by their record tables.
     pub epochs: SmallMap<VarId, i64>,
-    latest: sequel::Latest,
     /// The pages that it has fetched without relying on them.
     glimpsed: FxHashMap<Key, Value>,
     /// The value that each page was last decoded from or encoded to, with that page.

@@ -55,7 +55,6 @@ impl Tx {
         is_reverse: bool,
         limit: usize,
     ) -> Result<Vec<Entry>, Stop> {
-        let hash = self.expect_sequel(trees, &span)?;
         let (mut entries, mut rest) = (Vec::new(), span.clone());
         while entries.len() < limit && !rest.is_empty() {
             let wanted = STEP.min(limit - entries.len());
@@ -74,7 +73,6 @@ impl Tx {
                 RangeRead { trees: trees.into(), span, is_reverse, entries: entries.clone() };
             self.with(|state| {
                 state.attempt.trees.get_or_insert_default().ranges.push(read);
-                hash.inspect(|&hash| state.begin_sequel(hash, trees));
                 Ok(())
             })?;
         }
