@@ -13,6 +13,7 @@ use futures_util::lock::Mutex as AsyncMutex;
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use tessel_base::Time;
 use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Listing, Priority, Shape, Timestamp, Value, VarId};
 
@@ -382,6 +383,7 @@ impl Tx {
         locks: Locks,
         expected: Option<Pattern>,
         may_defer: bool,
+        now: Time,
     ) -> Self {
         let priority = locks.priority;
         let mut reused = Reused::default();
@@ -390,7 +392,7 @@ impl Tx {
         state.attempt.forwards = worker.forwards();
         (state.locks, state.thread, state.expected) = (locks, this_thread(), expected);
         state.expects_joins = expected.is_some_and(|it| it.joins_reads);
-        state.stopwatch.began = Some(worker.0.driver.now());
+        state.stopwatch.began = Some(now);
         state.measure_after = tessel_wire::limits::TRANSACTION_BYTES;
         // A body that panics at an old value must be able to run again.
         state.may_assume = cfg!(panic = "unwind");

@@ -125,9 +125,10 @@ impl Call {
     /// A new id, which is later than all that the attempt read and than the session's enrolment.
     #[inline(always)]
     fn draw_id(&self, attempt: &Attempt, hosts: &[HostId]) -> TxId {
-        let enrolled = self.worker.session().holds.enrolments.first_enrolled_at;
+        let (mut session, now) = self.worker.enter();
+        let enrolled = session.holds.enrolments.first_enrolled_at;
         let after = attempt.view.start().max(enrolled.unwrap_or_default());
-        self.worker.drive(|session, now| session.names.commit(after, hosts.iter().copied(), now))
+        session.names.commit(after, hosts.iter().copied(), now)
     }
 
     /// Waits for a response that says for certain whether the commit was applied.

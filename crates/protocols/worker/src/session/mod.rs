@@ -188,6 +188,11 @@ impl Session {
         }
     }
 
+    /// Whether a new call may start at once.
+    pub fn has_free_credit(&self) -> bool {
+        self.credits.is_free(self.outstanding())
+    }
+
     /// Ready once a new call may start. Until then the call keeps its `place` among those waiting.
     #[inline(always)]
     pub fn poll_credit(
@@ -199,7 +204,7 @@ impl Session {
     ) -> Poll<()> {
         *place = match *place {
             Some(place) => self.credits.is_waiting(place, waker).then_some(place),
-            None if self.credits.is_free(self.outstanding()) => None,
+            None if self.has_free_credit() => None,
             None if self.refuses_calls || self.is_unreachable(now) => None,
             None => Some(self.credits.join(kind, waker)),
         };

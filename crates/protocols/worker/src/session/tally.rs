@@ -42,6 +42,8 @@ pub struct Tally {
     /// A bit for each name whose writes have been sampled lately. Names may share a bit.
     sampled: u64,
     uses: Vec<(&'static str, Key, KeyUse)>,
+    /// The last report's names, each as it is shown. That takes longer to work out than all the rest of a report.
+    shown: Vec<(&'static str, String)>,
 }
 
 impl Tally {
@@ -98,7 +100,7 @@ impl Tally {
 
     #[cold]
     pub fn take_report(&mut self) -> Report {
-        let mut names = Names::default();
+        let mut names = Names { earlier: std::mem::take(&mut self.shown), ..Names::default() };
         for sample in self.samples.drain(..) {
             let Sample { name, mut spent, attempts, conflicts, has_failed, .. } = sample;
             match spent.of(Phase::Disks) {
@@ -121,6 +123,7 @@ impl Tally {
         if self.reports == 0 {
             self.sampled = 0;
         }
+        self.shown = names.given;
         Report(names.ended)
     }
 }
@@ -128,15 +131,19 @@ impl Tally {
 /// The lines of a report, and the name that each is for.
 #[derive(Default)]
 struct Names {
-    given: Vec<&'static str>,
+    given: Vec<(&'static str, String)>,
+    earlier: Vec<(&'static str, String)>,
     ended: Vec<Ended>,
 }
 
 impl Names {
     fn entry(&mut self, name: &'static str) -> &mut Ended {
-        let at = self.given.iter().position(|it| std::ptr::eq(*it, name)).unwrap_or_else(|| {
-            self.given.push(name);
-            self.ended.push(Ended { name: shown_name(name), ..Ended::default() });
+        let is_same = |it: &(&str, String)| std::ptr::eq(it.0, name);
+        let at = self.given.iter().position(is_same).unwrap_or_else(|| {
+            let known =
+                self.earlier.iter().position(is_same).map(|at| self.earlier.swap_remove(at));
+            let (_, shown) = self.given.push_mut(known.unwrap_or_else(|| (name, shown_name(name))));
+            self.ended.push(Ended { name: shown.clone(), ..Ended::default() });
             self.ended.len() - 1
         });
         &mut self.ended[at]
