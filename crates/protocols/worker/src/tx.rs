@@ -388,6 +388,7 @@ impl Tx {
         let priority = locks.priority;
         let mut reused = Reused::default();
         let state = &mut *reused;
+        state.attempt.warm();
         (state.attempt.may_presume, state.attempt.may_defer) = (reason == Reason::First, may_defer);
         state.attempt.forwards = worker.forwards();
         (state.locks, state.thread, state.expected) = (locks, this_thread(), expected);

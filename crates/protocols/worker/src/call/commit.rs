@@ -90,6 +90,7 @@ impl Call {
             Ok(response) => response,
             Err(doubt) => return Ok(Sent::InDoubt(doubt)),
         };
+        attempt.warm();
         self.own_results.clear();
         self.was_interrupted = self.worker.session().connections_lost != connections_lost;
         if let Some(timestamp) = response.as_ref().ok().and_then(Response::committed_at) {

@@ -47,7 +47,7 @@ use super::session::{Owner, Session};
 use super::snapshot::Source;
 use super::tx::State;
 use super::view::View;
-use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
+use super::{Error, Failure, InDoubt, Kind, Span, Stop, Tx, Worker};
 use crate::rules;
 
 /// From this attempt on a call defers nothing, so that its locks cover all that it uses.
@@ -363,6 +363,7 @@ impl Call {
         }
         let mut state = self.tx.take().expect("as above").end();
         self.locks = Some(state.take_locks());
+        let span = Span::of::<State>(&state);
         let State {
             ref mut attempt,
             ref noted,
@@ -397,7 +398,7 @@ impl Call {
                 return boxed(|| self.await_rerun(attempt)).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
-            None if succeeded => self.commit(attempt).await?,
+            None if succeeded => span.warm_during(pin!(self.commit(attempt))).await?,
             None if rules::ErrorIsConfirmed.kept() => Box::pin(self.confirm(attempt)).await?,
             None => Finish::Done,
         };

@@ -57,7 +57,7 @@ use super::guess::Guesses;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
 use crate::small_map::SmallMap;
-use crate::timing;
+use crate::{Span, timing};
 
 /// The id of messages whose response, if any, no call is waiting for.
 const NO_ID: RequestId = RequestId(0);
@@ -186,6 +186,16 @@ impl Session {
             keeper: Keeper::default(),
             tally: Tally::default(),
         }
+    }
+
+    /// [Warms](crate::warm) the buffers that most calls and responses use.
+    #[inline(always)]
+    pub fn warm(&self) {
+        self.open.warm();
+        self.patterns.warm();
+        self.releases.warm();
+        self.tally.warm();
+        Span::of_item(self.unsent.as_slices().0, 0).warm();
     }
 
     /// Whether a new call may start at once.

@@ -9,7 +9,7 @@ use tessel_wire::calls::{
     Ended, KeyUse, NAME_BYTES, Phase, REPORT_CALLS, REPORT_KEYS, Report, Spent,
 };
 
-use crate::timing;
+use crate::{Span, timing};
 
 /// The writes of one commit in this many are reported. So are those of each name's first commit
 /// in this many reports, so that a rare writer is known too.
@@ -47,6 +47,11 @@ pub struct Tally {
 }
 
 impl Tally {
+    #[inline(always)]
+    pub fn warm(&self) {
+        Span::of_item(&self.samples, self.samples.len()).warm();
+    }
+
     pub fn set_wanted(&mut self, is_wanted: bool) {
         if !is_wanted {
             *self = Self::default();
