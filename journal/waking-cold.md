@@ -50,7 +50,7 @@ during the run. There were 3 nodes, 600 unrelated workers, 8 cores and about 30,
 | 4. Prefetching the session, the attempt and the call's future | 105 and 104; 101 and 97; 109 and 107 | 2% |
 | the same, with 100 tasks to a process | 61 and 57; 66 and 62 | 7% |
 
-Two builds of nearly the same code differed by 5%, so the third gain is not established. The fourth was switched within one build.
+Two builds of nearly the same code differed by 5%, so the third gain is not established. The fourth was switched within one build. Changes 3 and 4 were reverted, since the runs on 32 cores that had them were no quicker. Their commits are "Visit the session and the clock less often in a call" and "Have a woken worker ask for its session's and its call's memory all at once".
 
 **How the library aligns a program.** The kernel loads a program at a multiple of its largest alignment. `align_code` is inlined into its caller, and adds three padded sections there.
 So it needs no flag for the linker, and a program that does not call it is unchanged. It was linked with both `lld` and GNU `ld`. The huge pages are the page cache's, so all processes share them.

@@ -103,66 +103,21 @@ impl Ring {
         }
     }
 
-    /// The next piece of the `len` bytes from `at`.
-    #[inline(always)]
-    fn piece(&self, at: u64, len: usize) -> Piece<'_> {
-        let at = at as usize % RING_BYTES;
-        let words = &self.rings.stripes[at / STRIPE][self.which][at % STRIPE / WORD..];
-        match at % WORD {
-            0 if len >= WORD => Piece::Words(&words[..words.len().min(len / WORD)]),
-            skip => Piece::Part(&words[0], skip..WORD.min(skip + len)),
-        }
-    }
-
-    #[inline(always)]
-    fn copy_out(&self, start: u64, to: &mut [u8]) {
+    /// Shows `visit` each word that holds some of `len` bytes from `start`, with where those are in
+    /// the word and among the `len`.
+    fn each_word(&self, start: u64, len: usize, mut visit: impl FnMut(&AtomicU64, Part, Part)) {
         let mut done = 0;
-        while done < to.len() {
-            let to = &mut to[done..];
-            done += match self.piece(start.wrapping_add(done as u64), to.len()) {
-                Piece::Words(words) => {
-                    for (word, to) in words.iter().zip(to.as_chunks_mut().0) {
-                        *to = word.load(Relaxed).to_le_bytes();
-                    }
-                    size_of_val(words)
-                }
-                Piece::Part(word, within) => {
-                    let word = word.load(Relaxed);
-                    within.clone().zip(to).for_each(|(at, to)| *to = (word >> (8 * at)) as u8);
-                    within.len()
-                }
-            };
-        }
-    }
-
-    #[inline(always)]
-    fn copy_in(&self, start: u64, from: &[u8]) {
-        let mut done = 0;
-        while let from @ [_, ..] = &from[done..] {
-            done += match self.piece(start + done as u64, from.len()) {
-                Piece::Words(words) => {
-                    for (word, &from) in words.iter().zip(from.as_chunks().0) {
-                        word.store(u64::from_le_bytes(from), Relaxed);
-                    }
-                    size_of_val(words)
-                }
-                Piece::Part(word, within) => {
-                    let put = |word: u64, (at, &byte): (usize, &u8)| {
-                        word & !(0xff << (8 * at)) | u64::from(byte) << (8 * at)
-                    };
-                    word.store(within.clone().zip(from).fold(word.load(Relaxed), put), Relaxed);
-                    within.len()
-                }
-            };
+        while done < len {
+            let at = (start as usize).wrapping_add(done) % RING_BYTES;
+            let (skip, count) = (at % WORD, (WORD - at % WORD).min(len - done));
+            let word = &self.rings.stripes[at / STRIPE][self.which][at % STRIPE / WORD];
+            visit(word, skip..skip + count, done..done + count);
+            done += count;
         }
     }
 }
 
-/// Whole words of one stripe, or else some bytes of one word.
-enum Piece<'a> {
-    Words(&'a [AtomicU64]),
-    Part(&'a AtomicU64, std::ops::Range<usize>),
-}
+type Part = std::ops::Range<usize>;
 
 impl Gauge {
     /// Whether there are bytes that the reader has not taken.
@@ -195,7 +150,9 @@ impl Reader {
             return Moved { bytes, alert: false };
         }
         let start = self.read.wrapping_sub(origin.load(SeqCst));
-        self.ring.copy_out(start, &mut buffer[..bytes]);
+        self.ring.each_word(start, bytes, |word, within, among| {
+            copy(&word.load(Relaxed).to_ne_bytes()[within], &mut buffer[among]);
+        });
         self.read += bytes as u64;
         read.store(self.read, SeqCst);
         let alert = wants_room.load(SeqCst) != 0 && wants_room.swap(0, SeqCst) != 0;
@@ -228,7 +185,12 @@ impl Writer {
             // The reader loads this only after it has loaded the count, which is stored next.
             origin.store(self.origin, Relaxed);
         }
-        self.ring.copy_in(self.written - self.origin, &input[..bytes]);
+        self.ring.each_word(self.written - self.origin, bytes, |word, within, among| {
+            let old = if within.len() < WORD { word.load(Relaxed) } else { 0 };
+            let mut new = old.to_ne_bytes();
+            copy(&input[among], &mut new[within]);
+            word.store(u64::from_ne_bytes(new), Relaxed);
+        });
         self.written += bytes as u64;
         written.store(self.written, SeqCst);
         Moved { bytes, alert: alerted.swap(1, SeqCst) == 0 }
@@ -237,6 +199,15 @@ impl Writer {
     fn room(&self) -> usize {
         let unread = self.written.wrapping_sub(self.ring.counts().read.load(SeqCst));
         (RING_BYTES as u64).saturating_sub(unread) as usize
+    }
+}
+
+/// A whole word, as most are, needs no call to copy it.
+#[inline]
+fn copy(from: &[u8], to: &mut [u8]) {
+    match (<&[u8; WORD]>::try_from(from), <&mut [u8; WORD]>::try_from(&mut *to)) {
+        (Ok(from), Ok(to)) => *to = *from,
+        _ => to.copy_from_slice(from),
     }
 }
 

@@ -7,9 +7,6 @@
 //! `journal/short-path-in-the-worker.md`.
 
 use std::pin::Pin;
-use std::task::{Context, Poll};
-
-use crate::Span;
 
 /// Runs `work` from a function of its own, so that its code is not among that of the usual case.
 #[cold]
@@ -19,20 +16,7 @@ pub fn rarely<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Puts a future on the heap, so that it does not enlarge the futures around it. Unlike `Box::pin`, this
-/// lets the compiler build the future in place, and [warms](crate::warm) it whenever it is polled.
-pub fn boxed<F: Future>(make: impl FnOnce() -> F) -> Boxed<F> {
-    Boxed(Box::into_pin(Box::write(Box::new_uninit(), make())))
-}
-
-/// See [`boxed`].
-pub struct Boxed<F>(Pin<Box<F>>);
-
-impl<F: Future> Future for Boxed<F> {
-    type Output = F::Output;
-
-    #[inline(always)]
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<F::Output> {
-        Span::of::<F>(&self.0).warm();
-        self.0.as_mut().poll(cx)
-    }
+/// lets the compiler build the future in place.
+pub fn boxed<F: Future>(make: impl FnOnce() -> F) -> Pin<Box<F>> {
+    Box::into_pin(Box::write(Box::new_uninit(), make()))
 }

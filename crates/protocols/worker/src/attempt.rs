@@ -77,14 +77,6 @@ impl Attempt {
         self.trees.as_ref().is_some_and(|notes| notes.has_removed)
     }
 
-    /// [Warms](crate::warm) the buffers that most attempts use.
-    #[inline(never)]
-    pub fn warm(&self) {
-        self.changes.warm();
-        self.operations.warm();
-        self.presumed.warm();
-    }
-
     /// Makes it as new, but for its buffers.
     #[inline(always)]
     pub fn clear(&mut self) {

@@ -9,12 +9,12 @@ use tessel_wire::deferred::Returned;
 use tessel_wire::jobs::{Job, JobKey, TALLY, bag_of, dead_letters_of};
 use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Timestamp, Value, VarId, Write};
 
+use super::Items;
 use super::aside::rarely;
 use super::deferred::{Deferred, Later, Step};
 use super::size::WRITE_BYTES;
 use super::small_map::{SmallMap, clear};
 use super::view::View;
-use super::{Items, Span};
 
 #[derive(Clone)]
 pub enum Change {
@@ -91,13 +91,6 @@ pub struct Changes {
 }
 
 impl Changes {
-    #[inline(always)]
-    pub fn warm(&self) {
-        self.cells.warm();
-        Span::of(&self.undo[..]).warm();
-        Span::of_item(&self.undo, self.undo.len()).warm();
-    }
-
     /// Makes it as new, but for its buffers.
     #[inline(always)]
     pub fn clear(&mut self) {

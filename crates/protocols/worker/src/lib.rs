@@ -54,7 +54,6 @@ mod turnover;
 mod tx;
 mod undo;
 mod view;
-mod warm;
 mod work_queue;
 
 use std::hint::cold_path;
@@ -86,7 +85,6 @@ pub use self::snapshot::Snapshot;
 pub use self::timing::SNAPSHOT_LIFETIME;
 pub use self::tx::Tx;
 pub use self::undo::Writes;
-pub use self::warm::Span;
 pub use self::work_queue::{Claim, JobCounts, JobInfo, JobOptions, Lease, WorkQueue};
 
 /// What a [`Worker`] needs from the world. Only `wake` may call back into the worker.
@@ -255,16 +253,6 @@ impl Worker {
     /// A watched node has stopped running, after all the messages so far. Poll afterwards.
     pub fn stalled(&self) {
         self.session().stalled();
-    }
-
-    /// Makes a call, or the handling of a message, quicker if it comes soon.
-    #[inline(never)]
-    pub fn warm(&self) {
-        Span::of(&*self.0).warm();
-        Span::of(&*self.0.driver).warm();
-        if let Some(session) = self.0.session.try_lock() {
-            session.warm();
-        }
     }
 
     /// Handles a message. Poll afterwards. An error means that the connection must be dropped.

@@ -40,8 +40,6 @@ impl Worker {
     /// Starts to measure a call.
     #[inline(always)]
     pub fn meter(&self, name: &'static str) -> Meter<'_> {
-        crate::reuse::warm_next();
-        self.warm();
         Meter { worker: Some(self), name, began: self.0.driver.now(), laps: None }
     }
 }

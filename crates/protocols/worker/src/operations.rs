@@ -31,11 +31,6 @@ pub struct Operations {
 }
 
 impl Operations {
-    #[inline(always)]
-    pub fn warm(&self) {
-        self.unfinished.warm();
-    }
-
     /// The id that the next operation will get.
     pub fn next_id(&self) -> OperationId {
         self.next

@@ -71,10 +71,6 @@ impl Worker {
         }
         let mut waiting = Waiting(self, None);
         poll_fn(|cx| {
-            if waiting.1.is_none() && self.session().has_free_credit() {
-                return Poll::Ready(None);
-            }
-            cold_path();
             let owner = waiting.1.map(Owner::Started);
             self.update(|session, now| session.poll_credit(kind, &mut waiting.1, cx.waker(), now))
                 .map(|()| owner)

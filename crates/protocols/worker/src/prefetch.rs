@@ -138,14 +138,9 @@ pub struct Pattern {
 
 /// The pattern of each kind of transaction that the session has run.
 #[derive(Default)]
-pub struct Patterns(SmallMap<Kind, Pattern>);
+pub struct Patterns(FxHashMap<Kind, Pattern>);
 
 impl Patterns {
-    #[inline(always)]
-    pub fn warm(&self) {
-        self.0.warm();
-    }
-
     #[inline(always)]
     pub fn of(&self, kind: Kind) -> Pattern {
         self.0.get(&kind).copied().unwrap_or_default()

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 
-use super::Span;
 use super::tx::State;
 
 /// How many empty attempts a thread keeps. Its calls begin and end in bursts, if it serves many.
@@ -16,11 +15,6 @@ thread_local! {
 
 /// The state of an attempt. It leaves its emptied buffers to a later one when it is dropped.
 pub(super) struct Reused(Option<Box<State>>);
-
-/// [Warms](crate::warm) the state that this thread's next attempt will get.
-pub(super) fn warm_next() {
-    _ = SPARES.try_with(|spares| spares.borrow().last().map(|it| Span::of::<State>(it).warm()));
-}
 
 impl Default for Reused {
     #[inline(always)]

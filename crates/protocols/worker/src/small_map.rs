@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, btree_map};
 use std::ops::{Bound, Index};
 use std::slice;
 
-use crate::Span;
 use crate::aside::rarely;
 
 /// The most entries that are kept in the vector.
@@ -44,13 +43,6 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.few.is_empty() & self.many.is_none()
-    }
-
-    /// [Warms](crate::warm) the vector's entries, and the place of one more.
-    #[inline(always)]
-    pub fn warm(&self) {
-        Span::of(&self.few[..]).warm();
-        Span::of_item(&self.few, self.few.len()).warm();
     }
 
     pub fn contains_key(&self, key: &K) -> bool {

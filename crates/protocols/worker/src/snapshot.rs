@@ -43,8 +43,7 @@ impl Worker {
         let home = self.ready().await?.home;
         let reader = Reader::open(self, Scope::CLUSTER, life).await?;
         let locks = Locks::new(self.drive(|session, now| session.names.priority(now)));
-        let tx =
-            Tx::new(self.clone(), Reason::First, home, locks, None, false, self.0.driver.now());
+        let tx = Tx::new(self.clone(), Reason::First, home, locks, None, false);
         tx.read_from(Source::Snapshot(reader.into()));
         Ok(Snapshot(tx))
     }

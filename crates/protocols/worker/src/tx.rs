@@ -13,7 +13,6 @@ use futures_util::lock::Mutex as AsyncMutex;
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessel_base::Time;
 use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Listing, Priority, Shape, Timestamp, Value, VarId};
 
@@ -383,17 +382,15 @@ impl Tx {
         locks: Locks,
         expected: Option<Pattern>,
         may_defer: bool,
-        now: Time,
     ) -> Self {
         let priority = locks.priority;
         let mut reused = Reused::default();
         let state = &mut *reused;
-        state.attempt.warm();
         (state.attempt.may_presume, state.attempt.may_defer) = (reason == Reason::First, may_defer);
         state.attempt.forwards = worker.forwards();
         (state.locks, state.thread, state.expected) = (locks, this_thread(), expected);
         state.expects_joins = expected.is_some_and(|it| it.joins_reads);
-        state.stopwatch.began = Some(now);
+        state.stopwatch.began = Some(worker.0.driver.now());
         state.measure_after = tessel_wire::limits::TRANSACTION_BYTES;
         // A body that panics at an old value must be able to run again.
         state.may_assume = cfg!(panic = "unwind");

@@ -15,7 +15,6 @@ use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use tessel_wire::RequestId;
 use tessel_wire::worker::{Response, ToWorker};
-use tessel_worker::Span;
 use tokio::task::coop::unconstrained;
 
 use super::socket::Connection;
@@ -85,9 +84,6 @@ impl Inbox {
 
 impl Wake for Inbox {
     fn wake(self: Arc<Self>) {
-        Span::of(&*self).warm();
-        self.link.warm();
-        self.link.worker.warm();
         if let Some(mut slot) = self.connection.try_lock()
             && let Some(Ok(connection)) = &mut *slot
         {

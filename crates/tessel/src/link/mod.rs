@@ -47,7 +47,7 @@ use tessel_base::Time;
 use tessel_process::LivenessLock;
 use tessel_wire::reclaim::Process;
 use tessel_wire::{HostId, Secret, SessionId, VarId};
-use tessel_worker::{self as worker, Driver, Span, Worker};
+use tessel_worker::{self as worker, Driver, Worker};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, broadcast};
 use tokio::task::AbortHandle;
@@ -126,16 +126,6 @@ impl Link {
         });
         makers.add(&link);
         link
-    }
-
-    /// Makes a flush quicker if it comes soon.
-    #[inline(never)]
-    pub(crate) fn warm(&self) {
-        Span::of(self).warm();
-        if let Some(outbox) = self.outbox.try_lock() {
-            (0..3).for_each(|line| Span::of_item(&outbox.bytes, 64 * line).warm());
-            outbox.shm.iter().for_each(|shm| Span::of(&**shm).warm());
-        }
     }
 
     pub(crate) fn address(&self) -> Option<String> {

@@ -90,7 +90,6 @@ impl Call {
             Ok(response) => response,
             Err(doubt) => return Ok(Sent::InDoubt(doubt)),
         };
-        attempt.warm();
         self.own_results.clear();
         self.was_interrupted = self.worker.session().connections_lost != connections_lost;
         if let Some(timestamp) = response.as_ref().ok().and_then(Response::committed_at) {
@@ -126,10 +125,9 @@ impl Call {
     /// A new id, which is later than all that the attempt read and than the session's enrolment.
     #[inline(always)]
     fn draw_id(&self, attempt: &Attempt, hosts: &[HostId]) -> TxId {
-        let (mut session, now) = self.worker.enter();
-        let enrolled = session.holds.enrolments.first_enrolled_at;
+        let enrolled = self.worker.session().holds.enrolments.first_enrolled_at;
         let after = attempt.view.start().max(enrolled.unwrap_or_default());
-        session.names.commit(after, hosts.iter().copied(), now)
+        self.worker.drive(|session, now| session.names.commit(after, hosts.iter().copied(), now))
     }
 
     /// Waits for a response that says for certain whether the commit was applied.

@@ -14,7 +14,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::cold_path;
 use std::mem;
-use std::pin::pin;
 
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
@@ -27,7 +26,7 @@ use crate::attempt::Attempt;
 use crate::deferred::{Action, Step, Store, Supply};
 use crate::prefetch::Prefetch;
 use crate::tx::State;
-use crate::{Error, Later, Lease, Span, Stop, Worker, rules, timing};
+use crate::{Error, Later, Lease, Stop, Worker, rules, timing};
 
 /// How many commits one attempt may send before it runs its steps in place.
 const MAX_SENDS: usize = 8;
@@ -58,8 +57,7 @@ impl Call {
         let mut state = tx.clone().end();
         self.locks = Some(state.take_locks());
         self.laps.explain_loss(&state.attempt);
-        let span = Span::of::<State>(&state);
-        if let Some(finish) = span.warm_during(pin!(self.offer(&mut state))).await? {
+        if let Some(finish) = self.offer(&mut state).await? {
             return Ok(Some(finish));
         }
         cold_path();

@@ -25,7 +25,6 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use futures_util::FutureExt;
-use tessel_base::Time;
 use tessel_wire::calls::Phase;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
@@ -42,12 +41,12 @@ use super::layouts::LayoutUse;
 use super::locks::Locks;
 use super::meter::{Laps, Meter};
 use super::pending::Pending;
-use super::prefetch::{Pattern, Prefetch};
+use super::prefetch::Prefetch;
 use super::session::{Owner, Session};
 use super::snapshot::Source;
 use super::tx::State;
 use super::view::View;
-use super::{Error, Failure, InDoubt, Kind, Span, Stop, Tx, Worker};
+use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules;
 
 /// From this attempt on a call defers nothing, so that its locks cover all that it uses.
@@ -247,11 +246,7 @@ impl Call {
         if self.kind != ranges::ERRAND {
             refuse_nesting()?;
         }
-        let home = self.worker.session().welcome.as_ref().map(|it| it.home);
-        let home = match home {
-            Some(home) => home,
-            None => boxed(|| self.worker.ready()).await?.home,
-        };
+        let home = self.worker.ready().await?.home;
         if !self.has_credit {
             cold_path();
             self.owner = self.worker.await_credit(self.kind).await;
@@ -261,7 +256,12 @@ impl Call {
             Cuts::Planned(scope) => Box::pin(self.open_cut(*scope.clone())).await,
             _ => None,
         };
-        let (locks, mut expected, now) = self.enter_session();
+        let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
+        let owner = Owner::Running(locks.priority);
+        let mut expected = self.worker.update(|session, now| {
+            self.owner.replace(owner).inspect(|&old| session.credits.pass_on(old, owner, now));
+            session.patterns.of(self.kind)
+        });
         expected.is_read_only &= self.attempts == 0;
         expected.reads_afresh |= self.attempts > 0;
         let may_assume = !mem::take(&mut self.assumes_nothing);
@@ -272,8 +272,8 @@ impl Call {
         if may_defer {
             self.end_urgency();
         }
-        self.laps.enter(Phase::Body, now);
-        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer, now);
+        self.laps.enter(Phase::Body, self.worker.0.driver.now());
+        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer);
         let tx = self.tx.insert(tx);
         if let Some(reader) = reader {
             cold_path();
@@ -306,20 +306,6 @@ impl Call {
         self.attempts += 1;
         self.laps.attempts += 1;
         Ok(tx.clone())
-    }
-
-    /// Gives the locks of the attempt that is beginning, what it is expected to do, and the time.
-    #[inline(always)]
-    fn enter_session(&mut self) -> (Locks, Pattern, Time) {
-        let (mut session, now) = self.worker.enter();
-        let locks = self.locks.take().unwrap_or_else(|| Locks::new(session.names.priority(now)));
-        let (owner, expected) = (Owner::Running(locks.priority), session.patterns.of(self.kind));
-        if let Some(old) = self.owner.replace(owner) {
-            cold_path();
-            session.credits.pass_on(old, owner, now);
-            self.worker.leave(session, now);
-        }
-        (locks, expected, now)
     }
 
     /// If a body has been running, divides its time between itself and the reads that it waited for.
@@ -363,7 +349,6 @@ impl Call {
         }
         let mut state = self.tx.take().expect("as above").end();
         self.locks = Some(state.take_locks());
-        let span = Span::of::<State>(&state);
         let State {
             ref mut attempt,
             ref noted,
@@ -398,7 +383,7 @@ impl Call {
                 return boxed(|| self.await_rerun(attempt)).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
-            None if succeeded => span.warm_during(pin!(self.commit(attempt))).await?,
+            None if succeeded => self.commit(attempt).await?,
             None if rules::ErrorIsConfirmed.kept() => Box::pin(self.confirm(attempt)).await?,
             None => Finish::Done,
         };

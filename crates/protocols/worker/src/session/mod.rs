@@ -57,7 +57,7 @@ use super::guess::Guesses;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
 use crate::small_map::SmallMap;
-use crate::{Span, timing};
+use crate::timing;
 
 /// The id of messages whose response, if any, no call is waiting for.
 const NO_ID: RequestId = RequestId(0);
@@ -188,21 +188,6 @@ impl Session {
         }
     }
 
-    /// [Warms](crate::warm) the buffers that most calls and responses use.
-    #[inline(always)]
-    pub fn warm(&self) {
-        self.open.warm();
-        self.patterns.warm();
-        self.releases.warm();
-        self.tally.warm();
-        Span::of_item(self.unsent.as_slices().0, 0).warm();
-    }
-
-    /// Whether a new call may start at once.
-    pub fn has_free_credit(&self) -> bool {
-        self.credits.is_free(self.outstanding())
-    }
-
     /// Ready once a new call may start. Until then the call keeps its `place` among those waiting.
     #[inline(always)]
     pub fn poll_credit(
@@ -214,7 +199,7 @@ impl Session {
     ) -> Poll<()> {
         *place = match *place {
             Some(place) => self.credits.is_waiting(place, waker).then_some(place),
-            None if self.has_free_credit() => None,
+            None if self.credits.is_free(self.outstanding()) => None,
             None if self.refuses_calls || self.is_unreachable(now) => None,
             None => Some(self.credits.join(kind, waker)),
         };

@@ -21,8 +21,7 @@ use tessel_wire::worker::{Receipt, Request};
 use tessel_wire::{HostId, Secret, Timestamp, TxId};
 
 use super::Hosts;
-use crate::small_map::SmallMap;
-use crate::{Span, rules, timing};
+use crate::{rules, timing};
 
 /// Beyond this many, sent releases are dropped sooner, so that a worker's memory does not grow with
 /// its speed. An overloaded node may still lose a release a second after it was sent, so this is more
@@ -43,7 +42,7 @@ pub struct Releases {
     /// The releases that wait for the connection to be enrolled.
     held_back: Vec<Release>,
     /// When each host last answered.
-    heard: SmallMap<HostId, Time>,
+    heard: FxHashMap<HostId, Time>,
     /// The times of each host's last such commits, oldest first. Only hosts whose records have held variables are here.
     beats: FxHashMap<HostId, [Time; BEATS]>,
     /// Reused for the hosts of each release that is sent.
@@ -65,19 +64,6 @@ struct Release {
 }
 
 impl Releases {
-    #[inline(always)]
-    pub fn warm(&self) {
-        let (front, back) = self.recent.as_slices();
-        let back = if back.is_empty() { front } else { back };
-        for (releases, index) in
-            [(front, 0), (front, 1), (back, back.len().wrapping_sub(1)), (back, back.len())]
-        {
-            Span::of_item(releases, index).warm();
-        }
-        self.heard.warm();
-        Span::of_item(&self.buffer, 0).warm();
-    }
-
     #[inline(always)]
     pub fn push(&mut self, id: TxId, hosts: Hosts, timestamp: Timestamp, now: Time) {
         for host in hosts.iter() {

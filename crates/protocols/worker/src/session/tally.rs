@@ -9,7 +9,7 @@ use tessel_wire::calls::{
     Ended, KeyUse, NAME_BYTES, Phase, REPORT_CALLS, REPORT_KEYS, Report, Spent,
 };
 
-use crate::{Span, timing};
+use crate::timing;
 
 /// The writes of one commit in this many are reported. So are those of each name's first commit
 /// in this many reports, so that a rare writer is known too.
@@ -42,16 +42,9 @@ pub struct Tally {
     /// A bit for each name whose writes have been sampled lately. Names may share a bit.
     sampled: u64,
     uses: Vec<(&'static str, Key, KeyUse)>,
-    /// The last report's names, each as it is shown. That takes longer to work out than all the rest of a report.
-    shown: Vec<(&'static str, String)>,
 }
 
 impl Tally {
-    #[inline(always)]
-    pub fn warm(&self) {
-        Span::of_item(&self.samples, self.samples.len()).warm();
-    }
-
     pub fn set_wanted(&mut self, is_wanted: bool) {
         if !is_wanted {
             *self = Self::default();
@@ -105,7 +98,7 @@ impl Tally {
 
     #[cold]
     pub fn take_report(&mut self) -> Report {
-        let mut names = Names { earlier: std::mem::take(&mut self.shown), ..Names::default() };
+        let mut names = Names::default();
         for sample in self.samples.drain(..) {
             let Sample { name, mut spent, attempts, conflicts, has_failed, .. } = sample;
             match spent.of(Phase::Disks) {
@@ -128,7 +121,6 @@ impl Tally {
         if self.reports == 0 {
             self.sampled = 0;
         }
-        self.shown = names.given;
         Report(names.ended)
     }
 }
@@ -136,19 +128,15 @@ impl Tally {
 /// The lines of a report, and the name that each is for.
 #[derive(Default)]
 struct Names {
-    given: Vec<(&'static str, String)>,
-    earlier: Vec<(&'static str, String)>,
+    given: Vec<&'static str>,
     ended: Vec<Ended>,
 }
 
 impl Names {
     fn entry(&mut self, name: &'static str) -> &mut Ended {
-        let is_same = |it: &(&str, String)| std::ptr::eq(it.0, name);
-        let at = self.given.iter().position(is_same).unwrap_or_else(|| {
-            let known =
-                self.earlier.iter().position(is_same).map(|at| self.earlier.swap_remove(at));
-            let (_, shown) = self.given.push_mut(known.unwrap_or_else(|| (name, shown_name(name))));
-            self.ended.push(Ended { name: shown.clone(), ..Ended::default() });
+        let at = self.given.iter().position(|it| std::ptr::eq(*it, name)).unwrap_or_else(|| {
+            self.given.push(name);
+            self.ended.push(Ended { name: shown_name(name), ..Ended::default() });
             self.ended.len() - 1
         });
         &mut self.ended[at]
