@@ -50,7 +50,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [snapshots](snapshots.md) | reading one state without locks, and rerunning slow readers on it | current |
 | [ordered-maps](ordered-maps.md) | trees beside a hash table, inboxes for ascending keys, and waiting on a range | current |
 | [altering-maps](altering-maps.md) | changing an ordered map's indexes and layout while it is in use | current |
-| [rota](rota.md) | wide batches and turns at a busy key, which lost; prefetching what follows a range; `orders` on PostgreSQL | current |
+| [rota](rota.md) | wide batches, turns at a busy key and prefetching what follows a range, which all lost; `orders` on PostgreSQL | current |
 | [partitions](partitions.md) | a range that uses one host, and one that reads only some fields | current |
 | [listed-keys](listed-keys.md) | checking that each listed key finds its own entry | current |
 | [old-orders](old-orders.md) | refusing the ranges that the order of 0.3 would spoil, and rebuilding a map in place | current |

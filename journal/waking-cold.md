@@ -57,7 +57,7 @@ So it needs no flag for the linker, and a program that does not call it is uncha
 The benchmark's workers make this one call, which the guide teaches. Nothing else in them has changed.
 
 **Why it is not the default.** It takes 12 bits from the random address of the program's code, and leaves 16 here. A library should not do that unasked, and `tessel` itself links the library.
-For the same reason the libraries of the other languages are not aligned, so they get only changes 3 and 4.
+For the same reason the libraries of the other languages are not aligned, so they gain nothing.
 
 ## With PGO, and on 32 cores
 
