@@ -162,6 +162,30 @@ fn a_take_over_two_hosts_is_woken_by_an_item_that_comes_and_goes_at_the_first() 
     }
 }
 
+/// The claim is served, but must wait for an undecided write, and a pop takes its item meanwhile. The decision
+/// comes within the claim's patience, or just after.
+#[test]
+fn lost_items_wake() {
+    for pause in [30, 475] {
+        needs(rules::LostItemsWake, &[Promise::Woken], |world| {
+            let [jobs] = queues(world, [1])?;
+            let call = begin(world, 0, [Set(A), claim(&[jobs])]);
+            world.run_for(ms(pause - 10));
+            world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+            transact(world, 2, [Set(A), Set(C)])?;
+            transact(world, 0, [Put(jobs)])?;
+            transact(world, 0, [Pop(jobs)])?;
+            world.run_for(ms(10));
+            release(world)?;
+            world.run_for(ms(900));
+            match world.history().calls[call].attempts.len() {
+                2 => Ok(()),
+                runs => Promise::Woken.broken(format!("the body ran {runs} times")),
+            }
+        });
+    }
+}
+
 // What a body may learn.
 
 /// `A` is set together with the first put, so no state has an item and the old `A`.

@@ -515,7 +515,7 @@ impl Leader {
     ) -> Result<(), Wait> {
         let ahead = || self.participant.exposed.ahead_of(&commit.proposal.part, arrived);
         let latest = ahead().next();
-        if let Some(submit) = latest.filter(|_| commit.stands_until.is_none()) {
+        if let Some(submit) = latest.filter(|_| commit.stood.is_none()) {
             if !scheduler::gives_way(commit, ahead(), step.now - arrived) {
                 return Err(Wait::Blocked(submit.key));
             }

@@ -37,17 +37,26 @@ pub struct Commit {
     pub proposal: Arc<Proposal>,
     /// The highest of the other participants' votes, if this host is the transaction's decider.
     pub votes: Option<Timestamp>,
-    /// When its patience ends, if it is a claim that has stood already.
-    pub stands_until: Option<Time>,
+    /// Set if it is a claim that has stood already.
+    pub stood: Option<Stood>,
     /// Its timestamp, if it is a claim that takes effect as of a look at its guard.
     pub as_of: Option<Timestamp>,
     /// Whether it is a prepare whose commit another host may show before this one has the decision.
     pub is_exposed: bool,
 }
 
+/// What a claim keeps from when it first stood, since it may be served, lose its item and stand again.
+#[derive(Clone, Copy, Debug)]
+pub struct Stood {
+    /// When its patience ends.
+    pub until: Time,
+    /// The fingerprint of its sources.
+    pub fingerprint: u64,
+}
+
 impl Commit {
     pub fn new(proposal: Arc<Proposal>, votes: Option<Timestamp>) -> Self {
-        Self { proposal, votes, stands_until: None, as_of: None, is_exposed: false }
+        Self { proposal, votes, stood: None, as_of: None, is_exposed: false }
     }
 
     /// Whether the transaction has no other participant.

@@ -91,6 +91,8 @@ tessel_base::rules! {
     ItemsArePromised,
     /// A claim is woken if its guard has changed while it stood.
     GuardsWake,
+    /// So is one that was served an item, and lost it while it waited for another key.
+    LostItemsWake,
     /// A decider that has intents on other hosts waits for no lock.
     DecidersAwaitNoLock,
     /// A claim is served only once its guard has been seen to be empty.

@@ -25,8 +25,6 @@ pub struct Standing {
     /// Whether it is only to be told of an item, since its other participants have yet to prepare.
     pub only_awaits: bool,
     pub until: Time,
-    /// The [`fingerprint`] of its part when it arrived.
-    pub fingerprint: u64,
     /// How many looks at its guard have been of no use to it, because others had used its keys.
     pub disturbances: u32,
     /// How many more have been, because a key that it has read was about to change.

@@ -39,7 +39,7 @@ use self::places::Places;
 use self::promises::{Promises, len_of};
 use self::uses::Uses;
 use crate::participant::{AsOf, Obstacle, evaluate};
-use crate::request::{Asker, Commit, Work};
+use crate::request::{Asker, Commit, Stood, Work};
 use crate::{Leader, MAX_WAITING, Step, rules, timing, wake_dormant};
 
 /// See the [module](self).
@@ -123,6 +123,13 @@ fn needs_look(take: &TakeFirst) -> bool {
     !take.guard.is_empty() && !take.is_guard_prepared && rules::GuardsAreLookedAt.kept()
 }
 
+/// Whether a claim's sources have changed since it first stood.
+fn has_news(commit: &Commit, step: &Step) -> bool {
+    commit
+        .stood
+        .is_some_and(|it| it.fingerprint != fingerprint(&commit.proposal.part, step.state()))
+}
+
 impl From<Unmet> for Obstacle {
     fn from(unmet: Unmet) -> Self {
         Self::Refuse(Refusal::Unmet(unmet))
@@ -143,7 +150,7 @@ impl Leader {
         if let Some(take) = claim {
             self.claims.promises.end(commit.proposal.id);
             let patience = if commit.is_alone() { take.patience_ms } else { 0 };
-            let until = commit.stands_until.unwrap_or_else(|| deadline(patience, arrived));
+            let until = commit.stood.map_or_else(|| deadline(patience, arrived), |it| it.until);
             let is_patient = step.now < until;
             let mut sources = take.sources.iter().map(|source| source.var);
             let must_stand = match sources.clone().map(|it| len_of(it, step.state())).sum() {
@@ -163,7 +170,14 @@ impl Leader {
         if let Some(take) = claim.filter(|_| !matches!(result, Err(Obstacle::Wait(_)))) {
             self.claims.stir_sources(take);
         }
-        result
+        match result {
+            Err(Obstacle::Refuse(Refusal::Unmet(Unmet::Retry)))
+                if has_news(commit, step) && rules::LostItemsWake.kept() =>
+            {
+                Err(Unmet::Woken.into())
+            }
+            _ => result,
+        }
     }
 
     /// Whether a claim finishes a job, and so makes room in a group that has another for it.
@@ -275,12 +289,14 @@ impl Leader {
             return Err(Refusal::Conflict.into());
         }
         let is_impatient = until <= step.now;
+        let stood = commit.stood.filter(|_| rules::LostItemsWake.kept());
+        let stood =
+            stood.unwrap_or_else(|| Stood { until, fingerprint: fingerprint(part, step.state()) });
         let claim = Standing {
             asker,
-            commit: Commit { stands_until: Some(until), ..commit.clone() },
+            commit: Commit { stood: Some(stood), ..commit.clone() },
             only_awaits,
             until: if is_impatient { step.now + timing::COMMIT_WAIT_TIMEOUT } else { until },
-            fingerprint: fingerprint(part, step.state()),
             disturbances: 0,
             waits: 0,
             stale_from: None,
@@ -367,7 +383,7 @@ impl Leader {
             let claim = self.claims.lines.get_mut(ticket).expect("it stands until it is answered");
             let has_changed = claim.stale_from.is_some()
                 || self.claims.guard_changes.has_changed_for(&claim.take().guard, ticket)
-                || fingerprint(&claim.commit.proposal.part, step.state()) != claim.fingerprint;
+                || has_news(&claim.commit, step);
             // A wakeup waits for the whole log. A worker that is told to retry reads the change at once.
             let wakes = has_changed && !self.scheduler.large.would_delay(&claim.commit.proposal);
             self.turn_away(ticket, if wakes { Unmet::Woken } else { Unmet::Retry }, step);
