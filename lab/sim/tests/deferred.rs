@@ -186,6 +186,36 @@ fn lost_items_wake() {
     }
 }
 
+/// A look takes only microseconds, and the claim must wait for an undecided write.
+#[test]
+fn vain_checks_rest() {
+    let messages_in_wait = || {
+        let world = &mut World::ready_on(
+            Hardware { spare_hosts: 3, latency: tessel_sim::us(5), ..Hardware::plain(3, 3) },
+            0,
+        )
+        .unwrap();
+        let led = |world: &World| {
+            let copies = world.node(NodeId(1)).unwrap().status().copies.into_iter();
+            copies.filter_map(|it| Some((it.host, it.leader?.messages))).next_back().unwrap()
+        };
+        let spare = led(world).0;
+        assert!(spare > C.host());
+        let sources @ [_, jobs] = queues(world, [spare.0, 1]).unwrap();
+        transact(world, 0, [Put(jobs)]).unwrap();
+        world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+        transact(world, 2, [Set(A), Set(C)]).unwrap();
+        let before = led(world).1;
+        let call = begin(world, 0, [Set(A), claim(&sources)]);
+        let messages = led(world).1 - before;
+        release(world).unwrap();
+        assert!(is_done(world, call));
+        messages
+    };
+    let (with, without) = (messages_in_wait(), rules::VainChecksRest.broken_in(messages_in_wait));
+    assert!(with < 100 && without >= 100, "{with}, {without}");
+}
+
 // What a body may learn.
 
 /// `A` is set together with the first put, so no state has an item and the old `A`.

@@ -93,6 +93,8 @@ tessel_base::rules! {
     GuardsWake,
     /// So is one that was served an item, and lost it while it waited for another key.
     LostItemsWake,
+    /// Checks of a guard that keep serving no claim are spaced out.
+    VainChecksRest,
     /// A decider that has intents on other hosts waits for no lock.
     DecidersAwaitNoLock,
     /// A claim is served only once its guard has been seen to be empty.

@@ -31,6 +31,8 @@ pub const INHERITED_COUNT_WAIT: Duration = part(WAKE_DEADLINE, 1, 2);
 
 // Claims.
 
+/// The least time between checks of a guard that keep serving no claim. It is about a round trip between machines.
+pub const VAIN_CHECK_GAP: Duration = part(WAKE_DEADLINE, 1, 2000);
 /// How long an item is kept for a claim whose other participants are preparing.
 pub const PROMISE_TIMEOUT: Duration = COMMIT_WAIT_TIMEOUT;
 /// How long a claim's place in line is kept for its rerun.

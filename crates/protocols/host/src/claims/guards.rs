@@ -34,6 +34,9 @@ const MAX_DISTURBANCES: u32 = 3;
 /// Likewise if it has this often had to wait for a lock or an intent. Preparing the guard would seldom help
 /// then, and each claim that fell back to locks would make the others wait in turn.
 const MAX_WAITS: u32 = 100;
+/// After this many checks in a row have served no one, the next are spaced out. In a cluster of one
+/// node, no network paces them.
+const QUICK_CHECKS: u32 = 16;
 
 /// A look that may find the guard empty.
 #[derive(Clone, Debug)]
@@ -59,6 +62,9 @@ struct Guarded {
     /// The looks that are out, and when each is given up. The lookout waits only for an item.
     check: Option<(Time, Check)>,
     lookout: Option<(Time, Arc<Look>)>,
+    /// How many checks have been sent since one served a claim, and when the next may be.
+    vain_checks: u32,
+    rests_until: Time,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -66,6 +72,8 @@ pub struct Guards {
     by_guard: BTreeMap<Vec<VarId>, Guarded>,
     /// The guards that may need a look.
     due: BTreeSet<Vec<VarId>>,
+    /// Those that need a check once their rests have ended.
+    resting: BTreeSet<(Time, Vec<VarId>)>,
     swept_at: Time,
     looks: u64,
 }
@@ -118,9 +126,10 @@ impl Guards {
     }
 
     pub fn next_timer(&self) -> Time {
+        let rested = self.resting.first().map_or(Time::NEVER, |it| it.0);
         match (self.due.is_empty(), self.by_guard.is_empty()) {
             (false, _) => Time(0),
-            (true, false) => self.swept_at + timing::LOOK_TIMEOUT,
+            (true, false) => rested.min(self.swept_at + timing::LOOK_TIMEOUT),
             (true, true) => Time::NEVER,
         }
     }
@@ -130,7 +139,8 @@ impl Leader {
     /// Asks the gateway of this node, `me`, for the looks that are needed.
     pub(super) fn send_looks(&mut self, me: NodeId, step: &mut Step) {
         let (claims, now, term) = (&mut self.claims, step.now, self.participant.term());
-        let Guards { by_guard, due, swept_at, looks } = &mut claims.guards;
+        let Guards { by_guard, due, resting, swept_at, looks } = &mut claims.guards;
+        due.extend(resting.extract_if(.., |it| it.0 <= now).map(|(_, guard)| guard));
         if now >= *swept_at + timing::LOOK_TIMEOUT {
             *swept_at = now;
             by_guard.retain(|guard, it| {
@@ -157,7 +167,15 @@ impl Leader {
                 self.participant.outbox().now(Asker::unprompted(me), Reply::Look(look.clone()));
                 look
             };
-            if it.check.is_none() && !(it.stocked.is_empty() && it.impatient.is_empty()) {
+            let needs_check =
+                it.check.is_none() && !(it.stocked.is_empty() && it.impatient.is_empty());
+            if needs_check && now < it.rests_until {
+                resting.insert((it.rests_until, guard.clone()));
+            } else if needs_check {
+                it.vain_checks = it.vain_checks.saturating_add(1);
+                if it.vain_checks > QUICK_CHECKS && rules::VainChecksRest.kept() {
+                    it.rests_until = now + timing::VAIN_CHECK_GAP;
+                }
                 let items = it.stocked.iter().filter_map(|&var| len_of(var, step.state()));
                 let span = items.sum::<usize>().min(takers as usize) as u32;
                 let version = |var: VarId| (var, step.state().version(var.head()));
@@ -200,6 +218,11 @@ impl Leader {
             }
             self.claims.uses.end(check.mark);
             served.iter().for_each(|commit| self.claims.uses.note_part(&commit.proposal.part));
+            if let Some(it) = self.claims.guards.by_guard.get_mut(&look.guard)
+                && !served.is_empty()
+            {
+                (it.vain_checks, it.rests_until) = Default::default();
+            }
         }
         self.claims.uses.end(check.mark);
         self.claims.stirred.extend(check.versions.keys().map(|var| var.head()));
