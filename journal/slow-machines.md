@@ -28,7 +28,7 @@ A follower with no room is not ruled out, but counts as 25 ms slower. A queue is
 | how | the rule | without it | with it |
 | --- | --- | --- | --- |
 | A lead slowed whichever machine had it, and went round, since only a return to the home heeded probation. | Every successor does. | a move every 2 to 3 s, by the code | at most 15 in 300 s |
-| A home that stalled for 400 ms was deposed, and was given the lead back 300 ms later. | Three short terms in a row earn probation. | two elections for each stall, by the code | at most 30 for 120 stalls |
+| A home that stalled for 400 ms was deposed, and was given the lead back 300 ms later. | Eight short terms in a row earn probation, and so does each further one. Three did at first, but one burst of faults in the simulator reached that. The lead then came back 10 s after the faults, and the new leader kept a dead worker's result for its whole time again. | two elections for each stall, by the code | at most 30 for 120 stalls |
 | A home restarted on a slow network. Its election took longer than a candidate waits, so each handover failed, and was tried again. | Such a home is not tried. | 60 terms in 30 s, in one seed | none |
 
 The third was a surprise, and showed as soon as the simulator had slow links. The figures are simulated.

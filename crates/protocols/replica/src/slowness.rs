@@ -31,7 +31,9 @@ const SLOW_TICKS: u32 = ticks(timing::SLOW_LEADER_TIMEOUT);
 const PROBATION_TICKS: u32 = ticks(timing::PROBATION);
 const PROBATION_DOUBLINGS: u32 = 5;
 /// A replica is on probation once it has been deposed this often in a row, each time soon after it began to lead.
-const SHORT_TERMS: u32 = 3;
+/// One burst of faults can depose it several times. A needless probation puts off its return, and so a change of leader
+/// comes long after the faults, and restarts the time for which dead workers' results are kept.
+const SHORT_TERMS: u32 = 8;
 
 const fn ticks(span: Duration) -> u32 {
     (span.as_micros() / timing::HEARTBEAT.as_micros()) as u32
@@ -267,7 +269,7 @@ impl Replica {
         let was_short = std::mem::take(&mut slowness.term_ticks) < PROBATION_TICKS;
         slowness.short_terms =
             if was_short { slowness.short_terms + u32::from(!was_offered) } else { 0 };
-        if slowness.short_terms >= SHORT_TERMS && self.give_way(term) {
+        if slowness.short_terms >= SHORT_TERMS && !was_offered && self.give_way(term) {
             tracing::warn!(host = %self.host, "this machine keeps losing the lead, so it leaves it to others");
         }
     }
@@ -276,7 +278,7 @@ impl Replica {
     fn give_way(&mut self, term: Term) -> bool {
         let slowness = &mut self.slowness;
         let is_new = slowness.gave_way_in.replace(term) != Some(term);
-        (slowness.strikes, slowness.short_terms) = (slowness.strikes + u32::from(is_new), 0);
+        slowness.strikes += u32::from(is_new);
         slowness.led_ticks = 0;
         is_new
     }

@@ -158,6 +158,18 @@ fn a_lead_that_slows_any_machine_does_not_go_round_and_round() {
 }
 
 #[test]
+fn a_home_leads_again_soon_after_a_burst_of_faults() {
+    let mut group = loaded();
+    for _ in 0..5 {
+        group.machines[A].paused = true;
+        group.run(400);
+        group.machines[A].paused = false;
+        run(&mut group, 2, |_, _| QUICK);
+        assert!(group.serves(A));
+    }
+}
+
+#[test]
 fn a_home_that_keeps_being_deposed_tries_ever_less_often() {
     let mut group = loaded();
     for _ in 0..120 {
