@@ -154,3 +154,17 @@ This is a model's reading of the changes from `3eb9b55d` to `5f39d9f3`. It wrote
 | `b1495f1f` | `RepeatsFollowRoundTrips` is shown to be needed only in format 0.4, and within 20 s in place of 30. | **A weaker proof,** since format 0.5 recovers without that rule. The rule can go with that format. |
 | `cb04b3cb` | The expected failure of a backlog of slow reruns came to 1.9 s, under its limit of 2. It now also fails if the backlog doubles a call's wait. | **Stricter,** so that the open bug keeps its expected failure. |
 | `0b9eaf10` | The story of logged votes shows that rule's need only while jobs do not wait for exposed submits. | **As strict,** by a second reading. Either rule now keeps that order. |
+
+## Checks that changed with tempos, read-ahead and boxed records
+
+This is a model's reading of the named changes. It wrote none of them, and did not run these tests.
+
+| change | what changed | verdict |
+| --- | --- | --- |
+| `1affa4f5` | A commit may allocate 15 and 29 times, where it might 12 and 22. | **Looser, for a real cost that was chosen.** The gateway boxes its rounds, its admission entries and its open requests. The counts are [recorded](counting-instructions.md) as 14.4 and 28.7, so one more allocation still fails either test. The boxes' own gain was not measured apart from that of smaller messages. |
+| `e4cb3570` | Two stories in `locks.rs` make their slow round trips by reads, and no longer by pops. | **As strict.** Pops are now fetched ahead, so they would make few round trips. The counts and the limit of 4.5 s are the same, and the first story must still fail without its rule. Neither now bounds the wait behind a body that keeps popping. |
+| `b618a860` | `wide_requests_that_arrive_together_are_served_in_turns_of_their_own` holds back the confirmations while it counts. | **Narrower, and sound.** The four wide reads still arrive together, the bound on a turn is the same, and all calls must end. Wide confirmations are no longer counted, though the story never made them arrive together. |
+| `03fd4ce1` | `cut_proves_lead` reads once before its faults, to end the host's rest. | **As strict for its rule,** which it must still need. No story now has a cut at a deposed leader that was resting. |
+| `dc4e238d` | The test of 40 idle messages a second runs only in format 0.4. | **Stricter.** The bounds are the same there. In 0.5 another test requires exactly 160 messages in 18 s. |
+| `f64d2198` | `timers_need_targets` adopts a handle on the missing queue. | **As strict.** A bare reference to a missing variable is now refused sooner, which would hide the rule. The story must still pass with the rule and fail without it. |
+| `dfed55a8` | The expected failure of a program's own decimal type, in a transparent wrapper, now asserts that `1.10` and `1.1` are two keys. | **A bug that became a limit, and was not fixed.** Nothing tells such a type from text, and [the manual](../docs/values.md#keys) states the limit and the way round. A program that ignores that still gets two entries for equal decimals, with no error. |
