@@ -96,6 +96,8 @@ These ran flat out on 32 cores, in a plain release build, with 8 hosts, 2 millio
 [The costs of 0.5](cost-of-0.5.md) have later runs, with a profile. An earlier set lost a fifth of its CPU to the machine's host. There tasks did 82 and 85 thousand, and processes 83 and 56: a turn then waits for the slower of two cores.
 
 - **It adds a fifth to the node's CPU time,** from more turns and from messages that cross cores. So it pays only where cores are idle. With worker processes the machine is already full.
+- **So it now begins only while two fifths of the cores are idle,** and stops below three tenths. Without that rule it lost 12% on 4 cores, and with a profile it showed no gain for worker processes on 32.
+  The thresholds lie between what was idle flat out with processes (23 to 30%) and with tasks (46 to 49% before lending, and 34 to 38% with it). Stolen time does not count as idle.
 - A pace of 400 µs was no quicker than 600. With no rest between turns, tasks did 195,000 in one run. That was not kept, since workers of low priority need the rest.
 - The loop keeps about 60% of the work, and over a third of that is the gateway's. So lending cannot give more than about 1.6 times.
 

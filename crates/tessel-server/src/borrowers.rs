@@ -12,6 +12,7 @@ use std::{env, io, mem, thread};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tessel_node::Loan;
 
+use crate::idleness::Idleness;
 use crate::system;
 
 /// The event loop keeps about half of a node's work, so it could seldom feed more threads than this.
@@ -38,6 +39,7 @@ pub struct Borrowers {
     last_wanted: Instant,
     /// The cores that the loop could use before it was pinned to one.
     cores: CpuSet,
+    idleness: Idleness,
 }
 
 /// Its thread ends when this is dropped.
@@ -54,12 +56,21 @@ impl Borrowers {
             _ => ((system::cores() / CORES_PER_THREAD).min(MAX_THREADS), false),
         };
         let (cores, last_wanted) = (sched_getaffinity(None)?, Instant::now());
-        Ok(Self { threads: Vec::new(), busy: 0, most, is_forced, last_wanted, cores })
+        Ok(Self {
+            threads: Vec::new(),
+            busy: 0,
+            most,
+            is_forced,
+            last_wanted,
+            cores,
+            idleness: Idleness::default(),
+        })
     }
 
-    /// Whether the node should lend in this turn. If so, there is a thread to lend to.
+    /// Whether the node should lend in this turn, which also takes idle cores. If so, there is a thread to lend to.
     pub fn prepare(&mut self, is_wanted: bool, now: Instant) -> bool {
-        if is_wanted || self.is_forced {
+        if self.is_forced || is_wanted && self.most > 0 && self.idleness.has_room(&self.cores, now)
+        {
             self.last_wanted = now;
             return self.start_threads(1) > 0;
         }
