@@ -61,9 +61,11 @@ fn print_words(
 ) -> io::Result<()> {
     let problems = problems::find(survey);
     let (under_way, risks) = (under_way::find(survey), machines::risks(survey));
+    let slow = slowness::risks(survey);
     let verdict = match (survey.is_served(), problems.is_empty()) {
         (true, true) if !survey.map.moves.is_empty() => "serves every host, and is moving replicas",
         (true, true) if !warnings.is_empty() => "is healthy, but calls are slow",
+        (true, true) if !slow.is_empty() => "is healthy, but a machine is slow",
         (true, true) if risks.is_empty() || survey.map.is_on_one_machine() => "is healthy",
         (true, true) => "is healthy, but would not survive the loss of one machine",
         (true, false) => "serves every host, but needs attention",
@@ -93,6 +95,7 @@ fn print_words(
         .iter()
         .chain(&Vec::from_iter(warnings.iter().map(|it| format!("{it} See `tessel top`."))))
         .chain(&under_way)
+        .chain(&slow)
         .chain(&risks)
         .chain(&Vec::from_iter(headroom::warnings(survey)))
         .chain(&unheard::describe(&survey.reclaiming().unwrap_or_default()))
@@ -153,7 +156,7 @@ pub fn to_json(survey: &Survey) -> Value {
             "unheard_workers": progress.unheard.iter().map(holder_json).collect::<Value>(),
         })),
         "problems": problems,
-        "risks": Value::from_iter(machines::risks(survey).into_iter().chain(headroom::warnings(survey))),
+        "risks": Value::from_iter(machines::risks(survey).into_iter().chain(slowness::risks(survey)).chain(headroom::warnings(survey))),
         "under_way": under_way::find(survey),
         "nodes": survey.nodes.keys().map(|&node| node_json(survey, node)).collect::<Value>(),
         "hosts": survey.map.hosts.keys().map(|&host| host_json(survey, host)).collect::<Value>(),

@@ -24,7 +24,7 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
     let unfit = survey.map.absent.iter().filter_map(|&node| unfit_node(survey, node));
-    let slow = survey.nodes.keys().filter_map(|&node| slowness::describe(survey, node));
+    let slow = slowness::problems(survey);
     let nodes = silent.chain(unfit).chain(headroom::shortages(survey)).chain(slow).chain(returning);
     divergent
         .chain(nodes)
@@ -189,6 +189,7 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
     match survey.leader(host) {
         Some(leader) if leader == home || survey.map.moves.contains_key(&host) => None,
         _ if survey.divergent(host).contains(&home) => None,
+        Some(leader) if slowness::is_withheld(survey, host, leader) => None,
         Some(leader) => Some(format!(
             "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
              back by itself."

@@ -6,8 +6,29 @@ use tessel_wire::{HostId, NodeId};
 
 use crate::output::listed;
 
-/// A problem, if `node` is the home of a host that it is too slow to lead, or leads one for want of a successor.
-pub fn describe(survey: &Survey, node: NodeId) -> Option<String> {
+/// The slow machines that still lead, and so slow their hosts' commits.
+pub fn problems(survey: &Survey) -> impl Iterator<Item = String> {
+    let leading = survey.nodes.keys().filter(|&&node| still_leads(survey, node));
+    leading.filter_map(|&node| describe(survey, node))
+}
+
+/// The slow machines that lead nothing. A distant machine stays so, and its cluster is healthy.
+pub fn risks(survey: &Survey) -> Vec<String> {
+    let relieved = survey.nodes.keys().filter(|&&node| !still_leads(survey, node));
+    relieved.filter_map(|&node| describe(survey, node)).collect()
+}
+
+/// Whether `leader` keeps `host` from its home on purpose.
+pub fn is_withheld(survey: &Survey, host: HostId, leader: NodeId) -> bool {
+    survey.report(leader).is_some_and(|it| it.slowness.withheld.contains(&host))
+}
+
+fn still_leads(survey: &Survey, node: NodeId) -> bool {
+    survey.report(node).is_some_and(|it| !it.slowness.kept.is_empty())
+}
+
+/// What to say, if `node` is the home of a host that it is too slow to lead, or leads one for want of a successor.
+fn describe(survey: &Survey, node: NodeId) -> Option<String> {
     let Slowness { delays, conditions, kept, .. } = &survey.report(node)?.slowness;
     let withheld = survey.nodes.values().flatten().flat_map(|report| &report.slowness.withheld);
     let is_home = |host: &&HostId| {
@@ -49,4 +70,29 @@ fn a_slow_machine_is_a_problem_only_where_it_should_lead_or_does() {
         "node 1 has been slow, so other nodes lead host 1. It now takes 200.4 ms for a round";
     assert!(said(1, &[HostId(1)], &[]).contains(expected));
     assert!(said(2, &[], &[HostId(1)]).contains("node 2 is slow, but it still leads host 1"));
+}
+
+#[test]
+fn a_cluster_is_healthy_once_its_slow_machine_leads_nothing() {
+    use tessel_wire::status::{CopyStatus, NodeStatus, ReplicaStatus};
+    let (host, nodes) = (HostId(1), [1, 2, 3].map(NodeId));
+    let counts = |withheld: &[HostId], kept: &[HostId]| {
+        let report = |node| {
+            let replica = ReplicaStatus { voters: nodes.to_vec(), ..Default::default() };
+            let mut hosted = CopyStatus { host, replica, ..Default::default() };
+            let mut slowness = Slowness::default();
+            if node == nodes[1] {
+                hosted.leader = Some(Default::default());
+                (slowness.withheld, slowness.kept) = (withheld.to_vec(), kept.to_vec());
+            }
+            (node, Ok(NodeStatus { copies: vec![hosted], slowness, ..Default::default() }))
+        };
+        let hosts = [(host, nodes.to_vec())].into();
+        let map = tessel_wire::ClusterMap { hosts, ..Default::default() }.into();
+        let survey = Survey { map, nodes: nodes.map(report).into(), served_unseen: [].into() };
+        (super::problems::find(&survey).len(), risks(&survey).len())
+    };
+    assert_eq!(counts(&[], &[]), (1, 0));
+    assert_eq!(counts(&[host], &[]), (0, 1));
+    assert_eq!(counts(&[host], &[host]), (1, 1));
 }
