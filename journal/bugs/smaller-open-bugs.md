@@ -8,6 +8,7 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 - At `Full`, jobs that are never finished can add a few megabytes a day, and each failover allows a little more growth.
 - A full node does not [pack](scattered-deletions-free-no-memory.md) the records of work queues, and does not bound a large answer
   [while its read waits for another host](answers-pass-the-memory-limit.md). No test shows either.
+- A node that is short of memory refuses to drop an index, though that would free some. Make room first. No test shows this.
 
 ## Values
 
