@@ -112,3 +112,47 @@ in the old build's rounds, and for 42, 120 and 226 s in the new one's, of about 
 
 The stall with many tasks is much shorter, though no change was aimed at it that had helped on 8 cores. Which one did it is not known.
 `--real` at 50,000 was worse in all three rounds, and that is **not traced**. One suspect is that a node now spins for two seconds after any long wait for a lock.
+
+## Lending, and the other changes for speed
+
+These ran on 32 cores of an AMD EPYC (family 25, model 1) whose host was busy. **The brackets give the seconds of CPU stolen during a run**, set-up included, and the rates follow them closely.
+So only large differences count. The runs alternated, and are in their order. A p99 is that of the worst kind, claims included. A run that is "behind" failed, because its backlog grew
+or a worker stayed parked for a second beside a job. All other runs passed every check.
+
+### With and without lending
+
+`a8e88a55` was built with `scripts/pgo`, and ran `tessel bench dispatch --unrelated --nodes 8 --workers 2400 --bins 3000000 --seconds 5 --warm-up 2`. "Tasks" adds `--workers-per-process 100`.
+The last two rows ran under `taskset -c 0-3`, with 3 nodes, 300 workers and 300,000 bins. This commit lent whether or not cores were idle.
+
+| | as shipped | `TESSEL_LENDING=never` |
+| --- | --- | --- |
+| processes flat out, thousands a second | 163 (21), 178 (26), 99 (65) | 170 (13), 157 (18), 122 (60) |
+| p99, ms | 28, 30, 50 | 24, 34, 40 |
+| µs of a node's CPU for a commit | 66, 61, 79 | 53, 55, 60 |
+| tasks flat out, thousands a second | 199 (5), 183 (23), 138 (52) | 185 (14), 141 (32), 145 (42) |
+| p99, ms | 23, 28, 36 | 27, 37, 32 |
+| µs of a node's CPU for a commit | 55, 57, 66 | 45, 57, 56 |
+| processes offered 160,000: p99, ms | 123 (15), behind (18), behind (37) | 60 (4), 111 (14), 15.5 (0.5) |
+| tasks offered 200,000: p99, ms | behind (58), 63 (3.5), 41 (0.7) | behind (80), behind (42), behind (23) |
+| `--plain` flat out, thousands a second | 26 (3.7) | 28 (0.3) |
+| `--real` flat out, thousands a second | 107 (0.4) | 95 (1.7) |
+| 4 cores flat out, thousands a second | 24.9 (0.2) | 28.1 (0.1) |
+| µs of a node's CPU for a commit | 47 | 39 |
+
+Lending shows no gain with processes. In one quiet pair each, it gained 13% with `--real` and lost 12% on 4 cores, which led to `8b052790`. No run with tasks and without lending was quiet, so their gain is not proved here.
+One run with processes under `setarch -R` made 211,000 a second (2.2), with 58 µs of a worker's CPU for a commit against 68 to 85. No run without it was as quiet, so that is only a lead.
+
+### Against the build before these changes
+
+Plain release builds ran the same `dispatch` with a million bins and `--warm-up 1`, `jobs --unrelated --nodes 8 --workers 2400 --seconds 3 --warm-up 1`, and `values --bytes N --seconds 2 --warm-up 1`.
+Time ran out in the third round.
+
+| | `85f0528a` | `86f85962` |
+| --- | --- | --- |
+| `dispatch` flat out, thousands a second | 47 (177), 73 (143), 134 (39) | 117 (50), 87 (65), 128 (34) |
+| `--real` flat out, thousands a second | 57 (83), 51 (77), 65 (45) | 35 (133), 68 (122), 68 (34) |
+| `--real` at 50,000: p99, ms | 191 (57), 82 (31) | behind (251), behind (100) |
+| `jobs`, thousands of commits a second | 43 (31), 57 (1.7) | 45 (17), 56 (5.9) |
+| values of 1 KB a second | 5,148 (1.8); 7,547 (0.2) | 4,126 (1.8); 7,157 (0.1) |
+| of 300 KB | 826 (0.5); 732 (1.6) | 781 (0.5); 680 (1.7) |
+| of 1 MB | 250 (1.3); 293 (2.4) | 330 (0.0); 230 (4.7) |
