@@ -156,3 +156,24 @@ Time ran out in the third round.
 | values of 1 KB a second | 5,148 (1.8); 7,547 (0.2) | 4,126 (1.8); 7,157 (0.1) |
 | of 300 KB | 826 (0.5); 732 (1.6) | 781 (0.5); 680 (1.7) |
 | of 1 MB | 250 (1.3); 293 (2.4) | 330 (0.0); 230 (4.7) |
+
+`--real` at 50,000 and the values of 1 KB looked like losses, so they ran again, against `d19d1e99`, which lends only while cores are idle. The host was quiet then: at most 0.6 s was stolen in a run. Every check passed.
+
+| | `85f0528a` | `d19d1e99` |
+| --- | --- | --- |
+| `--real` at 50,000: p99, ms | 53, 54, 54 | 50, 44, 46 |
+| values of 1 KB a second | 8,601; 8,382; 7,581 | 8,646; 7,712; 7,201 |
+| of 300 KB | 950 | 910 |
+| of 1 MB | 351 | 378 |
+| `jobs`, thousands of commits a second | 55 | 60 |
+| `dispatch` flat out, thousands a second | 143 | 154 |
+| its p99, ms | 31 | 36 |
+| the same under `setarch -R`, thousands a second | | 166 |
+| µs of a worker's CPU for a commit | 97 | 99, and 79 under `setarch -R` |
+| 4 cores flat out, thousands a second | | 28.5, 28.2 |
+| the same with `TESSEL_LENDING=never` | | 29.4, 28.7 |
+
+No rate fell by a tenth. Values of 1 KB were slower in four of all five pairs, and those of 300 KB in all three, by 4 to 7%. Neither was traced. Since both the commit and the host changed, these runs do not say
+whether the new build bears stolen CPU worse than the old. Turning off address randomisation again saved much of a worker's CPU, in one run.
+
+The main job, with 30 million bins for 30 s, was not run on these commits. So they have no rate within 20 ms.
