@@ -47,6 +47,7 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 
 ## Wakeups
 
+- In a large cluster under faults, a deferred take [has woken 3 s late](three-fresh-deferred-seeds.md). Two rare seeds there also keep garbage too long.
 - A call that retried after passing over a reserved item can stay parked if the reserver gives up. That happens only
   past a take's first 1,024 items. Give such calls a timeout.
 - After an `expire`, [a restart can rerun a call](restart-forgets-renewals.md) that is parked on the entry. The rerun does no harm.
