@@ -198,8 +198,10 @@ impl Sessions {
     /// Records that a request awaits its response, or that it has moved to a new state.
     pub fn open(&mut self, caller: Caller, open: Open) {
         let conn = self.conns.get_mut(&caller.conn).expect("a request comes from a connection");
-        conn.parked += usize::from(matches!(open, Open::Park(_)));
-        conn.open.insert(caller.id, open);
+        // The count follows the table, whichever state the request was in before.
+        let parks = |open| usize::from(matches!(open, Open::Park(_) | Open::Waking { .. }));
+        conn.parked += parks(open);
+        conn.parked -= conn.open.insert(caller.id, open).map_or(0, parks);
     }
 
     pub fn get(&self, caller: Caller) -> Option<Open> {

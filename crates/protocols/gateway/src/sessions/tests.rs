@@ -104,3 +104,17 @@ fn known_issue_many_connections_that_let_go_in_time_keep_no_one_from_a_variable(
     let gets_it = gets_the_lock_behind(100, 1, Duration::from_millis(900));
     assert!(gets_it, "many connections kept another from a variable");
 }
+
+#[test]
+fn a_request_that_wakes_without_having_been_parked_can_be_closed() {
+    let mut gateway = Gateway::new(NodeId(2), ClusterMap::default().into(), 0);
+    gateway.handle_joined(OTHER, Role::Worker, Time(0));
+    let (sessions, caller) =
+        (&mut gateway.sessions, crate::ids::Caller { conn: OTHER, id: RequestId(1) });
+    let (priority, reason) = (Priority::default(), worker::Reason::Woken);
+    sessions.open(caller, super::Open::Queued { since: Time(0) });
+    sessions.open(caller, super::Open::Waking { priority, reason });
+    assert_eq!(sessions.conns[&OTHER].parked, 1);
+    assert!(sessions.close(caller).is_some());
+    assert_eq!(sessions.conns[&OTHER].parked, 0);
+}
