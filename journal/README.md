@@ -40,6 +40,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
 | [slow machines](slow-machines.md) | leaving a slow network, going only where there is room, and three ways to flap | current |
 | [tempo](tempo.md) | quicker elections for a busy host, fewer heartbeats for an idle one, and what a kill costs other calls | current |
+| [moving-to-another-node](moving-to-another-node.md) | what it costs when a dead node's workers all reconnect: needless dials, and holds as bitmaps | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
 | [admission](admission.md) | one rule for when a restarted replica takes part, its exhaustive search, and what no rule can tell apart | current |
 | [dead-nodes](dead-nodes.md) | restarting beside a dead node: five replicas, and logging a member of three out | current |
@@ -48,9 +49,10 @@ figures are of the commit and the machine that it names. Older entries use older
 | [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bugs/two-processes-as-one-node.md) now keep two copies apart |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [snapshots](snapshots.md) | reading one state without locks, and rerunning slow readers on it | current |
-| [ordered-maps](ordered-maps.md) | trees beside a hash table, inboxes for ascending keys, and waiting on a range | current |
+| [ordered-maps](ordered-maps.md) | trees beside a hash table, inboxes for busy leaves, and waiting on a range | current |
 | [altering-maps](altering-maps.md) | changing an ordered map's indexes and layout while it is in use | current |
 | [rota](rota.md) | wide batches, turns at a busy key and prefetching what follows a range, which all lost; `orders` on PostgreSQL | current |
+| [busy-sku](busy-sku.md) | the turn of a busy key, its limit, and the calls that waited beside it needlessly | current |
 | [partitions](partitions.md) | a range that uses one host, and one that reads only some fields | current |
 | [listed-keys](listed-keys.md) | checking that each listed key finds its own entry | current |
 | [old-orders](old-orders.md) | refusing the ranges that the order of 0.3 would spoil, and rebuilding a map in place | current |
@@ -104,7 +106,8 @@ figures are of the commit and the machine that it names. Older entries use older
 | [model-check](model-check.md) | every order of a commit, on the shipped code | current |
 | [torture](torture.md) | checking the promises from outside | current |
 | [one-outside-check](one-outside-check.md) | folding two checks from outside into one, case by case | current |
-| [old-bugs-on-0.5](old-bugs-on-0.5.md) | what the programs for the bugs of 0.3 and 0.4 show on 0.5, and which set-ups it refuses | current |
+| [old-bugs-on-0.5](old-bugs-on-0.5.md) | what the programs for the bugs of 0.2, 0.3 and 0.4 show on 0.5, and which set-ups it refuses | current |
+| [families-of-0.4](families-of-0.4.md) | the check, the test and the attempt to break it, for each rule that closed a family of 0.4's bugs | current |
 | [pgo](pgo.md) | building the node and the clients' library with a profile | current |
 | [test-stages](test-stages.md) | running the tests side by side, on the shipped configuration | current |
 | [first-checks](first-checks.md) | the first runs of the checks, on one machine and on seventeen | history |
@@ -123,15 +126,19 @@ figures are of the commit and the machine that it names. Older entries use older
 | [fleet-of-0.3](fleet-of-0.3.md) | 29 runs on 10 to 80 machines: admission on a starved machine, and the loop's settings | current |
 | [thousand-nodes](thousand-nodes.md) | 1,000 nodes on one machine and on 167: what grows, and two collapses | current |
 | [fleet-of-0.5](fleet-of-0.5.md) | 1,000 nodes and 80 machines with 0.5: how two slow machines brought down the rest, the tail, and failovers | current |
+| [where-the-time-goes-on-many-machines](where-the-time-goes-on-many-machines.md) | the main job on 80 machines and 1,000 nodes: its phases, its limit, the causes of its tail and late wakeups, and what did not help | current |
 | [suspicion](suspicion.md) | why a weak minority brought a large cluster down: the retry budget, patience, gossip of leaders and waiting acknowledgements | current |
 | [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines and on 32 cores | current |
 | [first-figures](first-figures.md) | every run behind the first full performance page | history |
 | [figures-of-0.2](figures-of-0.2.md) | the runs made while 0.2 was built, against their targets, and the claims that did not last | history |
-| [figures-of-0.3](figures-of-0.3.md) | the runs of 0.3 on one machine, beside 0.2 and against their targets | current |
-| [last-figures-of-0.3](last-figures-of-0.3.md) | the last runs on 32 cores, beside 0.2, the floor and the peers | current |
+| [figures-of-0.3](figures-of-0.3.md) | the runs of 0.3 on one machine, beside 0.2 and against their targets | history |
+| [last-figures-of-0.3](last-figures-of-0.3.md) | the last runs on 32 cores, beside 0.2, the floor and the peers | history |
 | [placement](placement.md) | planning among 1,000 nodes, replacing dead ones, and moving hosts by load | current |
 | [spreading-anew](spreading-anew.md) | giving a collection new parts while programs use it | current |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory | current |
+| [last-trials-on-32-cores](last-trials-on-32-cores.md) | static workers, loops that do not rest, and what stands in the way of 200,000 | current |
 | [cores-of-a-node](cores-of-a-node.md) | three designs for a node on several cores, and a loop that does not spin beside a crowd | current |
 | [short-path-in-the-node](short-path-in-the-node.md) | fewer cache misses, allocations and turns in the event loop, and what each gained | current |
 | [counting-instructions](counting-instructions.md) | an exact measure of what a commit costs the nodes, prefetching for many inputs at once, and a codec that lost | current |
+| [figures-of-0.5](figures-of-0.5.md) | the runs of 0.5 on 32 cores, beside the limit, the peers and an earlier commit | current |
+| [where-the-time-goes](where-the-time-goes.md) | the main job at full size, beside the limit: each phase, each thread, and who is last | current |

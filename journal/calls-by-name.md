@@ -57,6 +57,27 @@ This is `98336dc5` against the same with the first version of this change, on 8 
 The spread is far over 2%, so those runs show only that the cost is not large. The p99 was higher in five pairs of six, which a quiet machine should settle. A profile of one run each is sharper. The new functions
 and the session's lock gained 0.2% of all samples, and the clock 0.2%. That leaves out whatever was inlined into the retry loop.
 
+The machine counts no instructions, so a later test had the same noise fall on both sides. A patched build could switch each worker's accounting off while it ran: its looks at the clock, its samples and its reports. In
+`dispatch --nodes 3 --workers 200 --rate 16000`, one group of workers had it on and the other off, and they swapped every 2.6 s. Each run compares their CPU time over eight pairs of turns.
+
+| a worker's CPU for each call | accounting's share of that, with its 95% interval | stolen CPU |
+| ---: | --- | ---: |
+| 101.6 µs | 1.65% ± 0.67 | 12.8 s |
+| 99.7 µs | 1.39% ± 0.82 | 13.2 s |
+| 100.4 µs | 1.14% ± 0.50 | 13.0 s |
+
+That is 1.4% ± 0.4 of the workers' time. In profiles of the nodes, reading and summing the reports took 0.3 µs a call, apart from what was inlined. So the whole is about 1.7 µs, which is under 2% even of the workers' time alone.
+To switch all the workers together gave 1.25% ± 1.5, which proves nothing. This was not repeated with 2,400 workers, whose memory is colder.
+
+## What misled a first reader
+
+Someone who had not seen the code was given three clusters, with a slow disk, a slow body and a hot key, and named each from `tessel top` in 6 to 18 s. The clusters had two nodes, since one slow disk of three replicas slowed no call.
+
+- The slow disk was only a row of the last table. A sentence now names it, and the first line says how many nodes there are.
+- In their own programs, a counter that every call only added to led the conflicts. The calls had lost on an ordered map's leaves, but a loss that no changed key explained was blamed on that counter. A call
+  that has one explained loss now blames that key for the others too. A call with none still guesses, and its rows are not marked as guesses.
+- An ordered map's rows gave only its name. They now give the index, and for a leaf the latest entry there.
+
 ## Wrong guesses
 
 - The first meter held all its times from the start, which took a call that waits for credit to 288 bytes, past the 256 that a test allows. It now holds only the name and the start.

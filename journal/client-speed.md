@@ -111,3 +111,34 @@ No feature has a gap of its own. The widest is the fixed cost of a small, lone c
   47% is the kernel, mostly switching between them.
 
 `scripts/bench-clients` used to build Python's extension with debug assertions, and now builds what ships.
+
+## Beside release 0.4
+
+`3eb9b55d` and the clients of 0.5 ran alternately against the same three nodes, three times for 0.9 s. Both libraries were plain `release` builds, so 0.5's lacks the profile that it ships with.
+The 8 cores lost 8 s to the host, and the machine's other cores were full. **The target, half of 0.4's CPU, is missed in every language:** no difference is outside the noise.
+
+| µs of CPU for a move between records, one in flight | 0.4 | 0.5 |
+| --- | --- | --- |
+| Rust | 140 (138 to 204) | 134 (129 to 153) |
+| Python, asyncio | 512 (374 to 642) | 648 (457 to 911) |
+| Python, threads | 424 (234 to 631) | 309 (267 to 659) |
+| Go | 525 (370 to 1,051) | 759 (278 to 829) |
+| Java, which was still compiling | 1,571 (697 to 2,391) | 1,437 (1,095 to 1,851) |
+| TypeScript | 951 (684 to 971) | 1,001 (827 to 1,077) |
+
+Each cell below is one run of 0.8 s, with at most 1.8 s stolen from a group of fifteen. It gives µs of CPU with one call in flight, and then with 64.
+
+| 0.5 | Rust | asyncio | Go | Java | TypeScript |
+| --- | --- | --- | --- | --- | --- |
+| put, claim and finish a job of 16 bytes | 336; 21 | 861; 173 | 768; 255 | 2,449; 272 | 1,691; 152 |
+| of 30,000 bytes | 295; 105 | 1,120; 351 | 737; 533 | 2,828; 847 | 1,970; 466 |
+| a range of 10 records | 130; 24 | 499; 155 | 330; 200 | 1,082; 209 | 773; 110 |
+| of 1,000 | 1,433; 1,909 | 5,753; 6,685 | 4,439; 5,881 | 6,318; 4,969 | 3,257; 4,256 |
+| open a snapshot, and scan 10 records | 584; 51 | 1,736; 224 | 2,958; 272 | 5,975; 1,538 | 3,119; 252 |
+| and scan 1,000 | 1,187; 662 | 5,531; 6,793 | 6,548; 4,571 | 11,464; 3,650 | 5,016; 3,688 |
+
+The widest gap is in small jobs with many in flight, at 7 to 13 times Rust's cost. In Go that is 32% Go, 30% the kernel, 27% the library and 10% libc. In TypeScript it is 38% Node.js, 30% the library, 16% the kernel and 15% libc.
+No function of the library has 1.2% in either, or over 3.1% in a range of 1,000 from Go or Python. So nothing was changed for CPU. A lone call pays mostly for waking, as Rust's 336 µs against 21 shows, and halving that takes fewer threads to wake.
+A lone caller opens only 16 to 20 snapshots a second in any language, which fits the rest that each cut earns the writers.
+
+The one gap that was closed is in memory: [idle connections](bugs/idle-connections-held-every-handle.md).

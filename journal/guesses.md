@@ -31,4 +31,20 @@ Elements of arrays and maps are not guessed. A host changes an expiring entry as
 
 `tessel-sim --guesses` has workers guess however often they are wrong. Without any one of the three rules, a seed among the first 14 fails.
 
-[The figures](last-figures-of-0.3.md#guesses-by-themselves) have its own gain.
+## What it gains alone
+
+[The first figures](last-figures-of-0.3.md#guesses-by-themselves) timed guesses together with a change to the allocator, and their one clean round showed no gain. So the
+rule was to time them alone, and to delete them if they gained under a tenth.
+
+One release build of `0baedef0` was patched so that an environment variable skips both `State::guess` and `Worker::remember`. It ran `dispatch` flat out with guesses and without,
+in turn, on 8 cores of a busy machine: 3 nodes, 256 workers, 300,000 bins, 4 s. Every check passed, and up to 3% of the CPU was stolen.
+
+| run | with guesses | without | gain in each pair |
+| --- | --- | --- | --- |
+| commits a second | 65,104; 70,084; 56,133 | 54,842; 66,371; 48,236 | 19%, 6%, 16% |
+| a worker's µs a commit | 46, 40, 48 | 53, 47, 61 | 14%, 14%, 21% |
+| `--setting var`, commits a second | 35,479; 48,169; 42,261 | 36,868; 31,724; 38,828 | -4%, 52%, 9% |
+| `--setting var`, a worker's µs a commit | 75, 56, 62 | 78, 94, 78 | 4%, 40%, 20% |
+
+The runs are noisy, but the workers' CPU fell in all six pairs, and that is what limits the main job. Wrong guesses added at most 0.2% of attempts. **So guesses stay.**
+They were not timed alone on 32 cores.

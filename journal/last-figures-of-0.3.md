@@ -23,7 +23,7 @@ in each round of 0.2, and for 32 to 87 s in each round of 0.3, which was about t
 
 So **no rate was shown to stay within 20 ms** in three runs of 30 s. The bare skeleton did 340,572 flat out. Its p99 was 6 ms when offered 200,000, and 38 ms in a run at 150,000.
 
-The other single runs of that series are on [the performance page](../docs/performance.md), but for these:
+The other single runs of that series are [below](#the-performance-page-of-03), but for these:
 
 - `hot --kind queue --rate 4000 --classic-every 100` kept up, with at most 7 attempts. Of its 5,000 workers, 104 ended no call, and each was offered only four.
 - Three nodes with a core each did 87,452. With their data on nine hosts they did 67,290, and 128,049 once they were nine. So the extra hosts still cost 23%.
@@ -61,7 +61,60 @@ Aligning a worker's code to 64 KiB or 2 MiB did not help its branch predictors: 
 | `hot --kind var` | 182,419 | 154,168 |
 | `hot --kind queue`, and with `--remote-hand`, in takes | 81,275 and 54,021 | 70,944 and 48,739 |
 
-The last two rows are single runs, and may show a loss that was not traced. The performance page gives both ends.
+The last two rows are single runs, and may show a loss that was not traced. The table below gives both ends.
 
 The peers ran in that series, in turn with `0ba91f1f`, with 8 cores for servers and 8 for clients. PostgreSQL did 15,586, 16,384 and 15,488 beside Tessel's 51,961, 53,380 and 54,830.
 Redis did 47,889, 50,383 and 48,822 beside 77,341, 87,562 and 87,327.
+
+## The performance page of 0.3
+
+These tables were that page's until 0.5 was measured. Runs with 3 million bins took 5 s, and a figure with no range is from one run.
+
+| also on one machine | release 0.3 | target |
+| --- | --- | --- |
+| flat out, with `--classic` | 124,000 a second | 200,000: **missed** |
+| flat out, with 100 workers to a process | 160,000 a second | 400,000: **missed** |
+| other calls' p99 as the busiest node is killed, at 100,000 a second | 103 ms | 20 ms: **missed** |
+
+| run | commits a second | p99, ms | release 0.2 | target |
+| --- | ---: | ---: | ---: | --- |
+| `--ordered --rush`: ordered queues, and one that every worker tries first | 150,000 | 26; claims 52 | 2,400 | met |
+| the same with `--classic`: each body looks at the job that it pops | 34,000 | 1,668 | 2,400 | |
+| `--rush`, steady load | 100,000 | 11; claims 21 | | 20 ms: **missed** |
+| `--setting var`: every transaction reads one setting | 77,000 | 120 to 190 | under 300 | met |
+| the same, steady load | 20,000 | 11; claims 15 | | met |
+| `--setting copied`: each host has a copy | 143,000 | 45 | | met |
+| `--real`: a copied setting, records, orders, leases and a rush queue | 72,000 to 83,000 | 116 to 158; claims 910 to 1,390 | 1,200 to 1,500 | |
+| the same, steady load | 30,000 | 19 | | 80,000: **missed** |
+| `--plain`: every bin and queue is a plain `TVar` | 22,000 | 1,228 | 27,000 | 45,000: **missed** |
+| `hot --kind var`: 5,000 workers add to one variable | 154,000 to 182,000 | 32 to 44 | 6,500 | 200,000: **missed** |
+| `hot --kind queue`: they share one ordered queue | 71,000 to 81,000 takes | 39 to 50 | 6,700 | 100,000: **missed** |
+| the same with `--remote-hand`: each stores its item on another host | 49,000 to 54,000 takes | 56 to 69 | | 50,000 |
+
+| run on one machine | release 0.3 | target |
+| --- | --- | --- |
+| `jobs`: 5,000 workers share one work queue | 29,000 to 31,000 jobs a second, or 21,000 with a backlog of 10 million | 50,000: **missed** |
+| `--stock-take` of 30 million bins, at 66,000 commits a second | a sum takes 2.8 s, and the writers' p99 is 13 ms | met |
+| loading and scanning 3 million records from Python | 11 s and 7 s | met |
+| a range of 1,000 records from Python | 8 ms by key, and 13 ms by an index | 10 ms |
+| an ordered map beside a hash map | 92% of its gets; 56% of its inserts, or 40% if keys ascend | half |
+| `--feed`, flat out | 110,000 commits a second, which is 74% of the rate without it | 90%: **missed** |
+| `--feed`, at 66,000 a second | the lag's p99 is 66 ms | met |
+| `--grow` from 3 nodes to 9, with one core each | 128,000 a second, 1.5 times the rate of 3 nodes | twice: **missed** |
+| the same and back again, at 35,000 a second | a p99 of 18 ms while hosts move | met |
+
+| run | beside | release 0.3's rate | target |
+| --- | --- | --- | --- |
+| `transfer --skew none` | PostgreSQL 15, which takes row locks in key order and waits for one of two standbys | 3.3 to 3.5 times | 8: **missed** |
+| `transfer --counters`, on Zipf keys | Redis 7, which runs a Lua script and has no replica | 1.6 to 1.8 times | 4: **missed** |
+
+The clients moved stock between two records, with three nodes on 8 cores of a busy machine. These are medians of three runs, which varied twofold.
+
+| µs of CPU for a call | one call in flight | 64 in flight |
+| --- | ---: | ---: |
+| Rust | 83 | 26 |
+| Python with asyncio | 364 | 102 |
+| Python with threads | 183 | 282 |
+| Go | 274 | 101 |
+| Java | 502 | 114 |
+| TypeScript | 270 | 96 |

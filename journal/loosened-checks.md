@@ -168,3 +168,24 @@ This is a model's reading of the named changes. It wrote none of them, and did n
 | `dc4e238d` | The test of 40 idle messages a second runs only in format 0.4. | **Stricter.** The bounds are the same there. In 0.5 another test requires exactly 160 messages in 18 s. |
 | `f64d2198` | `timers_need_targets` adopts a handle on the missing queue. | **As strict.** A bare reference to a missing variable is now refused sooner, which would hide the rule. The story must still pass with the rule and fail without it. |
 | `dfed55a8` | The expected failure of a program's own decimal type, in a transparent wrapper, now asserts that `1.10` and `1.1` are two keys. | **A bug that became a limit, and was not fixed.** Nothing tells such a type from text, and [the manual](../docs/values.md#keys) states the limit and the way round. A program that ignores that still gets two entries for equal decimals, with no error. |
+
+## A last reading for 0.5
+
+A model that wrote none of these changes listed every fault test that has gone since `3eb9b55d`. It also read the lines that the simulator, torture, the outside checks and the process tests
+lost from `5f39d9f3` to `0baedef0`. A review of 0.4 had named all but the last four rows here. The tables above cover the rest.
+
+| change | verdict |
+| --- | --- |
+| `6f91e479`, allocations and a repeated key | **Strict again.** The limit is 28. No write can store a repeated key, so that case has no set-up. |
+| `fcdc482c`, one decoding | **Right.** The count is exactly one, and starts after the read, so a second look at what was read still fails. |
+| `0c4fdeb0`, five replicas | **Right.** The story asserts whom the replicas wait for, and that the override loses nothing with any one disk. |
+| `3e7cb0bc`, `has_lost_two` | **Narrowed.** It ends once no folder is in doubt. Until then it still covers every host, and excuses only a wait. |
+| `93936f73`, a timer starts whenever its commit is applied | **Now bounded,** by this reader. It starts at the latest after one calm second since its outcome was known. |
+| `49c1adf6`, one misled host excused every early expiry for ever | **Now narrowed,** by this reader. The clocks must have misled the record's own host, during that expiry. For a map that can be spread, any host still counts. Both changes passed 6,000 seeds of `--timers` in six mixes, and no test shows that either catches more. |
+| The kernel's assertions | There are 30 in release builds, where 0.4 had 24, in 11,700 lines. Each invariant in the headers of `participant` and `coordinator` has one for at least its main case. |
+| `650c361e`, `a_machine_that_joined_during_an_outage_is_still_a_member_after_the_recovery` | **A lost proof.** It went with clusters of two machines, but any directory can lose its newest map by an override. **Mended:** `a_node_whose_join_the_directory_has_lost_is_still_a_member` fails unless the controller stores that map again. |
+| `04403637`, the check of backups skips the override mark | **Sound.** No transaction writes that cell, so the model cannot know it. |
+| `7e2134c4`, the feed's story of an override restarts a node first | **As strict.** An override does nothing to a replica that is not waiting, and the story now asserts that the restart alone keeps the consumer. |
+| `3db0ecb1`, `GatewaysShareTheLeastWindow` | **A slightly weaker proof.** Any of eleven seeds may show that the rule is needed, where seed 0 had to. All eleven must pass with it. |
+| `e14a5a04`, two tests of leases ask for their locks in a later read | **As strict.** A first read now keeps no lock while it waits, so it could not set up the case. The assertions are the same. Another model read this row and the next. |
+| `e14a5a04`, a reader of one host is expected to lock after six losses, and not one | **As strict, for a new rule.** Each of the six reruns is asserted, and a call's attempts are still bounded. |

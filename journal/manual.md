@@ -39,6 +39,28 @@ missed a fourth, since nothing refuses a shape before its format is in use. It a
 shapes through with their old handles. A shape that conflicts in a new way, which is the stated reason to add one,
 probably needs a new `Write` too. Twelve protocol files name a kind of write other than `Set`, so that is still no local change.
 
+## The second cut
+
+**The problem.** During 0.5, `docs/` reached 35,750 words. The guide had 6,260, and taught every kind of variable before it had shown a program of any size. The aim was under 30,000,
+with no limit, reason or upgrade step lost.
+
+| what | words before | after | how |
+| --- | ---: | ---: | --- |
+| the guide | 6,260 | 5,400 in three pages | It builds a warehouse from three kinds. The rest are in a reference, and a page on snapshots and the feed. |
+| values | 4,244 | 2,450 | Byte layouts, which only the library reads, are in the headers of the modules that write them. Most were there already. |
+| the architecture | 4,840 | 3,300 | It keeps the two traces. Tables that only repeated a module's header have gone. |
+| the C ABI | 2,165 | 1,100 | Each verb is listed beside the `match` that serves it. The page keeps the rules. |
+| running, recovering and upgrading | 9,153 | 7,800 in four pages | What a command says by itself as it refuses is not repeated. Backups and dumps have their own page. |
+
+To find what had been lost, a script listed each old sentence that had a word or a number that the new pages lack. About thirty of those held a limit or a reason, and went back in.
+Cutting the glossary was tried too, and undone, since several of its words are defined nowhere else.
+
+Rewriting found two errors that the check of links cannot see. "Go on with one machine" pointed to the wrong step of another procedure, after that had gained two. And the limits said
+that an ordered map never gets more parts, which `alter` had made false.
+
+A reader who wrote three programs from the guide alone was misled by "many workers can insert ascending keys at once". That holds at the end of a map, and not under thousands of
+prefixes. The reference now has a section on when ordered maps conflict.
+
 ## Details that left the operators' pages
 
 These were true of 0.2, and none changes what an operator does.

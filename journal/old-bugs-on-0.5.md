@@ -36,7 +36,28 @@ With 0.4 as the old release, 126 of the 141 are right unchanged. One shows a dec
 In the moved program's case, `tessel override` was not enough after the machine's loss. The emptied node took the order, but stayed out while the map had it on one machine with the dead one.
 `tessel status` said so, and the host was served once that node had another `--machine`.
 
-## Other checks
+## The bugs of 0.2
 
-Clusters of 0.4 on one, two and three machines upgraded whole (`python/tests/upgrading_machines.py`). `tessel demo` passed, in a release build from just before that commit.
-In that build, `tessel bench dispatch --real` with 3 nodes, 24 workers and 2,000 calls a second passed on eight quiet cores. On the busy ones its jobs fell behind, and every other check passed.
+Of these 27 programs, 20 are right unchanged. Each of the other seven was also run on 0.4, where only the first in this table is right.
+
+| program | on 0.5 | the adapted copy |
+| --- | --- | --- |
+| `last_block_lost` | `set` needs `--create`. | It is right with that. |
+| `commit_on_one_machine` | No cluster is founded on two machines. It did not get through on 0.4 either. | None was made. |
+| `override_lets_original_serve` | The override is refused until the original has stopped, as on 0.4. | It is right once the original is killed. If the operator vouches falsely for a frozen one, it loses a write, as the refusal warns. |
+| `edited_dump` | It shows, as on 0.4. It adds its job beside a field that dumps no longer have, and so adds none. | The added job is there, behind the one that has a place. The program expects it first. |
+| `put_back_uses_tries`, `sem_holder_dies` | They show, as on 0.4. The manual says to use `put_off` and groups. | |
+| `away_host_keeps_garbage` | It shows, as on 0.4, and is a known issue. | |
+
+## Repeated before the release
+
+All three sets, their adapted copies and the checks below ran on `0baedef0` and again on `997f1387`, in release builds, with four to eight busy processes for each core. The verdicts were those above.
+The four other cases of 0.4, about memory and slow links, were right on `997f1387`. So no program that is right on 0.4 went wrong, but for the refused set-ups.
+
+| check | result |
+| --- | --- |
+| `lab/checkers/upgrade` from 0.4, under the load of both releases' clients, going back once | It passed on both commits, the second with `TESSEL_LENDING=always`. **A first run failed:** with an unoptimised 0.4, a client of 0.4 woke after 1.2 s, before finalising. That was not traced. |
+| Data of every kind, from Python on 0.4, on one, two, three and five machines | Both releases read the same before and after the upgrade. On three and five, workers of both ran throughout, and no job was lost or done twice. |
+| The guide and the examples of 0.4, and its programs for Go, Java and TypeScript | They ran unchanged on the new packages. |
+| A wheel, and the crate from a Git URL, outside the checkout | Each installed, and ran the warehouse example. |
+| `tessel demo`, and `tessel bench dispatch --real` with 3 nodes, 24 workers and 2,000 calls a second | Both passed, on eight cores of their own. |

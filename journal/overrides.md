@@ -70,7 +70,10 @@ To give each host a second copy [had failed before](bugs/copied-read-needs-the-r
 
 Other hosts hear of an override only after finalising. That left one loss among nodes of 0.5: a lost deferred take had listed a referrer for another host's variable. So until then a collection trusts no list,
 and asks every host (`ListsWaitForFinalising`). Garbage then stays while any host is down, and a collection in a large cluster sends more messages. To refuse the override until finalising
-was no option, since finalising needs every node. To refuse it while a node runs 0.4 would force restarts in the middle of an outage, and each restart is another disk that cannot be trusted.
+was no option, since finalising needs every node.
+
+The command does refuse it while a running node has 0.4. We had rejected that, since it forces restarts in the middle of an outage, and a restarted node may need an override of its own. But that costs only time,
+and the other choice can delete a variable. `python/tests/mixed_overrides.py` follows the refusal's remedy on five real nodes. The command of 0.4 still gives the order, for a cluster that cannot be upgraded.
 
 What is left:
 
@@ -78,6 +81,21 @@ What is left:
 - A leader of 0.4 is sent the old notice when the order is given, and on each new link. It voids its horizons, but still trusts its lists. The next leader of 0.5 finds the gap.
 - A worker whose only enrolment was in the lost entries is unknown until its next call.
 - A reader with no runtime of its own, as in Python, replaces the copies inside its call. It waits once for any of their hosts that is down.
+
+### Why no rule closes the rest
+
+Two harms are left, and each has an expected failure. A node of 0.4 that starts after the override deletes a reachable variable, as real nodes showed. A client of 0.4 reads a stale copy.
+
+| rule | why not |
+| --- | --- |
+| Nodes of 0.5 refuse the order too. | The replicas that wait may all run 0.4, and then no process of 0.5 is asked. |
+| An override requires format 0.5, so that no old node can return. | That is a commit in the directory, which may be down, or be overridden next. It would also end going back after every power cut, though a fault of 0.5 may be why the operator is here. |
+| Give a client of 0.4 no list that has an old copy. | It keeps its list through a reconnection, and works out a copy's id by itself while the root is away. |
+| Refuse its reads of old copies, or its making of new ones. | Their ids look like any session's first two variables, so a host would have to guess. |
+| The command finds every root, and has the old copies dropped. | It needs every host, and an override must wait for none. Clients would read stale copies until it had ended. |
+| A node that knows of an override serves no client of 0.4. | It is exact once the upgrade is finalised. But any override, even one that loses nothing, would stop every old worker until its program had been ported. So would the upgrade of a cluster that 0.4 had once recovered. |
+
+Both go with format 0.4, in the next release.
 
 ## Evidence
 

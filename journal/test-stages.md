@@ -120,4 +120,5 @@ Its links also use every core. Without `llvm-profdata` the seeds fall back on fa
 on cores that the compilers leave idle. That is sound because [a seed runs alike in every build](bugs/seeds-differ-between-builds.md). None starts while a stage runs alone, and
 those stages now wait for the seeds' build too.
 
-**No whole run has been timed since.** The work that is left, about 25,000 s of CPU, would take 13 minutes of 32 cores even with none idle.
+**The target of twelve minutes is missed.** A whole run from a new clone has since taken 1,252 s on 32 cores. Its work, over 25,000 s of CPU, would take 13 minutes even with none idle, so only dropping checks
+could meet the target. With everything built, the simulator's tests of overload alone take 12 minutes, most of it on one core. `scripts/check` has not been timed on an idle machine since the 228 s above.

@@ -239,6 +239,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A load kept variables whose handles had been closed](load-keeps-closed-handles.md).
 - [Rust read values as others](rust-does-not-read-back.md).
 - [An index came from another encoding than its record](index-from-another-encoding.md).
+- [A worker could remember a drop of an index that a crash then lost](lost-drop-of-an-index.md).
 - [Writing back the same `HashMap` woke parked calls](hash-map-wakes-calls.md).
 - [A page of records with many counters was too large](page-of-wide-records.md).
 - [A restore merged two variables](restore-merges-ids.md): their ids, written by hand, differed only in their hosts.
@@ -475,6 +476,10 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A call that passed over a reserved job stayed parked](parked-past-a-reserved-job.md).
 - [A consumer guessed which release had made a spread](feed-guessed-the-mover.md).
 - [Five seeds with deferred operations failed](three-deferred-seeds.md).
+- [Three fresh seeds with deferred operations](three-fresh-deferred-seeds.md): a follower lost a suspect, and a gateway waited for its retry budget.
+- [Deferred takes joined a line of pops](deferred-takes-joined-a-line.md).
+- [A call that was parked on a range woke seconds late](range-wakeup-waited-for-locks.md).
+- [A cancelled commit's outcome answered another request](count-of-parks-underflowed.md).
 - [Slow answers cost a call its place in line](slow-answers-cost-a-call-its-place.md).
 - [After an `expire`, a restart wakes a parked call](restart-forgets-renewals.md). **Open.**
 - [Groups did not take turns within a transaction](groups-take-no-turns-in-a-batch.md).

@@ -1,6 +1,15 @@
-# A connection's count of parks fell below zero
+# A cancelled commit's outcome answered another request
 
-`no_nonsense_stops_a_node` stopped a node once, with seed 7922311550321022090, in a build with overflow checks. That test sends random requests, and reuses their ids.
+**Found by** `no_nonsense_stops_a_node`, with seed 7922311550321022090. That test sends random requests, and reuses their ids. A connection's count of parks fell below zero, which stopped a node that had overflow checks.
 
-The gateway counted a request as it parked, and took it off as it closed either parked or waking. So the count could fall below zero only if a request was marked as waking when it was not parked.
-The count now follows each change of the table. How that request came to be woken was not traced, and the failure was not reproduced with real nodes.
+**The cause.** The news of a commit that may place a job waits until that host has recorded the decision. It kept its callers meanwhile, even one that was cancelled. If the worker had used the request's id
+again, the news answered the new request. A park thus left the connection's table, but was still watched. It was later woken, and taken off the count a second time.
+
+**What else it could harm.** By the code, a node of any build would stop if that park was woken after its connection had closed, and another commit with that id would be told that it had committed.
+Tessel's own clients never give one id to two requests, so neither can happen to them.
+
+**The first fix was not enough.** It made the count follow the table, and left both of those.
+
+**The fix.** A commit's news goes only to a request that asks about that commit.
+
+**The test** is `a_cancelled_commits_outcome_does_not_answer_the_next_request_with_its_id`, in `gateway/src/sessions/tests.rs`.

@@ -3,12 +3,17 @@
 These bugs are open, but are rare or do no harm, so [the manual](../../docs/known-issues.md) leaves them out. Each has a test that is
 expected to fail, and that shows at least one of its cases, unless it says that it has none.
 
+These bugs of the manual have no such test:
+
+- A replica discards a sound log after an override. One seed showed it, and later changes rerolled that seed.
+- An ordered map's rate falls on very busy pages, and one starved machine slows all calls. Those are matters of speed, which only benchmarks show.
+- Wakeups are late on starved machines, and among a hundred nodes or more. Those were seen only on real machines under load, where a test could not fail every time.
+
 ## Full disks and memory
 
 - At `Full`, jobs that are never finished can add a few megabytes a day, and each failover allows a little more growth.
 - A full node does not [pack](scattered-deletions-free-no-memory.md) the records of work queues, and does not bound a large answer
-  [while its read waits for another host](answers-pass-the-memory-limit.md). No test shows either.
-- A node that is short of memory refuses to drop an index, though that would free some. Make room first. No test shows this.
+  [while its read waits for another host](answers-pass-the-memory-limit.md). No test shows the second.
 
 ## Values
 
@@ -33,7 +38,7 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 
 ## Calls that wait too long
 
-- Among over 16 nodes, the leader of an idle host that can send but not hear [keeps it for about 2 s](../tempo.md#what-it-costs). No test shows this.
+- Among over 16 nodes, the leader of an idle host that can send but not hear [keeps it for about 2 s](../tempo.md#what-it-costs).
 - Among over twelve nodes, a light worker [only alternates with one that floods a single host](rate-stays-low-at-a-hot-bin.md), where it should go first.
 - A call with a short limit can time out if it goes on from a `deduct` that cannot succeed, to read or store a handle at a host that is down. Use `take` there.
 - A commit of megabytes never ends while its link breaks more often than the commit takes to cross
@@ -41,13 +46,13 @@ expected to fail, and that shows at least one of its cases, unless it says that 
   Split the commit, or mend the link.
 - `resolve` of a dead worker's commit that its hosts may have forgotten waits while any host is down, even
   one that took no part in it. Give it a timeout, or raise `--keep-outcomes`.
+- On starved nodes, a call that only reads can wait for seconds, as a snapshot does, if its rerun is held up before its first read. No test shows this.
 - A call that waits for a missing key of a map may rerun once with no change, if it is held up for
   half a minute as it parks, and the map's host purges over 30,000 removed keys meanwhile. The rerun does
   no harm, and [no host with bounded memory could avoid it](../second-look.md#a-missing-key).
 
 ## Wakeups
 
-- In a large cluster under faults, a deferred take [has woken 3 s late](three-fresh-deferred-seeds.md). Two rare seeds there also keep garbage too long.
 - A call that retried after passing over a reserved item can stay parked if the reserver gives up. That happens only
   past a take's first 1,024 items. Give such calls a timeout.
 - After an `expire`, [a restart can rerun a call](restart-forgets-renewals.md) that is parked on the entry. The rerun does no harm.
@@ -77,6 +82,8 @@ expected to fail, and that shows at least one of its cases, unless it says that 
 - Where nodes are starved of CPU and snapshots are frequent, one can wait many seconds to open, and after a fault over 2 s.
   Each pause of commits is followed by a rest 128 times as long. `tessel spread` takes a snapshot while the
   collection's writers wait, so run it when other snapshots are few.
+- So can a call that only reads, if its rerun is held up for 50 ms before its first read. It took 4 to 10 s on slowed nodes, and 1.4 s at most otherwise. Its cut names no host, and so
+  counts as a snapshot (`worker/src/call/slow.rs`). To plan no cut would stop every later attempt too, so it should probably name its home host.
 
 ## Reclaiming
 

@@ -30,4 +30,4 @@ to fail. `a_taker_has_two_seconds_however_many_are_ahead_of_it` shows that tortu
 | after | 6 | 0 | 889 | |
 
 Six workers meet the same faults of nodes, and the same patience of a large cluster, and pass. So the misses follow the length of the lines. Nine of the ten that were printed were deferred takes from one queue,
-which has 54 takers. A deferred take that finds the front reserved is refused, and runs in place. So once a line has formed every taker joins it, until the queue is empty. Patience was not switched off in any run.
+which has 54 takers. A deferred take that found the front reserved was refused, and ran in place. So once a line had formed every taker joined it, which [has since been mended](deferred-takes-joined-a-line.md). Patience was not switched off in any run.

@@ -147,6 +147,7 @@ impl Connection {
     /// Has the variable's host log that this connection holds it.
     fn enrol_hold(&self, reference: &Reference, timeout: f64) -> PyResult<Task> {
         let handle = reference.handle.clone();
+        lock(&self.0.get()?.holder).iter().for_each(|holder| holder.adopt(&handle));
         self.ask(Some(timeout), |tessel| async move {
             tessel::binding::enrol_hold(&tessel, &handle).await?;
             Ok(Reply::Value(Dynamic::Nil))

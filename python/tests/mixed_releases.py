@@ -220,6 +220,11 @@ def test_a_map_is_altered_only_once_finalised_and_then_refuses_the_last_release(
             assert t.alter(lots, add_indexes={"day": ["day"]}, hosts=[1])
             # It would otherwise take the deletion of the old tables for the end of the entry.
             assert watcher.communicate(timeout=PATIENCE)[0] == b"" and watcher.returncode
-        command = [OLD, "get", "lots", "--address", address, "--timeout", str(PATIENCE)]
-        refused = subprocess.run(command, capture_output=True, text=True)
-        assert refused.returncode and "of another kind" in refused.stderr, refused
+        # It could remember the drop of an index, though a crash then lost that.
+        t.register("bare", bare := t.ordered_map(indexes={"day": ["day"]}))
+        assert run(OLD, address, "get", "bare") == run(NEW, address, "get", "bare")
+        assert t.alter(bare, drop_indexes=["day"])
+        for name in ("lots", "bare"):
+            command = [OLD, "get", name, "--address", address, "--timeout", str(PATIENCE)]
+            refused = subprocess.run(command, capture_output=True, text=True)
+            assert refused.returncode and "of another kind" in refused.stderr, refused

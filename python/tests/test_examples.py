@@ -1,4 +1,4 @@
-"""The examples, as the processes that they are, and the Python in the guide."""
+"""The examples, as the processes that they are, and the Python in the manual."""
 
 import os
 import re
@@ -63,12 +63,23 @@ def test_the_guide_runs_and_runs_again(cluster):
         assert "nothing was moved" in run("-c", python_in("docs/guide.md"))
 
 
+@pytest.mark.parametrize("page", ["kinds", "feed", "values", "python"])
+def test_a_reference_page_runs_and_runs_again(cluster, page):
+    for _ in range(2):
+        run("-c", "import tessel\nt = tessel.connect()\n" + python_in(f"docs/{page}.md"))
+
+
 def test_the_guides_own_tests_pass_with_no_cluster(tmp_path):
     blocks = python_in("docs/guide.md")
     move = re.search(r"^def move.*?\n\n", blocks, re.DOTALL | re.MULTILINE)[0]
     tests = re.search(r"^import pytest.*?shelf.read\) == 0\n", blocks, re.DOTALL | re.MULTILINE)[0]
     (tmp_path / "test_shop.py").write_text(f"import tessel\n{move}{tests}")
     assert "2 passed" in run("-m", "pytest", tmp_path, TESSEL_ADDRESS="")
+
+
+def test_the_readmes_first_program_runs(cluster):
+    program = python_in("README.md").replace("127.0.0.1:7400", cluster.address)
+    assert run("-c", program) == "3 in the cart\n"
 
 
 def test_the_readme_example_in_python_claims_a_job_and_moves_its_stock(t, cluster):

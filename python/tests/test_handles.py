@@ -1,6 +1,6 @@
 """A handle keeps its variable until it is dropped, whatever its connection does.
 
-Each program runs in a process of its own, because any connection in a process holds its handles.
+Each program runs in a process of its own, because any connection in a process may hold its handles.
 """
 
 import os
@@ -257,18 +257,26 @@ check(kept[0])
         assert finds_its_variable(program)
 
 
-def test_a_body_may_store_and_drop_a_handle_that_came_through_another_connection(lone):
-    script = """
+@pytest.mark.parametrize(
+    ("write", "read"),
+    [
+        ("box.write(tx, handles.pop())", "box.read(tx)"),
+        ("box.write(tx, tx.var([handles.pop()]))", "box.read(tx).read(tx)[0]"),
+        ("tx.register('kept', handles.pop())", "tx.lookup('kept')"),
+    ],
+)
+def test_a_body_may_store_and_drop_a_handle_that_came_through_another_connection(lone, write, read):
+    script = f"""
 import tessel
 
 def store(tx):
-    box.write(tx, handles.pop())
+    {write}
     pause("stored")
 
 first, second = tessel.connect(address), tessel.connect(address)
 box, handles = first.var(None), [first.var("kept")]
 second.atomically(store)
-print(second.atomically(lambda tx: box.read(tx).read(tx)), flush=True)
+print(second.atomically(lambda tx: {read}.read(tx)), flush=True)
 """
     with running(script, lone.address) as program:
         assert program.stdout.readline()
@@ -276,9 +284,8 @@ print(second.atomically(lambda tx: box.read(tx).read(tx)), flush=True)
         assert finds_its_variable(program)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize("handles", ["made", "pickle.loads(pickle.dumps(made))"])
-def test_known_issue_idle_connections_spend_no_memory_on_handles(lone, handles):
+def test_idle_connections_spend_no_memory_on_handles(lone, handles):
     script = f"""
 import tessel
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BUILD, PATIENCE, eventually
-from machines import machines, needs_small_disks
+from machines import expect_within, known_issue, machines, needs_small_disks
 
 import tessel
 
@@ -180,6 +180,56 @@ def test_what_scattered_deletions_free_holds_values_of_another_size(tmp_path):
         removed_bytes = count * 900
         for first in range(count, count + removed_bytes * 2 // 3 // 5000, 100):
             eventually(lambda first=first: store(range(first, first + 100), 5000))
+
+
+def is_accepted(call, *arguments, **options) -> bool:
+    with suppress(tessel.Full):
+        call(*arguments, **options)
+        return True
+    return False
+
+
+def fill_memory(store) -> int:
+    """Stores batches of 500 until they are refused for good, and returns how many items fitted."""
+    count = 0
+    for _ in range(3):
+        while is_accepted(store, range(count, count + 500)):
+            count += 500
+        time.sleep(1.5)
+    return count
+
+
+@known_issue
+def test_known_issue_so_does_what_scattered_jobs_free(tmp_path):
+    def submit(numbers, size=1000):
+        t.atomically(lambda tx: [jobs.submit(tx, bytes(size), id=str(it)) for it in numbers])
+
+    with (
+        machines(1, tmp_path, "--memory-limit", "200MiB") as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        jobs = t.work_queue(1)
+        count = fill_memory(submit)
+        for first in range(0, count, 500):
+            ids = [str(it) for it in range(first, first + 500) if it % 10]
+            t.atomically(lambda tx, ids: [jobs.cancel(tx, it) for it in ids], ids)
+        for first in range(count, count + count * 900 * 2 // 3 // 5000, 100):
+            numbers = range(first, first + 100)
+            expect_within(10, "it stays full", lambda it=numbers: is_accepted(submit, it, 5000))
+
+
+def test_a_node_that_is_short_of_memory_drops_an_index(tmp_path):
+    def insert(keys):
+        t.atomically(lots.insert_many, {it: {"day": it, "note": bytes(1000)} for it in keys})
+
+    with (
+        machines(1, tmp_path, "--memory-limit", "200MiB") as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        lots, bag = t.ordered_map(indexes={"day": ["day"]}), t.bag()
+        fill_memory(insert)
+        fill(t, bag, bytes(1000))
+        assert t.alter(lots, drop_indexes=["day"])
 
 
 def test_a_burst_of_large_reads_stays_within_the_memory_limit(tmp_path):

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Instant;
 
-use tessel::binding::RecordLayout;
+use tessel::binding::{Order, RecordLayout};
 use tessel::{AnyHandle, Dynamic, Id, Kind, binding};
 use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::inspect::{Inspect, Inspection, Outline};
@@ -182,11 +183,13 @@ pub struct Reached {
     pub id: Id,
     /// For a part of a spread array, its place and the number of parts.
     spread: (u64, u64),
+    /// For a tree of an ordered map, the order that it keeps.
+    pub order: Option<Arc<Order>>,
 }
 
 impl Reached {
     pub fn whole(path: Path, id: Id) -> Self {
-        Self { path, kind: id.kind(), id, spread: (0, 1) }
+        Self { path, kind: id.kind(), id, spread: (0, 1), order: None }
     }
 
     fn part(&self, id: Id) -> Self {
@@ -276,7 +279,12 @@ impl Page {
             Kind::OrderedMap => {
                 if let Some(layout) = binding::OrderedLayout::stored_in(value) {
                     found.push(of.part(layout.records));
-                    found.extend(layout.trees().map(|tree| of.part(id(Kind::OrderedMap, tree, 0))));
+                    for order in layout.all_orders().cloned().map(Arc::new) {
+                        found.extend(order.trees.iter().map(|&tree| Reached {
+                            order: Some(order.clone()),
+                            ..of.part(id(Kind::OrderedMap, tree, 0))
+                        }));
+                    }
                 }
             }
             Kind::Copied => {

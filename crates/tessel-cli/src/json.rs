@@ -1,7 +1,7 @@
 //! Values as JSON, with nothing lost. The commands and the dump share this form.
 //!
 //! Whatever JSON has no form for is an object whose first key begins with `$`, such as
-//! `{"$ref": "ID"}` for a handle. `docs/upgrading.md` lists them.
+//! `{"$ref": "ID"}` for a handle. `docs/backups.md` lists them.
 
 use std::collections::HashSet;
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use tessel::{AnyHandle, Due, Dynamic, Error, HostId, binding};
+use tessel::{AnyHandle, Due, Dynamic, Error, HostId, Tx, binding};
 
 use crate::holds::{self, Hold};
 
@@ -29,6 +29,12 @@ impl FromIterator<Dynamic> for Arguments {
 }
 
 impl Arguments {
+    /// Has an attempt share their holds. It may store a handle that came through another connection, and
+    /// the variable's host hears of the attempt's own hold only with the commit.
+    pub(crate) fn share_holds_with(&self, tx: &Tx) {
+        self.1.iter().for_each(|holds| binding::keep_for(tx, holds.clone()));
+    }
+
     /// The next argument, which stays in place.
     pub(crate) fn peek_mut(&mut self) -> Option<&mut Dynamic> {
         self.0.front_mut()

@@ -1,4 +1,18 @@
-//! Feeds, by number and on dynamic values. `docs/abi.md` lists the requests.
+//! Feeds, by number and on dynamic values.
+//!
+//! These are the feed's requests in the C ABI, each with its arguments and then its reply.
+//!
+//! - `feed.open` timeout, name or nil, handles, bytes to keep or nil → a feed's number. `feed.drop` takes a name.
+//! - `feed.next` timeout, feed → a list of `[position, time, changes]`. A change is `[id, op, key, field, value,
+//!   old]`. Its key and values are binaries that hold replies.
+//! - `feed.batch` timeout, feed, the number of the batch that the client has, the number to wait for → `[number,
+//!   position before, position after, transactions]`. Use it in place of `feed.next` and `feed.position` if the
+//!   client buffers. A batch is given again until the client says that it has it. The first is number 1, and a
+//!   seek makes an empty one.
+//! - `feed.position`, `feed.close` timeout, feed → a position, or nil. `feed.save` and `feed.seek` also take a
+//!   position. `feed.position` may take how many replies of `feed.next` the client has returned, and then passes
+//!   no other. After a seek in doubt, reading and `feed.position` fail until a seek succeeds, so drop any
+//!   buffered batch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -5,12 +5,14 @@
 //! a pickle. So a variable is not kept by one connection, but by the process's one [`Hold`] on it.
 //!
 //! - Every handle on the variable shares that hold, and so does every request that has such a handle
-//!   among its [arguments](crate::Arguments).
-//! - A new hold is taken by the open connections to its cluster, or else by those that have been
-//!   closed. A new connection takes every hold that is alive.
+//!   among its [arguments](crate::Arguments). So does that request's attempt, until it ends.
+//! - Whenever a handle is made, each connection that is holding its variable takes the hold, since the
+//!   handle may have come from there. Other connections spend nothing on it.
+//! - If no open connection has a hold, the oldest open one takes it, as soon as there is one.
 //! - A connection that has been closed keeps its holds, until another is sure to keep them.
 //! - A forked child has no connection at first. Its parent's connections to a cluster keep its handles
-//!   until it releases the locks that it inherited for that cluster: see [`Fork`].
+//!   until it releases the locks that it inherited for that cluster: see [`Fork`]. Until then each of
+//!   its new connections takes every hold, because any of them may release those locks.
 //!
 //! Python uses the list only under the GIL, so no fork finds it locked.
 
@@ -56,7 +58,7 @@ struct Keeper {
     is_open: AtomicBool,
 }
 
-/// Has a connection hold every handle that is made, for as long as this lasts.
+/// Lets a connection take holds, for as long as this lasts.
 pub struct Enlisted(Arc<Keeper>);
 
 impl Keeper {
@@ -73,32 +75,70 @@ impl Drop for Enlisted {
     fn drop(&mut self) {
         let all = ALL.lock();
         self.0.is_open.store(false, Ordering::Relaxed);
-        all.holds.values().filter_map(Weak::upgrade).for_each(|hold| hold.drop_spare_copies());
+        for hold in all.holds.values().filter_map(Weak::upgrade) {
+            hold.pass_on(&all);
+            hold.drop_spare_copies();
+        }
+    }
+}
+
+impl Enlisted {
+    /// Has this connection take the hold of a handle that came from outside the process.
+    pub fn adopt(&self, handle: &AnyHandle) {
+        let hold = Hold::on(handle, false);
+        let _all = ALL.lock();
+        hold.add(&self.0);
+        self.0.holder.adopt(handle);
+    }
+}
+
+impl All {
+    /// The connections to `cluster`, oldest first.
+    fn keepers(&self, cluster: ClusterId) -> impl Iterator<Item = Arc<Keeper>> {
+        let keepers = self.holders.iter().filter_map(Weak::upgrade);
+        keepers.filter(move |it| it.holder.cluster() == cluster)
     }
 }
 
 impl Hold {
-    /// The process's hold on the variable of `handle`.
-    fn on(handle: &AnyHandle) -> Arc<Self> {
+    /// The process's hold on the variable of `handle`. A handle may come from no connection. Unless its caller
+    /// will choose one, `any_may_enrol` it, so they all take it and the first call that uses it tells its host.
+    fn on(handle: &AnyHandle, any_may_enrol: bool) -> Arc<Self> {
         let (variable, mut all) = (binding::variable(handle), ALL.lock());
-        if let Some(hold) = all.holds.get(&variable).and_then(Weak::upgrade) {
-            return hold;
+        let hold = all.holds.get(&variable).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let hold = Arc::new(Self { handle: handle.clone(), copies: Default::default() });
+            list(&mut all.holds, variable, &hold);
+            hold
+        });
+        let keepers = || all.keepers(variable.0);
+        keepers().filter(|it| it.holder.may_have_given(handle)).for_each(|it| hold.add(&it));
+        if any_may_enrol && hold.copies.lock().is_empty() {
+            keepers().filter(|it| it.is_open()).for_each(|it| hold.add(&it));
         }
-        let hold = Arc::new(Self { handle: handle.clone(), copies: Default::default() });
-        let keepers = || all.holders.iter().filter_map(Weak::upgrade);
-        // A closed connection may be the only one that is sure of a work queue.
-        let takes_it = |it: &Arc<Keeper>| it.is_open() || it.holder.holds_work_queue_of(handle);
-        keepers().filter(takes_it).for_each(|keeper| hold.add(&keeper));
+        hold.pass_on(&all);
         if hold.copies.lock().is_empty() {
-            keepers().for_each(|keeper| hold.add(&keeper));
+            keepers().for_each(|it| hold.add(&it));
         }
-        list(&mut all.holds, variable, &hold);
         hold
     }
 
     fn add(&self, keeper: &Arc<Keeper>) {
-        let copy = keeper.holder.hold(&self.handle);
-        self.copies.lock().extend(copy.map(|copy| (keeper.clone(), copy)));
+        let mut copies = self.copies.lock();
+        if !copies.iter().any(|it| Arc::ptr_eq(&it.0, keeper)) {
+            copies.extend(keeper.holder.hold(&self.handle).map(|copy| (keeper.clone(), copy)));
+        }
+    }
+
+    fn has_open_copy(&self) -> bool {
+        self.copies.lock().iter().any(|(keeper, _)| keeper.is_open())
+    }
+
+    /// Has the oldest open connection take this hold, unless an open one has it.
+    fn pass_on(&self, all: &All) {
+        if !self.has_open_copy() {
+            let mut keepers = all.keepers(binding::variable(&self.handle).0);
+            keepers.find(|it| it.is_open()).inspect(|heir| self.add(heir));
+        }
     }
 
     /// Keeps the copies of open connections, and one that is sure. If none is sure, it keeps them all.
@@ -119,12 +159,13 @@ impl Hold {
 /// The same handle, which keeps its variable until it and its clones are dropped. Something else must
 /// be keeping the variable at this moment: an attempt, or another handle.
 pub fn keep(handle: &AnyHandle) -> AnyHandle {
-    binding::kept_by(handle, Hold::on(handle))
+    binding::kept_by(handle, Hold::on(handle, true))
 }
 
-/// As [`keep`], for a handle that came from outside the process, such as in a pickle.
+/// As [`keep`], for a handle that came from outside the process, such as in a pickle. Its
+/// sender must keep the variable until a connection has [adopted](Enlisted::adopt) and enrolled it.
 pub fn adopt(handle: &AnyHandle) -> AnyHandle {
-    let hold = Hold::on(handle);
+    let hold = Hold::on(handle, false);
     hold.copies.lock().iter().for_each(|(keeper, _)| keeper.holder.adopt(handle));
     binding::kept_by(handle, hold)
 }
@@ -143,10 +184,12 @@ pub(crate) fn find_in(value: &Dynamic, found: &mut Vec<Arc<Hold>>) {
     }
 }
 
-/// Has a new connection hold every handle.
+/// Gives a new connection the holds that no other open one has.
 pub fn enlist(holder: Holder) -> Enlisted {
     let (keeper, mut all) = (Arc::new(Keeper { holder, is_open: true.into() }), ALL.lock());
-    all.holds.values().filter_map(Weak::upgrade).for_each(|hold| hold.add(&keeper));
+    let has_ancestors = all.inherited.iter().any(|it| it.0 == keeper.holder.cluster());
+    let holds = all.holds.values().filter_map(Weak::upgrade);
+    holds.filter(|hold| has_ancestors || !hold.has_open_copy()).for_each(|hold| hold.add(&keeper));
     all.forks.iter_mut().for_each(|(_, forks)| keeper.keep_for_child(forks));
     all.holders.retain(|old| old.strong_count() > 0);
     all.holders.push(Arc::downgrade(&keeper));

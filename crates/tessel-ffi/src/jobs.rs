@@ -1,4 +1,7 @@
 //! The operations on work queues and their leases.
+//!
+//! A time is `["after", seconds]` or `["at", seconds since 1970]`, and `submit` takes a job and a map of options.
+//! `job` and `page` describe a job as `[id, state, job, priority, group, tries, due, reason]`.
 
 use std::time::Duration;
 

@@ -20,6 +20,7 @@ use crate::{Arguments, ErrorKind, Fault, keys, ordered};
 
 /// Makes a variable.
 pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
+    args.share_holds_with(tx);
     Ok(match kind {
         "var" => tx.var(args.value())?.erase(),
         "counter" => tx.counter(args.number()?)?.erase(),
@@ -96,6 +97,7 @@ pub async fn apply(
     verb: &str,
     mut args: Arguments,
 ) -> Attempt<Dynamic> {
+    args.share_holds_with(tx);
     if matches!(verb, "write_result" | "push_result" | "put_result") {
         return Box::pin(later::store(tx, target, args.number()?)).await;
     }

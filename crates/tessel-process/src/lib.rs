@@ -4,6 +4,7 @@
 mod alignment;
 mod liveness;
 mod machine;
+mod peer;
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -11,6 +12,7 @@ use std::io::{self, ErrorKind};
 pub use self::alignment::align_code;
 pub use self::liveness::{LivenessLock, at_exit};
 pub use self::machine::{Machine, worker_process};
+pub use self::peer::Peer;
 
 /// A name for this machine that survives a reboot.
 ///

@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 
 use mio::Interest;
 use mio::event::Event;
-use rustix::net::sockopt::socket_peercred;
 use socket2::Socket;
+use tessel_process::Peer;
 use tessel_tls::{Identity, TlsError};
 use tessel_wire::Role;
 use tessel_wire::handshake::{Greeting, Hello, Rejection};
@@ -63,9 +63,10 @@ impl Caller {
         let socket = self.connection.socket();
         let place = match socket.peer_addr().ok().and_then(|it| it.as_socket()) {
             Some(address) => address.to_string(),
-            None => socket_peercred(socket).map_or("an unknown address".into(), |it| {
-                format!("process {} on this machine", it.pid.as_raw_nonzero())
-            }),
+            None => match Peer::of(socket).ok().and_then(|it| it.id) {
+                Some(id) => format!("process {id} on this machine"),
+                None => "a process in another container".into(),
+            },
         };
         let Some(certificate) = self.connection.certificate() else { return place };
         let subject = Certificate::from_der(certificate)
@@ -249,8 +250,7 @@ impl Acceptor {
         socket.set_nonblocking(true)?;
         let rejection = if is_reserved_within(&socket, self.file_limit) {
             Some(Rejection::Full)
-        } else if !entrance.is_tcp() && socket_peercred(&socket)?.uid != rustix::process::geteuid()
-        {
+        } else if !entrance.is_tcp() && !Peer::of(&socket)?.is_own_user {
             Some(Rejection::OtherUser)
         } else {
             None

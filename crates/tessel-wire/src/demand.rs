@@ -50,6 +50,11 @@ impl Demand {
                 demand.max_host = *host;
                 demand.add_enrolment(adopted, *sponsors)
             }
+            Request::HoldsInBlocks(blocks) => {
+                let is_sound =
+                    |&(block, bits): &(Block, u64)| Block::of(block.0).0 == block && bits != 0;
+                require(blocks.iter().all(is_sound), "a block of holds is malformed")?
+            }
             Request::Report(report) => report.check()?,
             Request::Writers(keys) => at_most(keys.len(), calls::REPORT_KEYS, "keys")?,
             Request::Return(_, key) => demand.max_host = key.host(),

@@ -94,6 +94,7 @@ impl Request {
             | Self::Leave(_)
             | Self::Return(..)
             | Self::Holds { .. }
+            | Self::HoldsInBlocks(_)
             | Self::Attach(_)
             | Self::Enrol(..)
             | Self::Goodbye
@@ -155,9 +156,12 @@ impl Request {
             // which is then refused and run again.
             Self::Resolve { .. } => true,
             // These act for their own connection, or for the holder that it has attached.
-            Self::Cancel | Self::Alive | Self::Holds { .. } | Self::Enrol(..) | Self::Goodbye => {
-                true
-            }
+            Self::Cancel
+            | Self::Alive
+            | Self::Holds { .. }
+            | Self::HoldsInBlocks(_)
+            | Self::Enrol(..)
+            | Self::Goodbye => true,
             Self::Ping
             | Self::Received(_)
             | Self::Map

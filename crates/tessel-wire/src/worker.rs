@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::reclaim::{Holder, Residence, Sponsors, Why};
+use crate::reclaim::{Bitmaps, Holder, Residence, Sponsors, Why};
 use crate::status::NodeStatus;
 use crate::*;
 
@@ -124,6 +124,8 @@ pub enum Request {
     Writers(Vec<Key>),
     /// Asks how slow the node's machine is. The response is `Slowness`. Since format 0.5.
     Slowness,
+    /// Declares many new holds at once, and means the same as `Holds`. Since format 0.5.
+    HoldsInBlocks(Bitmaps),
 }
 
 impl Request {

@@ -1,7 +1,8 @@
 //! Times an alteration of a large ordered map, and what it does to the writers.
 //!
 //! Run it as `alter_rates ADDRESS RECORDS WRITES_A_SECOND`. Each write replaces a record, and changes its new index.
-//! With `copy` at the end, the alteration also makes a field a counter, and so copies the records.
+//! With `copy` at the end, the alteration also makes a field a counter, and so copies the records. With `seconds`, each
+//! second of it has a line.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,8 @@ struct Order {
 }
 
 type Orders = TOrderedMap<u64, Order>;
+/// When each write was due, and how long after that it returned.
+type Times = Mutex<Vec<(Instant, Duration)>>;
 
 fn order(records: u64) -> Order {
     Order {
@@ -34,12 +37,7 @@ fn order(records: u64) -> Order {
 }
 
 /// Writes at a steady rate, and times each write from when it was due. A tenth of them go to a thousandth of the keys.
-async fn write(
-    t: Tessel,
-    records: u64,
-    gap: Duration,
-    times: Arc<Mutex<Vec<Duration>>>,
-) -> Result<()> {
+async fn write(t: Tessel, records: u64, gap: Duration, times: Arc<Times>) -> Result<()> {
     let orders: Orders = t.lookup("alter_rates").await?;
     let mut due = Instant::now() + gap.mul_f64(fastrand::f64());
     loop {
@@ -47,13 +45,14 @@ async fn write(
         let key = fastrand::u64(..if fastrand::u8(..10) == 0 { records / 1000 } else { records });
         let orders = orders.clone();
         t.atomically(async move |tx| orders.insert(tx, key, order(records)).await).await?;
-        times.lock().push(due.elapsed());
+        times.lock().push((due, due.elapsed()));
         due += gap;
     }
 }
 
-fn report(when: &str, times: &Mutex<Vec<Duration>>) {
-    let mut times = std::mem::take(&mut *times.lock());
+fn report(when: &str, span: std::ops::Range<Instant>, times: &Times) {
+    let mut times =
+        Vec::from_iter(times.lock().iter().filter(|it| span.contains(&it.0)).map(|it| it.1));
     times.sort();
     let [p50, p99, most] = [500, 990, 1000].map(|nth| times[(times.len() - 1) * nth / 1000]);
     println!("{when}: {} writes, p50 {p50:.1?}, p99 {p99:.1?}, slowest {most:.1?}", times.len());
@@ -81,19 +80,24 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             (0..TASKS).map(|_| tokio::spawn(write(t.clone(), records, gap, times.clone()))),
         );
     }
-    sleep(Duration::from_secs(2)).await;
-    times.lock().clear();
-    sleep(CALM).await;
-    report("before", &times);
-    let began = Instant::now();
+    sleep(Duration::from_secs(2) + CALM).await;
+    let (began, mut steps) = (Instant::now(), Vec::new());
+    let has = |word| more.iter().any(|it| it == word);
     let alteration = Alteration::new().add_index("customer", &["customer"]);
-    let alteration = if more == ["copy"] { alteration.counter("total") } else { alteration };
-    t.alter(&orders, &alteration, drop).await?;
-    report(&format!("during {:.1?}", began.elapsed()), &times);
+    let alteration = if has("copy") { alteration.counter("total") } else { alteration };
+    t.alter(&orders, &alteration, |it| steps.push((Instant::now(), it))).await?;
+    let ended = Instant::now();
     sleep(CALM).await;
-    report("after", &times);
     assert!(writers.iter().all(|it| !it.is_finished()), "a writer has failed");
     writers.iter().for_each(|it| it.abort());
+    report("before", began - CALM..began, &times);
+    report(&format!("during {:.1?}", ended - began), began..ended, &times);
+    report("after", ended..ended + CALM, &times);
+    for nth in (0..=(ended - began).as_secs()).filter(|_| has("seconds")) {
+        let [from, to] = [nth, nth + 1].map(|it| began + Duration::from_secs(it));
+        let now = steps.iter().rfind(|it| it.0 < to).map(|it| it.1).unwrap_or_default();
+        report(&format!("second {nth}, {:?} at {}", now.step, now.records), from..to, &times);
+    }
     let count = t.snapshot(async |tx| {
         let (mut next, mut count, mut last) = (Some(Range::by("customer")), 0, None);
         while let Some(range) = next {

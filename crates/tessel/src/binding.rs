@@ -10,6 +10,7 @@ use tessel_wire::{Key, Value, VarId};
 use tessel_worker::{self as worker, Forking, Stop};
 
 use crate::handle::EXTENSION;
+use crate::handle::holding::Keeper;
 pub use crate::handle::holding::Opaque;
 use crate::key::index_of;
 pub use crate::key::listed::{Extent, check as check_listed, check_in_feed as check_key_in_feed};
@@ -184,6 +185,11 @@ pub fn kept_by(handle: &AnyHandle, keeper: Arc<dyn Opaque>) -> AnyHandle {
     handle.kept_by(keeper)
 }
 
+/// Has the attempt keep `keeper` until it ends, as it does the handles that it encodes.
+pub fn keep_for(tx: &Tx, keeper: Arc<dyn Opaque>) {
+    tx.notes.lock().encoded.push(Keeper::Other(keeper));
+}
+
 /// What a handle keeps from being reclaimed. For an element, that is its array.
 pub type Variable = (ClusterId, VarId);
 
@@ -264,10 +270,12 @@ impl Holder {
         self.0
     }
 
-    /// Whether this connection may be holding a work queue whose dead letters the handle is on.
-    pub fn holds_work_queue_of(&self, handle: &AnyHandle) -> bool {
-        let root = worker::WorkQueue::root_of(handle.id().var);
-        handle.kind() == Kind::Queue && self.1.worker.is_holding(root)
+    /// Whether the handle may have come from this connection, which is holding its variable, or the work
+    /// queue whose dead letters that is.
+    pub fn may_have_given(&self, handle: &AnyHandle) -> bool {
+        let (worker, var) = (&self.1.worker, handle.id().var);
+        worker.is_holding(var)
+            || (handle.kind() == Kind::Queue && worker.is_holding(worker::WorkQueue::root_of(var)))
     }
 
     /// Whether this connection is sure to keep the handle's variable, whoever else lets go of it.

@@ -1,8 +1,7 @@
 //! Names, by which programs find each other's variables.
 //!
 //! Each host is created with a map of names, and a name's hash decides which host's map it is in.
-//! So naming is transactional, and each name conflicts and parks separately. `docs/values.md`
-//! specifies the layout.
+//! So naming is transactional, and each name conflicts and parks separately.
 
 use futures_util::future::join_all;
 use tessel_wire::{HostId, VarId};

@@ -44,6 +44,12 @@ pub struct Common {
     /// Have the nodes serve the live page, and print its address
     #[arg(long)]
     pub page: bool,
+    /// List the slow calls and the late wakeups in this file, each as a line of JSON
+    #[arg(long, value_name = "FILE")]
+    pub slow_calls: Option<PathBuf>,
+    /// How long a call must take to be listed there
+    #[arg(long, default_value_t = 500, value_name = "MS", requires = "slow_calls")]
+    pub slow_ms: u32,
 
     /// Put several workers in each process
     #[arg(long, default_value_t = 1, value_name = "N", help_heading = "This machine")]

@@ -234,19 +234,22 @@ class Cluster:
             command, self.folder / f"{node.name}.log", **self.identity("node")
         )
 
-    def command(self, *words, role="operator", limit=120):
+    def command(self, *words, role="operator", limit=120, release=TESSEL):
         env = {name: value for name, value in os.environ.items() if name != "TESSEL_TLS"}
         env.update(self.identity(role), TESSEL_ADDRESS=",".join(self.addresses()))
         is_order = words[0] == "override" and {"--accept-data-loss", "--stopped"} & set(words)
         began = time.monotonic()
         try:
             done = subprocess.run(
-                [TESSEL, *map(str, words)], env=env, capture_output=True, text=True, timeout=limit
+                [release, *map(str, words)], env=env, capture_output=True, text=True, timeout=limit
             )
         except subprocess.TimeoutExpired as late:
             done = subprocess.CompletedProcess(
                 words, 124, "", f"it had not ended after {limit} s: {late.stdout} {late.stderr}"
             )
+        # Beside its own nodes, only the last release's command gives an override.
+        if self.old and "the `tessel` of 0.4 gives the order" in done.stderr:
+            return self.command(*words, role=role, limit=limit, release=self.old)
         if is_order and role == "operator" and not OVERRIDE_REFUSED.search(done.stderr):
             self.first_override = min(self.first_override, began)
         return done

@@ -17,6 +17,7 @@ use tessel_wire::pointers::POINTER;
 use tessel_wire::{Content, Due, Key, Shape, Value, VarId, expiry};
 use tessel_worker::{FieldChange, RecordKey, Stop, Tx};
 
+use crate::clock_faults::ClockFaults;
 use crate::dice::{Dice, ms, us};
 use crate::spread_load::SpreadMap;
 use crate::timer_load::complete;
@@ -101,12 +102,7 @@ impl ExpiryLoad {
                 }
             };
             if let Some((seen, len)) = context.call_with_timer_events(body, limit).await {
-                let is_misled = context.history.borrow().clock_faults.excuse_early(
-                    |_| true,
-                    Time(0),
-                    context.now(),
-                );
-                self.check(&seen, len, if is_misled { Time::NEVER } else { context.now() });
+                self.check(&seen, len, context.now(), &context.history.borrow().clock_faults);
             }
             context.sleep(dice.span(us(100), ms(80).min(end - context.now()).max(us(200)))).await;
         }
@@ -130,7 +126,7 @@ impl ExpiryLoad {
             tx.write(name, Value::default())?;
             this.read_all(tx).await
         })?;
-        self.check(&seen, len, world.now());
+        self.check(&seen, len, world.now(), &ClockFaults::default());
         if let Some(complaint) = self.complaint.take() {
             return Promise::Saved.broken(complaint);
         }
@@ -142,11 +138,17 @@ impl ExpiryLoad {
         }
     }
 
-    fn check(&self, all: &[Seen], len: Option<i64>, now: Time) {
+    fn check(&self, all: &[Seen], len: Option<i64>, now: Time, clocks: &ClockFaults) {
         let complain = |what| {
             _ = self.complaint.borrow_mut().get_or_insert(format!("{what} by {now:?}: {all:?}"))
         };
-        for seen @ Seen { cell, count, note, .. } in all {
+        for seen @ Seen { table, cell, count, note } in all {
+            // A record that can be spread may have been on any host.
+            let is_its_host = |host| host == table.host || self.map.is_some();
+            let is_early = |due: Time| {
+                let set_after = Time(due.0.saturating_sub(LONGEST_DELAY.as_micros() as u64));
+                now < due && !clocks.excuse_early(is_its_host, set_after, now)
+            };
             if seen.is_there() != count.is_some() {
                 complain("a record and its count had parted");
             } else if let Some((entry, due)) = expiry::split(cell.bytes()) {
@@ -155,7 +157,7 @@ impl ExpiryLoad {
                 {
                     complain("a record was not the latest");
                 }
-            } else if note.written > 0 && note.due.is_none_or(|due| now < due) {
+            } else if note.written > 0 && note.due.is_none_or(is_early) {
                 complain("a record had expired early");
             }
         }

@@ -29,6 +29,8 @@ pub(crate) struct TreeLoad {
     parts: Vec<[VarId; 2]>,
     appended: Cell<u64>,
     descends: bool,
+    /// If the keys that are appended are also removed, how many later ones come first.
+    lag: Option<u64>,
     is_over: Cell<bool>,
     calls: RefCell<Vec<TreeCall>>,
 }
@@ -55,7 +57,9 @@ impl TreeLoad {
             parts.push([tables[0], tables[1]]);
         }
         let (appended, is_over, calls) = Default::default();
-        let load = Rc::new(Self { parts, appended, descends: dice.chance(0.3), is_over, calls });
+        let (descends, lag) =
+            (dice.chance(0.3), dice.pick(&[None, None, Some(9), Some(60), Some(300)]));
+        let load = Rc::new(Self { parts, appended, descends, lag, is_over, calls });
         world.expect_trees(load.trees());
         let keys = Vec::from_iter((0..SCATTERED).step_by(dice.pick(&[1, 20, 20, 20, 200, 8000])));
         load.complete(world, 0, TreeStep::Set(keys, true)).map(|()| load)
@@ -80,7 +84,7 @@ impl TreeLoad {
         }
     }
 
-    /// Inserts keys in order until `end`, in bursts that all such tasks share.
+    /// Inserts keys in order until `end`, and perhaps removes them in order too, in bursts that all such tasks share.
     pub async fn append(self: Rc<Self>, context: Context, mut dice: Dice, end: Time) {
         while context.now() < end && self.appended.get() < 1500 {
             let into_period = (end - context.now()).as_millis() as u64 % 500;
@@ -92,7 +96,13 @@ impl TreeLoad {
                 })
                 .await;
             self.appended.set(self.appended.get() + 1);
-            self.call(&context, &[TreeStep::Set(vec![self.newest()], true)], ms(3000)).await;
+            let mut steps = vec![TreeStep::Set(vec![self.newest()], true)];
+            let older =
+                |lag| if self.descends { self.newest() + 2 * lag } else { self.newest() - 2 * lag };
+            steps.extend(self.lag.map(|lag| TreeStep::Set(vec![older(lag)], false)));
+            for steps in steps.chunks(dice.pick(&[1, 1, 2])) {
+                self.call(&context, steps, ms(3000)).await;
+            }
         }
     }
 

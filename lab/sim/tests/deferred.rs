@@ -805,27 +805,3 @@ fn a_claim_hears_of_a_durable_change_though_a_large_entry_follows() {
     let attempts = &world.history().calls[second].attempts;
     assert!(attempts.len() > 1 || attempts[0].retried.is_some(), "the claim still stands");
 }
-
-/// See journal/bugs/three-fresh-deferred-seeds.md. A change to the protocols makes these seeds run differently.
-fn run_seed(seed: u64) {
-    let options = tessel_sim::Options { deferred: true, ..Default::default() };
-    tessel_sim::run(seed, options).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
-}
-
-#[test]
-#[should_panic(expected = "stood until")]
-fn known_issue_a_standing_take_is_woken_in_time() {
-    run_seed(31_020_149);
-}
-
-#[test]
-#[should_panic(expected = "but it is kept")]
-fn known_issue_garbage_is_reclaimed_in_time_beside_deferred_takes() {
-    run_seed(31_022_383);
-}
-
-#[test]
-#[should_panic(expected = "but it is kept")]
-fn known_issue_so_is_it_in_another_seed() {
-    run_seed(31_027_845);
-}

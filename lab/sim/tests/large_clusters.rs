@@ -10,6 +10,7 @@ use std::time::Duration;
 use tessel_base::Rule;
 use tessel_node::PacketKind;
 use tessel_sim::Step::*;
+use tessel_sim::deferred::Deferred;
 use tessel_sim::history::End;
 use tessel_sim::{Fault, Hardware, Packet, Step, World, ms, rules};
 use tessel_wire::host::{Reply, Request};
@@ -252,6 +253,29 @@ fn a_node_that_waits_for_many_dead_ones_soon_sends_little() {
     });
 }
 
+/// The take must first enrol, which is not urgent, and its node spends all its budget while it is cut off.
+#[test]
+fn a_take_goes_on_as_soon_as_its_node_is_back_in_touch() {
+    needs(rules::ReturnedLeadersAreProbed, "the take was late", || {
+        for outage_ms in (1500..2500).step_by(100) {
+            let hardware = Hardware { as_if_among: 1000, ..Hardware::plain(6, 1) };
+            let world = &mut World::ready_on(hardware, 1).unwrap();
+            let producer = world.start_worker(NodeId(3));
+            let queue =
+                world.create(producer, [Create(HostId(2), Shape::Queue { capacity: None })]);
+            let queue = Items::Queue(queue.unwrap()[0]);
+            time(world, producer, [Put(queue)]);
+            world.keep_in_place(0);
+            world.inflict(Fault::Isolate(NodeId(1)));
+            let take = world.call(0, [Later(Deferred::Take(vec![queue], Vec::new()))]);
+            world.run_for(ms(outage_ms));
+            world.inflict(Fault::Heal);
+            world.run_for(ms(1000));
+            assert!(world.history().calls[take].end.is_some(), "the take was late");
+        }
+    });
+}
+
 /// Seeds excuse a late wakeup while any link is cut. Here links break as calls park and commits change their keys.
 #[test]
 fn wakeups_are_prompt_whichever_links_break() {
@@ -321,4 +345,21 @@ fn a_commit_is_forgotten_whenever_its_gateway_dies() {
         let kept = world.node(A_LEADER).unwrap().state(A.host()).unwrap().state().outcomes().len();
         assert_eq!(kept, 0, "after {wait} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "the call waited for the broken link")]
+fn known_issue_a_call_that_holds_no_lock_soon_goes_round_a_broken_link() {
+    let world = &mut ready();
+    break_link(world, [GATEWAY, A_LEADER]);
+    assert!(time(world, WRITER, [Read(A)]) < ms(1000), "the call waited for the broken link");
+}
+
+#[test]
+#[should_panic(expected = "the deaf leader kept its host")]
+fn known_issue_an_idle_leader_that_cannot_hear_is_soon_replaced() {
+    let world = &mut ready();
+    world.run_for(ms(10_000));
+    world.inflict(Fault::Cut(world.nodes(), vec![A_LEADER]));
+    assert!(time(world, WRITER, [Set(A)]) < ms(1000), "the deaf leader kept its host");
 }

@@ -714,7 +714,14 @@ fn every_rule_is_switched_off_by_a_test() {
 #[test]
 fn trees_need_their_rules() {
     use rules::*;
-    for rule in [RangesRelyOnLeaves, DrainsShutInboxes, InboxesAreWeighed, RangesAreReadAgain] {
+    for rule in [
+        RangesRelyOnLeaves,
+        DrainsShutInboxes,
+        InboxesAreWeighed,
+        DrainsOmitRemovals,
+        TakenEntriesUseRoom,
+        RangesAreReadAgain,
+    ] {
         seeds_with_options_need(rule, Options { trees: true, ..Options::default() });
     }
 }

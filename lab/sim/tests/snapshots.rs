@@ -188,6 +188,32 @@ fn a_rerun_whose_cut_is_slow_to_come_takes_locks() {
     });
 }
 
+/// Such a rerun names no host, so its node takes the cut for a program's snapshot, which waits without limit.
+#[test]
+#[should_panic(expected = "it is still waiting for its cut")]
+fn known_issue_so_does_one_that_was_held_up_before_its_first_read() {
+    let mut world = World::ready(3, 3, 0).unwrap();
+    world.hold(|packet| matches!(message(packet), Some(Message::Pace)));
+    world.repeat(0, [Sleep(ms(5)), Set(A), Set(B)], ms(300));
+    world.run_for(ms(20));
+    let (attempts, is_done) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let (begun, done) = (attempts.clone(), is_done.clone());
+    world.spawn(1, |context| async move {
+        let body = async |tx: &tessel_worker::Tx| {
+            if begun.replace(begun.get() + 1) == 1 {
+                context.sleep(ms(100)).await;
+            }
+            tx.read(A).await?;
+            context.sleep(ms(20)).await;
+            tx.read(B).await
+        };
+        done.set(context.worker.atomically(body, std::future::pending()).await.result.is_ok());
+    });
+    world.run_for(ms(3000));
+    assert!(attempts.get() >= 2, "it met no conflict");
+    assert!(is_done.get(), "it is still waiting for its cut");
+}
+
 #[test]
 fn a_quick_reader_whose_confirmation_is_late_needs_no_cut() {
     holds(3, |world| {

@@ -126,9 +126,15 @@ impl Gateway {
     /// A call whose commit failed keeps its locks for its rerun.
     fn on_commit_event(&mut self, event: coordinator::Event, now: Time) {
         match event {
-            coordinator::Event::Outcome(Outcome::Committed { callers, response, call, hosts }) => {
+            coordinator::Event::Outcome(Outcome::Committed {
+                id,
+                callers,
+                response,
+                call,
+                hosts,
+            }) => {
                 for caller in callers {
-                    self.answer(caller, response.clone(), now);
+                    self.answer_commit(caller, id, response.clone(), now);
                 }
                 if let Some(priority) = call {
                     self.end_call(priority, &hosts, Ending::Finished, now);

@@ -17,7 +17,7 @@
 
 use tessel_base::{Clock, Time};
 use tessel_wire::worker::{Park, Receipt, Request, Response};
-use tessel_wire::{Answer, HostId, Priority, Query, Refusal, TxId};
+use tessel_wire::{Answer, Block, HostId, Priority, Query, Refusal, TxId};
 
 use crate::coordinator::Commit;
 use crate::ids::Caller;
@@ -70,7 +70,10 @@ impl Gateway {
             Request::Ping => self.respond(conn, caller.id, Response::Pong, now),
             Request::Map => self.respond(conn, caller.id, Response::Map(self.map().clone()), now),
             Request::Holds { taken, dropped } => {
-                sessions.change_holds(conn, taken, dropped, transport)
+                sessions.change_holds(conn, taken.into_iter().map(Block::of), dropped, transport)
+            }
+            Request::HoldsInBlocks(taken) => {
+                sessions.change_holds(conn, taken, Vec::new(), transport)
             }
             Request::Identify(secret) => sessions.identify(conn, secret.session()),
             Request::Attach(holder) => sessions.holds.attach(conn, holder),
@@ -230,7 +233,7 @@ impl Gateway {
             coordinator.add_member(&commit, now);
         } else if parts.len() > 1
             && !scheduler.may_have_locks(priority)
-            && combiner.is_doomed(parts)
+            && self.reads.rivals.doom(parts)
         {
             self.answer(caller, Response::Refused(Refusal::Conflict), now);
         } else {
@@ -246,6 +249,23 @@ impl Gateway {
         self.sessions.open(caller, Open::Held { priority, id, since });
         self.revoke_locks(priority);
         self.scheduler.admission.wait_again(caller, id, priority, hosts, lost, now);
+    }
+
+    /// Tells a caller that `id` has committed. That news may have waited for a job to be placed, while the
+    /// request was cancelled and its id used for another.
+    pub(crate) fn answer_commit(
+        &mut self,
+        caller: Caller,
+        id: TxId,
+        response: Response,
+        now: Time,
+    ) {
+        if let Some(Open::Commit { id: of, .. } | Open::Held { id: of, .. } | Open::Resolve(of, _)) =
+            self.sessions.get(caller)
+            && of == id
+        {
+            self.answer(caller, response, now);
+        }
     }
 
     fn resolve(&mut self, caller: Caller, id: TxId, hosts: Vec<HostId>, now: Time) {
@@ -276,6 +296,7 @@ impl Gateway {
         if prefetch.is_empty() {
             return self.answer(caller, Response::Rerun(reason, Vec::new()), now);
         }
+        debug_assert!(matches!(self.sessions.get(caller), Some(Open::Park(_))), "a park is woken");
         self.sessions.open(caller, Open::Waking { priority, reason });
         self.scheduler.on_prefetch(caller.conn, priority, &prefetch, &mut self.transport, now);
         self.scatter(caller, priority, prefetch, now);

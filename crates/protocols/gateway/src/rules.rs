@@ -20,6 +20,8 @@ tessel_base::rules! {
     LaterCommitsAreNoDoubt,
     /// A gateway checks on the leaders of the hosts that its workers are parked on.
     ParkedHostsAreProbed,
+    /// A leader that was lost with its link is probed once that works again, whatever the retry budget says.
+    ReturnedLeadersAreProbed,
     /// A gateway tells its workers when a host that they may need is out of its reach.
     CutOffWorkersAreTold,
     /// A commit is handed back as having had no effect only if it has been sent to no host.
@@ -47,7 +49,7 @@ tessel_base::rules! {
 
     // Batches.
 
-    /// A first attempt's commit is not sent if it has read a value that other calls on its node are queuing to write.
+    /// A first attempt's commit is not sent if it has read a key that other calls on its node are queuing to write.
     DoomedCommitsAreNotSent,
     /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,

@@ -72,8 +72,14 @@ tessel_base::rules! {
     WritersOfCopiesAwaitReaders,
     /// The holder of a queue's front does not give way to the older consumers that are waiting for it.
     FrontHolderGoesFirst,
+    /// A deferred take waits only for the holder of a queue's front, and not for the consumers in line behind it.
+    TakesPassTheLine,
     /// A claim that meets an undecided submit waits for its job at first, and holds no votes.
     NewClaimsRaiseNoBarrier,
+    /// A consumer that waits for an older call's put makes no younger put give way.
+    WaitingConsumersHoldUpNoPut,
+    /// A rerun's first read keeps none of a host's keys while it waits there for an older call.
+    WaitingRerunsHoldNoLocks,
     /// A reader that waits for an item or a lock holds no votes.
     QueuedReadersHoldNoVotes,
     /// It does once it has waited long, or it could be blocked and queued by turns for ever.

@@ -183,23 +183,24 @@ fn reads_that_were_given_up_do_not_pile_up_behind_an_intent() {
     assert_eq!(b.reply(3), Some(&Reply::Dropped));
 }
 
+/// Asks for exclusive locks. Unlike an attempt's first read, it keeps some while it waits for the rest.
+fn later_read(n: u64, keys: &[Key]) -> Request {
+    let asks = keys.iter().map(|&key| Ask { key, want: Want::Exact, lock: Lock::Exclusive });
+    Request::Query(priority(n), Query::Read { asks: asks.collect(), at: Timestamp(1) }.into())
+}
+
 #[test]
 fn a_queued_query_keeps_its_other_locks_only_while_its_gateway_answers_pings() {
     let (mut b, other) = (Bench::new(), VarId::root(HOST).at(1));
-    let read = |n, keys: &[Key]| {
-        let ask = |&key| Ask { key, want: Want::Exact, lock: Lock::Exclusive };
-        let asks = keys.iter().map(ask).collect();
-        Request::Query(priority(n), Query::Read { asks, at: Timestamp::NEVER }.into())
-    };
-    b.send(10, read(10, &[COUNT]));
-    b.send(100, read(100, &[other, COUNT]));
+    b.send(10, later_read(10, &[COUNT]));
+    b.send(100, later_read(100, &[other, COUNT]));
     b.wait_ms(2400);
-    b.send_from(NodeId(2), 101, read(101, &[other]));
+    b.send_from(NodeId(2), 101, later_read(101, &[other]));
     assert_eq!([100, 101].map(|n| b.reply(n)), [None; 2]);
     assert!(!b.has_said_stuck());
     b.detector = Detector::new(NodeId(2));
     // The older call moves, so only the queued query's own lease can have its gateway suspected.
-    b.send_from(NodeId(2), 11, read(10, &[COUNT]));
+    b.send_from(NodeId(2), 11, later_read(10, &[COUNT]));
     b.wait_ms(99);
     assert_eq!(b.reply(100), Some(&Reply::Dropped));
     // The younger query has another gateway, and is answered without being sent again.
@@ -209,20 +210,15 @@ fn a_queued_query_keeps_its_other_locks_only_while_its_gateway_answers_pings() {
 #[test]
 fn a_dead_gateways_locks_last_for_one_grace_though_its_call_is_granted_another() {
     let (mut b, other) = (Bench::new(), VarId::root(HOST).at(1));
-    let read = |n, keys: &[Key]| {
-        let ask = |&key| Ask { key, want: Want::Exact, lock: Lock::Exclusive };
-        let asks = keys.iter().map(ask).collect();
-        Request::Query(priority(n), Query::Read { asks, at: Timestamp::NEVER }.into())
-    };
     // The call loses its lock to so many suspicions that it has the longest grace.
     b.detector = Detector::new(NodeId(2));
     for n in 200..208 {
-        b.send(n, read(100, &[other]));
+        b.send(n, later_read(100, &[other]));
         b.wait_ms(5200);
     }
-    b.send_from(NodeId(2), 10, read(10, &[COUNT]));
-    b.send(100, read(100, &[other, COUNT]));
-    b.send_from(NodeId(2), 101, read(101, &[other]));
+    b.send_from(NodeId(2), 10, later_read(10, &[COUNT]));
+    b.send(100, later_read(100, &[other, COUNT]));
+    b.send_from(NodeId(2), 101, later_read(101, &[other]));
     b.wait_ms(4800);
     b.send_from(NodeId(2), 0, Request::Leave(priority(10)));
     assert!(matches!([100, 101].map(|n| b.reply(n)), [Some(Reply::Answer(_)), None]));

@@ -94,6 +94,7 @@ impl Node {
                         | Alive
                         | Ping
                         | Holds { .. }
+                        | HoldsInBlocks(_)
                         | Report(_)
                 );
                 is_for_gateway && self.gateway.role(*conn) != Role::Reader

@@ -24,7 +24,10 @@ impl Node {
         match &mut message.request {
             Request::Query { queries, .. } => queries.iter_mut().for_each(|it| disarm(&mut it.1)),
             Request::Park(park) => park.prefetch.clear(),
-            Request::Holds { .. } | Request::Attach(_) | Request::Goodbye => {
+            Request::Holds { .. }
+            | Request::HoldsInBlocks(_)
+            | Request::Attach(_)
+            | Request::Goodbye => {
                 message.request = Request::Alive;
             }
             &mut Request::Enrol(host, ..) => {

@@ -352,8 +352,9 @@ impl State {
         self.exchange(mutation);
     }
 
-    /// Applies several mutations, in passes that each prefetch what a later one needs. Outcomes affect no other
-    /// mutation, so they are applied first.
+    /// Applies several mutations, in passes that each prefetch what a later one needs. No mutation reads the table of
+    /// outcomes, so that is changed first. But what an old outcome held becomes a suspect only in its own place, since
+    /// the order decides whether a collection may clear that suspect.
     fn apply_all(&mut self, mut mutations: Vec<Mutation>) {
         let element = |mutation: &Mutation| match *mutation {
             Mutation::Cell(key, _) if key.index != 0 => Some((&*self, key)),
@@ -366,7 +367,7 @@ impl State {
         prefetch(mutations.iter().filter_map(element));
         for mutation in &mut mutations {
             if let Mutation::Outcome(id, outcome) = mutation {
-                *outcome = self.set_outcome(*id, outcome.take());
+                *outcome = self.swap_outcome(*id, outcome.take());
                 if let Some(Outcome::Prepared(to_drop)) = outcome {
                     tessel_base::cache::prefetch(&**to_drop);
                 }
@@ -379,7 +380,7 @@ impl State {
         }
         for mutation in mutations {
             match mutation {
-                Mutation::Outcome(_, old) => drop(old),
+                Mutation::Outcome(_, old) => self.let_go(old.as_ref()),
                 Mutation::Cell(key, mut cell) if !self.backlog.is_in_part() => {
                     self.swap_cell(key, &mut cell);
                 }
@@ -398,17 +399,27 @@ impl State {
     }
 
     fn set_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
+        let old = self.swap_outcome(id, outcome);
+        self.let_go(old.as_ref());
+        old
+    }
+
+    /// The old outcome's references are still counted, until [`Self::let_go`].
+    fn swap_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
         if let Some(new) = &outcome {
             self.variables.references.add_results(new);
         }
-        let old = match outcome {
+        match outcome {
             Some(new) => self.outcomes.insert(id, new),
             None => self.outcomes.remove(id),
-        };
-        if let Some(old) = &old {
+        }
+    }
+
+    #[inline]
+    fn let_go(&mut self, old: Option<&Outcome>) {
+        if let Some(old) = old {
             self.variables.references.remove_results(old);
         }
-        old
     }
 
     /// The mutations that build this state from the default one. None is much larger than a transaction.

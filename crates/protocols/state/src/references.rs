@@ -319,3 +319,25 @@ fn an_array_refers_to_its_fill_only_while_an_element_holds_that() {
         assert!(copy.heap() == state.heap());
     }
 }
+
+/// A follower applies an entry's outcomes ahead of the rest, and must still keep each suspect that its leader does.
+#[test]
+fn a_result_that_is_released_during_a_collection_stays_a_suspect_on_a_follower() {
+    use tessel_wire::log::Holding;
+    use tessel_wire::{Content, SessionId, Shape, Timestamp, TxId};
+
+    use super::{SpeculativeState, State};
+
+    let (var, timestamp) = (VarId { host: HostId(1), maker: 1, serial: 1 }, Timestamp(1));
+    let id = TxId::new(timestamp, SessionId(1), [HostId(1)]);
+    let holding = Outcome::Holding(Holding { timestamp, returns: None, vars: vec![var] }.into());
+    let mut follower = SpeculativeState::new(State::founding(HostId(1)));
+    follower.follow(vec![
+        Mutation::Create(var, Shape::One(Content::Count(0)), timestamp),
+        Mutation::Outcome(id, Some(holding)),
+    ]);
+    follower.follow(vec![Mutation::Suspects(Suspicion::Examine), Mutation::Outcome(id, None)]);
+    // The collection's snapshot still had the record.
+    follower.follow(vec![Mutation::Suspects(Suspicion::Clear(vec![var]))]);
+    assert!(follower.state().heap().references().suspects().contains(var));
+}

@@ -3,6 +3,7 @@
 //! A **layout** lists a spread collection's parts. The library remembers it, and does not read it in each
 //! transaction. When a collection is spread anew, its old parts are deleted.
 //!
+//! - A remembered layout has been durable. A failover may lose any other, and would then bring back what it left out.
 //! - Any remembered layout may be out of date, even one that has only just been read. So if an attempt that
 //!   has used one finds a variable missing, the call runs again, and from then on reads each layout.
 //! - If it then reads another layout than the remembered one, the session begins a new **generation**.
@@ -10,7 +11,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tessel_wire::{Value, VarId};
+use tessel_wire::{Answer, Query, Timestamp, Value, VarId};
 
 use super::snapshot::Source;
 use super::tx::State;
@@ -63,13 +64,22 @@ impl Tx {
         })
     }
 
-    /// Reads the variable that holds a layout.
+    /// Reads the variable that holds a layout, and waits until that is durable.
     pub async fn read_layout(&self, var: VarId) -> Result<Value, Stop> {
         self.with(|state| {
             state.locks.note_layout(var.head());
             Ok(())
         })?;
-        self.read(var.head()).await
+        let layout = self.read(var.head()).await?;
+        let unsure = self.with(|state| Ok(state.attempt.view.unsure_in(var.head())))?;
+        if let Some(read_in) = unsure.filter(|_| rules::LayoutsAreDurable.kept()) {
+            let nothing = Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER };
+            let answer = self.worker().ask(var.host, nothing).await?;
+            if !matches!(answer, Answer::Holds { term, .. } if term == read_in) {
+                return Err(self.rerun());
+            }
+        }
+        Ok(layout)
     }
 
     /// Ends a generation, one of whose layouts differs from what the attempt has read.

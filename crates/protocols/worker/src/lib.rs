@@ -234,9 +234,12 @@ impl Worker {
         self.drive(|session, now| session.connected(watched, now));
     }
 
-    /// Says which format the next connection's node knows. Calls are reported only to a node that can take that.
+    /// Says which format the next connection's node knows. Only a node of format 0.5 takes reports of calls, and
+    /// holds in blocks.
     pub fn expect_format(&self, format: tessel_wire::Format) {
-        self.session().tally.set_wanted(format >= tessel_wire::Format::V0_5);
+        let (mut session, is_new) = (self.session(), format >= tessel_wire::Format::V0_5);
+        session.tally.set_wanted(is_new);
+        session.holds.may_use_blocks = is_new;
     }
 
     /// Reports that more has arrived of a message that is not yet whole. The answer to a ping may be

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Seen, Timestamp, Want, limits};
+use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Seen, Timestamp, Value, Want, limits};
 
 use crate::copied::{Copies, Reading};
 use crate::rules;
@@ -36,6 +36,10 @@ const COPIES_FROM: u32 = 8;
 const VERSIONS_OF_A_RIVALRY: u32 = 3;
 /// How many times a pop that is offered to batches may lose before its call takes other locks.
 const MAX_POPS_LOST: u32 = 2;
+/// How many times deferred operations may lose before their call runs them in place.
+const MAX_DEFERRALS_LOST: u8 = 2;
+/// How many times a call that only reads, and at one host, may lose before it takes locks.
+const MAX_READS_LOST: u8 = 5;
 /// How many times a call may start afresh because its connection ended under its commit.
 const MAX_INTERRUPTIONS: u32 = 2;
 
@@ -48,7 +52,9 @@ pub struct Locks {
     pub may_hold: bool,
     /// Whether a round has been answered since the call first asked for one of those.
     pub was_answered: bool,
+    deferrals_lost: u8,
     pops_lost: u32,
+    reads_lost: u8,
     interruptions: u32,
     /// Most calls never ask for a lock, and so have none of this.
     history: Option<Box<History>>,
@@ -68,6 +74,8 @@ struct History {
     copy_versions: FxHashMap<Key, Timestamp>,
     /// The [layouts](crate::layouts) that it has read.
     layouts: FxHashSet<Key>,
+    /// The [pages](crate::tree) of trees that earlier attempts fetched, as each was first seen.
+    pages: FxHashMap<Key, Value>,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
     /// The keys that the body has read in this attempt, in order, if it takes locks.
@@ -82,8 +90,25 @@ impl Default for Locks {
 
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (may_hold, was_answered, pops_lost, interruptions, history) = Default::default();
-        Self { priority, attempt: 1, may_hold, was_answered, pops_lost, interruptions, history }
+        let (may_hold, was_answered, deferrals_lost, pops_lost, reads_lost, interruptions, history) =
+            Default::default();
+        Self {
+            priority,
+            attempt: 1,
+            may_hold,
+            was_answered,
+            deferrals_lost,
+            pops_lost,
+            reads_lost,
+            interruptions,
+            history,
+        }
+    }
+
+    /// Counts an attempt whose deferred operations have lost. Returns whether the next may defer them too.
+    pub fn try_deferring_again(&mut self) -> bool {
+        self.deferrals_lost = self.deferrals_lost.saturating_add(1);
+        self.deferrals_lost <= MAX_DEFERRALS_LOST
     }
 
     pub fn has_history(&self) -> bool {
@@ -109,6 +134,11 @@ impl Locks {
         history.reads.clear();
     }
 
+    /// Has the next attempt take no locks, as if it were the first.
+    pub fn restart(&mut self) {
+        (self.attempt, self.history) = (1, None);
+    }
+
     /// Whether a consumer that has lost a conflict may run as a first attempt once more, so that a
     /// batch can answer its pop. If the consumers of a failed batch each went alone, the queue would
     /// move at a fraction of its pace.
@@ -118,6 +148,13 @@ impl Locks {
     pub fn try_pop_again(&mut self) -> bool {
         self.pops_lost += 1;
         self.attempt == 1 && self.pops_lost <= MAX_POPS_LOST
+    }
+
+    /// Whether a call that has only read, and at one host, may run as a first attempt once more. Its prefetch is then
+    /// one answer, which nothing can spoil. With locks it would wait behind every older writer.
+    pub fn try_reading_again(&mut self) -> bool {
+        self.reads_lost = self.reads_lost.saturating_add(1);
+        self.attempt == 1 && self.reads_lost <= MAX_READS_LOST && rules::ReadersPassQueues.kept()
     }
 
     /// Whether a call whose connection ended under its commit may run as a first attempt once more. It
@@ -172,6 +209,21 @@ impl Locks {
     /// Whether an earlier attempt changed `key`.
     pub fn has_changed(&self, key: Key) -> bool {
         self.history.as_ref().is_some_and(|it| it.changed.contains(&key))
+    }
+
+    /// Notes the pages that an attempt which has lost had fetched.
+    pub fn note_pages(&mut self, pages: &FxHashMap<Key, Value>) {
+        for (&cell, value) in pages {
+            self.history().pages.entry(cell).or_insert_with(|| value.clone());
+        }
+    }
+
+    /// Whether another call has changed this page, or made it, since an earlier attempt looked at its tree.
+    pub fn has_lost_page(&self, cell: Key, value: &Value) -> bool {
+        self.history.as_ref().is_some_and(|it| match it.pages.get(&cell) {
+            Some(first) => first != value,
+            None => it.pages.keys().any(|other| other.var == cell.var),
+        })
     }
 
     /// How many reads have been noted in this attempt.

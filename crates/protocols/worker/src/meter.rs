@@ -2,7 +2,8 @@
 //!
 //! A host does not say why it refuses a commit. So a call keeps the versions that a lost attempt
 //! read, and blames the keys that its rerun finds changed. If there are none, it lost to a lock or
-//! a bound, and blames the keys that it was changing without having read them.
+//! a bound. It then blames a key that has explained another of its losses, or else the keys that it was
+//! changing without having read them.
 //!
 //! Nothing here affects what a call does.
 
@@ -107,9 +108,24 @@ struct Losses {
     unread: Vec<Key>,
     /// A key for each conflict that is explained, or several.
     blamed: Vec<Key>,
+    /// Whether those were found changed. Otherwise they are guesses.
+    is_proven: bool,
 }
 
 impl Losses {
+    /// Blames the last loss, if that is still unexplained, on the keys that have `changed` since.
+    fn blame(&mut self, changed: Vec<Key>) {
+        let (read, unread) = (mem::take(&mut self.read), mem::take(&mut self.unread));
+        match (changed.is_empty(), self.is_proven) {
+            _ if read.is_empty() && unread.is_empty() => {}
+            (false, false) => (self.blamed, self.is_proven) = (changed, true),
+            (false, true) => self.blamed.extend(changed),
+            (true, true) => self.blamed.extend(self.blamed.last().copied()),
+            (true, false) => self.blamed.extend(unread),
+        }
+        self.blamed.truncate(KEPT_KEYS);
+    }
+
     /// Each blamed key gets an equal share of the time that the call waited for locks.
     fn uses(&self, spent: &Spent) -> impl Iterator<Item = (Key, KeyUse)> {
         let waited_us = spent.of(Phase::Locks) / self.blamed.len().max(1) as u64;
@@ -178,11 +194,8 @@ impl Laps {
                 let has_changed = |&(key, version): &(Key, Timestamp)| {
                     rerun.view.known(key).is_some_and(|now| now.version != version)
                 };
-                let changed = losses.read.drain(..).filter(has_changed).map(|it| it.0);
-                let changed = Vec::from_iter(changed.take(BLAMED_KEYS));
-                let unread = mem::take(&mut losses.unread);
-                losses.blamed.extend(if changed.is_empty() { unread } else { changed });
-                losses.blamed.truncate(KEPT_KEYS);
+                let changed = losses.read.iter().copied().filter(has_changed).map(|it| it.0);
+                losses.blame(changed.take(BLAMED_KEYS).collect());
             });
         }
     }

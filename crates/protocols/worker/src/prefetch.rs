@@ -127,6 +127,8 @@ impl TakeHistory {
 pub struct Pattern {
     /// Its last call wrote nothing, and needed one answer from one host. That answer can come confirmed.
     pub is_read_only: bool,
+    /// The last of its attempts that ran to its end wrote nothing.
+    pub only_reads: bool,
     /// A [guess](crate::guess) would be of no use, as when its last call wrote nothing.
     pub reads_afresh: bool,
     /// The last of its calls that began by popping an item could not have been a member of a batch,

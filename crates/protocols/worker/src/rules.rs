@@ -47,14 +47,22 @@ tessel_base::rules! {
     DrainsShutInboxes,
     /// A reader of an inbox checks that the entries which it has found account for all the room that is gone.
     InboxesAreWeighed,
+    /// A drain leaves out the entries that its own plan removes from that inbox.
+    DrainsOmitRemovals,
+    /// The entries that a new inbox takes over from its leaf use up its room, as any others do.
+    TakenEntriesUseRoom,
     /// An edit of a tree that is being built first looks whether its entry is there.
     InexactTreesAreSearched,
     /// A call that is parked on a range reruns only if reading the range again gives other entries.
     RangesAreReadAgain,
+    /// That reading takes no locks unless it keeps losing, so the wakeup does not wait behind a page's writers.
+    ErrandsTryWithoutLocks,
 
     // Copied variables and counter fields.
     /// A rerun takes no lock on a copied variable that it only reads, unless it has seen that change.
     SteadyCopiesAreNotLocked,
+    /// A call that has run to its end with many keys takes locks after one conflict, though it assumed a copy.
+    WideCallsLockAtOnce,
     /// An attempt that was shown a cached value checks its stamp at some copy.
     AssumptionsAreChecked,
     /// A write to a copied variable counts as a change if an override has left the copies' stamps unequal.
@@ -116,6 +124,8 @@ tessel_base::rules! {
 
     /// An attempt that has used a remembered list of parts never reports a variable as missing.
     RememberedLayoutsAreDoubted,
+    /// A layout is given to the library, which remembers it, only once it is durable.
+    LayoutsAreDurable,
     /// A new part's entries do not expire until its collection has been switched to it.
     CopiesAwaitTheSwitch,
     /// A body that has presumed a lease to be held is told nothing more until that has been checked.
@@ -124,9 +134,13 @@ tessel_base::rules! {
     DeferredStepsComeLast,
     /// A body is rerun if its deferred operations have lost to another commit, and no host runs them soon.
     LosersRerun,
+    /// That rerun defers its operations again, unless the call has already lost a few times.
+    LosersDeferAgain,
     /// A call whose deferred operations were refused is as good as parked. It asks again soon after an outage, and
     /// its body reruns before it waits for locks.
     RefusedStepsAreUrgent,
+    /// A call that only reads, and at one host, tries several times without locks before it queues behind writers.
+    ReadersPassQueues,
     /// A take waits behind other consumers only while its body runs, and never after it or before a rerun.
     TakesQueueUpInReruns,
     /// A commit does not stand if it has an update, since its host would not watch that key.

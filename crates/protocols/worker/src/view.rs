@@ -383,6 +383,11 @@ impl View {
         self.hosts.get(&host).map(|host| host.term)
     }
 
+    /// The term in which `key` was read, if it was not durable then.
+    pub fn unsure_in(&self, key: Key) -> Option<Term> {
+        self.known(key).filter(|it| !it.durable).and_then(|_| self.term(key.host()))
+    }
+
     /// The variables that the attempt has asked about.
     pub fn vars(&self) -> impl Iterator<Item = VarId> {
         self.keys.keys().map(|key| key.var)

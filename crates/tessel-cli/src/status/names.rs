@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
+use tessel::binding::Order;
 use tessel::{Id, Kind};
 use tessel_launch::Survey;
 use tessel_wire::inspect::Inspection;
@@ -14,12 +15,16 @@ use super::counts;
 use crate::inspector::{
     self, Inspector, Reached, entries_in, entry_step, id_from_outline, names_in,
 };
+use crate::json::to_json;
+use crate::output::one_line;
 use crate::path::{Path, Root, Step};
 use crate::top::Summaries;
 
 /// How often labels are read again, and how often if a key is listed that has none yet.
 const NAMES_EVERY: Duration = Duration::from_secs(5);
 const NEW_NAMES_EVERY: Duration = Duration::from_secs(1);
+/// The most characters that say where in an ordered map a key is.
+const PLACE_CHARS: usize = 80;
 
 #[derive(Clone)]
 pub struct Label {
@@ -123,6 +128,7 @@ fn label(
         _ if let Some([record, field]) = field => {
             label(&path.then(record).then(field), "counter field")
         }
+        _ if let Some(order) = &reached.order => label(&path, &place_in(order, &cell)),
         _ if key == ClusterMap::KEY => label(&path, "cluster map"),
         Kind::VarArray | Kind::CounterArray => {
             let kind = element(id, key.index).kind();
@@ -148,6 +154,20 @@ fn label(
         },
         _ => label(&path, &kind.to_string()),
     }
+}
+
+/// Which of an ordered map's orders has this cell, and where if that shows.
+fn place_in(order: &Order, cell: &Value) -> String {
+    let words = match (&order.name[..], order.values_near(cell)) {
+        ("", None) => "order of keys".to_owned(),
+        ("", Some(key)) => format!("keys near {}", to_json(&key[0])),
+        (name, None) => format!("index `{name}`"),
+        (name, Some(mut fields)) => {
+            fields.pop();
+            format!("index `{name}` near {}", to_json(&fields.into()))
+        }
+    };
+    one_line(&words.chars().take(PLACE_CHARS).collect::<String>())
 }
 
 /// The id of the element at `index` if `whole` is an array, and otherwise `whole`.

@@ -14,7 +14,7 @@ pub use self::summaries::Summaries;
 pub use self::view::View;
 use self::view::{Call, Contended, Disk, Waiting};
 use crate::client::{self, Client};
-use crate::output::{note, one_line, say, sentence, table};
+use crate::output::{counted, note, one_line, say, sentence, table};
 use crate::status::{Activity, NameCache, span};
 
 const REFRESH: Duration = Duration::from_secs(2);
@@ -74,9 +74,10 @@ impl Top {
         say(match view.calls.len() {
             0 => "No call has ended in the last few seconds.".to_owned(),
             _ => format!(
-                "Calls that ended in the last {:.0} s, costliest first. Time parked is not part of \
-                 p50, p99 or the shares.",
-                view.seconds
+                "Calls that ended in the last {:.0} s at {}, costliest first. Time parked is not \
+                 part of p50, p99 or the shares.",
+                view.seconds,
+                counted(view.nodes as u64, "node"),
             ),
         })?;
         let phases = Phase::ACTIVE.map(Phase::word).join("\t");
@@ -88,7 +89,8 @@ impl Top {
         section(heading, view.waiting.iter().map(waiting_row), lines)?;
         let heading = "slowest disk\taddress\tflushes/s\tp50\tp99";
         section(heading, view.disks.iter().map(disk_row), lines.min(view::DISKS))?;
-        let mut remarks = view.warnings.iter().chain(&view.gaps);
+        let slow_disk = view.slow_disk();
+        let mut remarks = view.warnings.iter().chain(&slow_disk).chain(&view.gaps);
         Ok(remarks.try_for_each(|line| say(format_args!("\n{line}")))?)
     }
 }

@@ -20,12 +20,16 @@ pub const DISKS: usize = 5;
 /// The most pairs of a key and a name, and the most writers of each key.
 const CONTENDED: usize = 16;
 const WRITERS: usize = 4;
+/// A disk is called slow if half its flushes take this long.
+const SLOW_FLUSH_MS: f64 = 25.0;
 
 /// The fields' names are those of the JSON.
 #[derive(Serialize)]
 pub struct View {
     /// About how far back the figures go.
     pub seconds: f64,
+    /// How many nodes the cluster has.
+    pub nodes: usize,
     pub calls: Vec<Call>,
     pub contended: Vec<Contended>,
     pub waiting: Vec<Waiting>,
@@ -90,6 +94,15 @@ pub struct Disk {
 }
 
 impl View {
+    /// A sentence about the slowest disk, if it is slow enough to matter.
+    pub fn slow_disk(&self) -> Option<String> {
+        let Disk { node, p50_ms, .. } = self.disks.iter().find(|it| it.p50_ms >= SLOW_FLUSH_MS)?;
+        Some(format!(
+            "The disk of node {node} is slow: half its flushes take over {p50_ms:.0} ms. Commits that \
+             need it wait, and so do reads of what they write."
+        ))
+    }
+
     /// The keys that a view would list, each once.
     pub fn keys(summaries: &Summaries, activity: &Activity) -> Vec<Key> {
         let contended = most_contended(summaries).into_iter().map(|((key, _), _)| key);
@@ -124,6 +137,7 @@ impl View {
         calls.sort_by_key(|(_, (it, _))| Reverse(it.spent.active()));
         Self {
             seconds: summaries.0.values().map(seconds).fold(0.0, f64::max),
+            nodes: survey.nodes.len(),
             calls: calls.iter().map(|(name, (it, rate))| call(name, it, *rate)).collect(),
             contended: contended.collect(),
             waiting: waiting.collect(),

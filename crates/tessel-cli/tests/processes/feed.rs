@@ -85,13 +85,13 @@ fn the_command_prints_each_transaction_once_and_metrics_show_the_lag() {
     assert_eq!((run(&["feed", "--list", "--json"]).ok(), lag()), (String::new(), None));
 }
 
-/// Runs the commands under "Undo a bad deploy" in `docs/operating.md`, with this test's own places and times.
+/// Runs the commands under "Undo a bad deploy" in `docs/backups.md`, with this test's own places and times.
 #[test]
 fn the_documented_steps_undo_a_bad_deploy() {
-    let page =
-        include_str!("../../../../docs/operating.md").split_once("## Undo a bad deploy").unwrap().1;
+    let mut sections = include_str!("../../../../docs/backups.md").split("\n## ");
+    let page = sections.find(|it| it.starts_with("Undo a bad deploy")).unwrap();
     let steps = Vec::from_iter(
-        page.lines().filter_map(|line| line.split('#').next()?.strip_prefix("tessel ")),
+        page.lines().filter_map(|line| line.split('#').next()?.trim().strip_prefix("tessel ")),
     );
     let [keep, check, restore, look] = steps[..] else { panic!("the steps are now {steps:?}") };
     let (rig, dir) = (Rig::new(3), tempfile::tempdir().unwrap());

@@ -196,6 +196,7 @@ impl Babbler {
             19 => {
                 let others = [
                     Request::Attach(self.holder()),
+                    Request::HoldsInBlocks(self.some(2, |it| Block::of(it.var(hosts[0])))),
                     Request::Enrol(hosts[0], self.some(2, |it| it.var(hosts[0])), self.sponsors()),
                     Request::Why(self.var(hosts[0])),
                     Request::Goodbye,

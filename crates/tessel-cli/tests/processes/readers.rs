@@ -161,6 +161,7 @@ fn a_reader_gets_no_lock_and_holds_no_variable() {
         let (key, identity) = (make(&cluster, role), cluster.certs.identity(role));
         let mut raw = Raw::worker(cluster.address(), Some(&identity));
         raw.send(Request::Holds { taken: vec![key.var], dropped: Vec::new() });
+        raw.send(Request::HoldsInBlocks(vec![tessel_wire::Block::of(key.var)]));
         raw.send(Request::Attach(holder()));
         let enrolment =
             Enrolment { holder: holder(), adopted: vec![key.var], sponsors: None, is_firm: false };

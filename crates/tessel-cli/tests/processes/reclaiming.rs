@@ -229,7 +229,10 @@ fn a_holder_in_a_container_is_kept_while_paused_and_proven_gone_once_killed() {
     assert_eq!(holder.line(), json!("held").to_string());
     drop(var);
     let children = format!("/proc/{0}/task/{0}/children", holder.pid());
-    signal(std::fs::read_to_string(children).unwrap().trim().parse().unwrap(), Signal::STOP);
+    let pid = std::fs::read_to_string(children).unwrap().trim().parse().unwrap();
+    let memory = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    assert!(memory.contains("/memfd:"), "it shares memory, though it cannot see the node's id");
+    signal(pid, Signal::STOP);
     becomes(&rig, id, Dormant);
     (0..3).for_each(|_| outlast_garbage(&rig, &tessel));
     becomes(&rig, id, Dormant);

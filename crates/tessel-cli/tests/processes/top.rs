@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tessel::{Attempt, TVar, Tessel, Tx};
+use tessel::{Attempt, Schema, TVar, Tessel, Tx};
 use tessel_launch::{Cluster, Plan};
 use tessel_wire::calls::NAMES;
 use tokio::task::JoinSet;
@@ -151,6 +151,37 @@ async fn top_finds_a_hot_key_and_the_call_that_writes_it() {
     });
 }
 
+/// Each call moves a task within one leaf of an index, and adds to a count that no one reads.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn top_names_a_contended_index_before_a_count_that_is_only_added_to() {
+    let (site, mut load) = (Site::new(1), JoinSet::new());
+    let worker = site.worker(0).await;
+    let schema = Schema::new().index("due\n", &["shift", "turn"]);
+    let tasks = worker.ordered_map::<u32, Value>(&schema).await.unwrap();
+    let task = |turn: u64| json!({ "shift": "<b>", "turn": turn });
+    worker.load(&tasks, (0..20).map(|key| (key, task(key.into()))), drop).await.unwrap();
+    let done = worker.counter(0).await.unwrap();
+    worker.register("tasks", &tasks).await.unwrap();
+    worker.register("done", &done).await.unwrap();
+    for key in 0..20 {
+        let (worker, tasks, done) = (worker.named("finish"), tasks.clone(), done.clone());
+        load.spawn(async move {
+            for turn in 20.. {
+                let finish = async |tx: &Tx| {
+                    done.add(tx, 1)?;
+                    tasks.insert(tx, key, task(turn)).await
+                };
+                _ = worker.atomically(finish).await;
+            }
+        });
+    }
+    site.json_when("top", "the index comes first", |top| {
+        let first = &top["contended"][0];
+        let place = r#"index `due\u000a` near ["<b>","#;
+        first["variable"] == "tasks" && first["kind"].as_str().unwrap().starts_with(place)
+    });
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn top_finds_a_slow_body_and_status_warns_of_it() {
     let (site, mut load) = (Site::new(1), JoinSet::new());
@@ -182,6 +213,7 @@ async fn top_finds_a_slow_disk() {
     site.json_when("top", "the one disk shows", |top| {
         top["disks"][0]["node"] == 2 && top["disks"][0]["p99_ms"].as_f64() > Some(95.0)
     });
+    eventually("it is put in words", || site.run(&["top"]).contains(" is slow: ").then_some(()));
     [0, 2].into_iter().for_each(|index| site.slow_down(index));
     site.json_when("top", "the calls show it", |top| {
         let scan = call(top, "scan");
@@ -326,7 +358,7 @@ async fn the_page_shows_calls_and_conflicts_in_a_real_browser() {
     let mut load = plant_hot_key(&site).await;
     keep_bumping(&mut load, site.worker(2).await, ODD_NAME, 2100).await;
     let page = &mut Browser::open(&browser, &site.cluster.node(0).page().unwrap());
-    expect_text(page, "#contended", "prices[tea]order");
+    expect_text(page, "#contended", "prices[tea]map entryorder");
     expect_text(page, "#contended", "reprice");
     expect_text(page, "#calls", ODD_NAME);
     expect_text(page, "#verdict.warn", "calls are slow");

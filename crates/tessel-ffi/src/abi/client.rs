@@ -3,6 +3,30 @@
 //! A request is first polled on the thread that submits it, so one that need not wait costs no
 //! handoff. After that the client's task polls it, between rounds of I/O. A busy client's
 //! requests go to that task from the start, through the [`Inbox`].
+//!
+//! These are the requests outside a transaction, each with its arguments and then its reply. A timeout may be
+//! nil. [`crate::feed`] has those of the feed.
+//!
+//! - `connect` timeout, addresses... → the home host. With no address it uses `$TESSEL_ADDRESS`.
+//! - `hosts` timeout → a list.
+//! - `new_host` timeout → a number.
+//! - `resolve` timeout, id → whether it committed. It may fail with `Forgotten`, or with `InDoubt` if the wait is
+//!   cut short.
+//! - `resolve_with_results` timeout, id → results, or nil if it did not commit. It has the same errors.
+//! - `load` timeout, map, keys, values → how many entries to send next. It stores one chunk of a load. Start
+//!   with 64, wait for each reply, and halve a chunk that is too large.
+//! - `load_new` timeout, map, keys, values → the same, or nil if a key has an entry. It replaces no entry. Use
+//!   it for records that may lack unknown fields, and after nil store the chunk by `map.insert_many`.
+//! - `alter` timeout, map, options, decimal fields, all fields → whether there was anything to do. It alters an
+//!   ordered map. The options are named as in Python. The two lists describe the records' type, and may be nil.
+//! - `export` timeout, handle, time → text.
+//! - `import` timeout, text → `[handle, hold]`. Release that hold after taking your own.
+//! - `begin` timeout, code, name → `[scope, attempt, reason, nil]`. Its token names the *call* from then on. The
+//!   code is any integer that identifies the body's code: under overload, calls with different codes take turns.
+//!   The name, which may be left out, is for `tessel top`.
+//! - `snapshot` timeout, lifetime or nil → as for `begin`. The call has one attempt, which can only read. Its
+//!   reads may fail with `SnapshotLost`.
+//! - `cancel` token. It ends the waits of one of these requests, or of a call.
 
 use std::collections::hash_map::Entry;
 use std::pin::pin;

@@ -1,4 +1,5 @@
-//! The C ABI: six functions that carry MessagePack requests and replies. `docs/abi.md` lists them.
+//! The C ABI: six functions that carry MessagePack requests and replies. `docs/abi.md` has their rules,
+//! and the headers of `process`, `client` and `transaction` list them.
 //!
 //! - Only `tessel_next` can block, and only if it is asked to. A request that must wait is answered
 //!   later, through that function, under a token that the caller chose.

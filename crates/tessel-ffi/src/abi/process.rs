@@ -1,4 +1,16 @@
 //! The requests that need no connection. Each is answered at once.
+//!
+//! Each is given with its arguments, and then its reply.
+//!
+//! - `hold` handle → a number. It keeps the variable, even once the process's connections are closed.
+//! - `release` number.
+//! - `describe` handle → `[kind, id, host, size]`. The size is an array's length, a capacity, a work queue's number
+//!   of tries, or 0. A spread map's kind is `map`.
+//! - `element` array, index → a handle.
+//! - `dead_letters` work queue → a handle.
+//! - `delay` time → a number, for `is_over`.
+//! - `check_listed` id, stored key, key → nil. It checks a key from the feed.
+//! - `use_identity` folder.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;

@@ -5,6 +5,40 @@
 //! its end. So only the innermost open scope may act, and a scope may open a branch or succeed only
 //! when it has no operation running. A body that breaks these rules cannot commit, even if it
 //! swallows the error: that is how a forgotten `await` is kept from applying half a transaction.
+//!
+//! Each request below starts with the call and a scope. It is given with its further arguments, and then its
+//! reply.
+//!
+//! - `new` kind, host or nil, arguments... → a handle. See `create` in `src/operations.rs`. A record map or
+//!   ordered map ends with the names of its type's fields, or nil.
+//! - `KIND.VERB` handle, arguments..., such as `bag.take`. See `apply` there.
+//! - `name.VERB` name, handle or nil. See `name` there.
+//! - `read_many` handles... → a list.
+//! - `map.get_many` handle, keys → `[position, value]` for each key that is there. `map.insert_many` also takes a
+//!   list of values, and replies with those that it replaces.
+//! - `map.add` handle, key, field, amount, most → nil. `most` is the largest count that the field's type holds,
+//!   or nil.
+//! - `scan` handle, position or nil → `[items, [first, step, position]]`, or nil at the end. It needs a snapshot.
+//!   An array's indexes start at `first`, and are `step` apart.
+//! - `map.range` handle, options → a list of `[key, value]`. For `first`, `last` and `range_page`, see
+//!   `src/ordered.rs`. The options are a map, with marks.
+//! - `position` → a position in the feed. It needs a snapshot.
+//! - `save_feed` feed, position → nil.
+//! - `take_later` sources... → a result's number. `claim_later` has a time before its work queues.
+//! - `var.add_later` handle, amount, path, min, max, least, most → a result's number. The last four are the
+//!   ends of the guard and of the number's type, and each may be nil.
+//! - `retry` → always an error.
+//! - `admit` → nil. It checks that the scope may act, for an after-commit action that the client keeps.
+//! - `refuse` message → always an error. It fails the attempt with `Misuse`, for an operation that the client
+//!   will not make.
+//! - `give_back` token → nil. It undoes the request with that token, if that took, removed or replaced a value.
+//!   Send it when that value cannot be decoded. It fails the attempt if that has written since.
+//! - `is_over` delay → a boolean.
+//! - `branch` → the new scope.
+//! - `leave` outcome, rule → whether the branch was undone. The rule is `if_retried` for `or_else`, `if_failed`
+//!   for `catch`, or `never`.
+//! - `end` outcome → the next attempt as for `begin`, or nil. Nil means that the body's value or error stands. So
+//!   does `[0, 0, "done", results]`.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

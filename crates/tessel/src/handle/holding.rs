@@ -182,6 +182,6 @@ pub(super) fn hold_surely(
 }
 
 /// Notes that the session of `worker` is an escort. It needs none of its own.
-pub(super) fn list_as_escort(worker: &Worker) {
+pub(crate) fn list_as_escort(worker: &Worker) {
     drop(Listed(worker.clone()));
 }

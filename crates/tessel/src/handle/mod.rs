@@ -1,7 +1,11 @@
 //! Handles: references to variables, which can be cloned, sent, and stored inside values.
 //!
 //! Every typed handle wraps an [`AnyHandle`] of its own kind, which shares a hold on its variable
-//! with its clones. `docs/values.md` specifies how one is stored.
+//! with its clones.
+//!
+//! A handle is stored as a MessagePack extension of 33 bytes. They are its [`Kind`] in 1, its cluster in 8, and its
+//! variable's host in 4, maker in 8 and serial in 4. The last 8 are its *extent*: an element's or a lease's index, an
+//! array's length, a capacity, or a work queue's number of tries. Numbers are big-endian.
 
 mod escort;
 pub(crate) mod holding;

@@ -3,6 +3,9 @@
 //! MessagePack cannot say that an array is a set, or that some text is a time or a decimal. So a
 //! client *marks* those parts of a key, and this module alone decides their order and spelling.
 //! Marks are never stored. `docs/values.md` specifies the form, and `docs/abi.md` the marks.
+//!
+//! To hash, sort and compare keys, a float that is a whole number of 64 bits counts as that integer, any other float has
+//! 64 bits, and all NaNs are alike. Integers take their shortest form, and a handle has zeros for its cluster and host.
 
 pub(crate) mod listed;
 pub(crate) mod marking;

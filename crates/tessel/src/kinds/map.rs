@@ -2,8 +2,10 @@
 //!
 //! A map is a [table](Shape::Table), and a key's entry is the element at the key's 64-bit hash. A
 //! missing key thus has a cell of its own to conflict and park on. Two counters, which are only
-//! ever added to, give the length and tell a listing that it is stale. `docs/values.md` specifies
-//! the layout.
+//! ever added to, give the length and tell a listing that it is stale.
+//!
+//! The hash is the XXH64, with seed 0, of the key's canonical form, or 2 if that is less. An element holds an array of
+//! `[key, value]` pairs, or no bytes. Index 0 counts the keys that were ever added or removed, and index 1 those removed.
 
 use std::borrow::Borrow;
 use std::marker::PhantomData;

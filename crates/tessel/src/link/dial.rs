@@ -1,8 +1,9 @@
 //! Choosing a node to connect to.
 //!
 //! A dead node refuses at once, but a paused node accepts and says nothing, and an overloaded node
-//! is merely slow. So no dial is cut short. The next address is dialled too when one fails or has
-//! had its head start, and the first node to answer wins. A machine that does not answer at all is
+//! is merely slow. So no dial is cut short. The next address is dialled too when one first fails or has
+//! had its head start, and the first node to answer wins. All of a dead node's workers dial at once, so no
+//! further dial begins during a head start. A machine that does not answer at all is
 //! dialled afresh a few times a second, so that a worker is back soon after a silent outage ends.
 
 use std::collections::HashSet;
@@ -14,7 +15,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tessel_process::with_advice;
 use tessel_wire::HostId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::detour::dial_reaching;
 use super::random;
@@ -208,7 +209,7 @@ pub(super) async fn await_return(
         sleep(jittered(2 * RETURN_EVERY)).await;
         let dialled = match lost {
             Some(host) => dial_reaching(resolver, address, host).await,
-            None => dial_after(resolver, 0, address).await,
+            None => dial_after(resolver, Duration::ZERO, address).await,
         };
         if let Ok(connection) = dialled {
             return connection;
@@ -224,17 +225,24 @@ async fn race(
 ) -> Result<Dialled> {
     let mut untried = 0..addresses.len();
     let mut errors: Vec<Option<io::Error>> = untried.clone().map(|_| None).collect();
-    let dial = |which: usize, failures: u32| async move {
-        (which, failures, dial_after(resolver, failures, &addresses[which]).await)
+    let dial = |which: usize, failures: u32, pause: Duration| async move {
+        (which, failures, dial_after(resolver, pause, &addresses[which]).await)
     };
-    let mut dials = FuturesUnordered::new();
+    let (mut dials, mut next_at) = (FuturesUnordered::new(), Instant::now());
     loop {
-        dials.extend(untried.next().map(|which| dial(which, 0)));
-        let Ok(ended) = timeout(head_start, dials.next()).await else { continue };
+        if next_at <= Instant::now() {
+            dials.extend(untried.next().map(|which| dial(which, 0, Duration::ZERO)));
+            next_at = Instant::now() + head_start;
+        }
+        let Ok(ended) = timeout_at(next_at, dials.next()).await else { continue };
         let (which, failures, result) = ended.ok_or(Error::NoAddress)?;
         match result {
             Ok(connection) => return Ok((connection, Some(addresses[which].clone()))),
             Err(error) => errors[which] = Some(error),
+        }
+        let mut pause = backoff(failures + 1);
+        if failures == 0 && !untried.is_empty() {
+            (next_at, pause) = (Instant::now(), HEAD_START);
         }
         if give_up.is_some_and(|at| at <= Instant::now()) && errors.iter().all(Option::is_some) {
             let mut reasons: Vec<_> = errors.iter().flatten().map(with_advice).collect();
@@ -244,13 +252,13 @@ async fn race(
                 reason: reasons.join("; "),
             });
         }
-        dials.push(dial(which, failures + 1));
+        dials.push(dial(which, failures + 1, pause));
     }
 }
 
-async fn dial_after(resolver: &Resolver, failures: u32, address: &str) -> io::Result<Connection> {
-    if failures > 0 {
-        sleep(backoff(failures)).await;
+async fn dial_after(resolver: &Resolver, pause: Duration, address: &str) -> io::Result<Connection> {
+    if !pause.is_zero() {
+        sleep(pause).await;
     }
     let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the node did not answer");
     timeout(DIAL_TIMEOUT, resolver.connect(address)).await.map_err(late)?
@@ -300,5 +308,24 @@ async fn a_handshake_that_is_lost_is_started_afresh_and_a_slow_one_is_not_given_
         };
         let connected = timeout(Duration::from_secs(120), connect_afresh(connect)).await;
         assert_eq!(connected, Ok(answered));
+    }
+}
+
+#[tokio::test]
+async fn a_dead_nodes_refusals_do_not_cut_short_the_head_start_of_a_slow_one() {
+    use tokio::net::{TcpListener, TcpSocket};
+    let dead = TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let slow = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let spare = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = [dead.local_addr(), slow.local_addr(), spare.local_addr()];
+    let (resolver, addresses) = (Resolver::default(), addresses.map(|it| it.unwrap().to_string()));
+    let watch = async {
+        let _ungreeted = slow.accept().await.unwrap();
+        timeout(5 * HEAD_START, spare.accept()).await
+    };
+    tokio::select! {
+        _ = race(&resolver, &addresses, Duration::from_secs(600), None) => panic!("the race ended"),
+        accepted = watch => assert!(accepted.is_err(), "a third node was dialled"),
     }
 }

@@ -12,6 +12,7 @@
 //! What it sends on one connection therefore goes out in order, and never on another.
 
 pub(crate) mod anchor;
+pub(crate) mod apart;
 mod detour;
 mod dial;
 mod inbox;

@@ -10,9 +10,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::net::sockopt::socket_peercred;
 use rustix::net::{SendFlags, send};
-use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
 use tessel_base::pieces::responses::Incoming;
@@ -111,7 +109,7 @@ impl Connection {
         }
         // Any user can listen under an abstract name. A node accepts only its own user, so a
         // listener that belongs to another user is not the node.
-        if socket_peercred(&socket)?.uid != geteuid() {
+        if !tessel_process::Peer::of(&socket)?.is_own_user {
             return Err(ErrorKind::PermissionDenied.into());
         }
         Self::over(socket).await

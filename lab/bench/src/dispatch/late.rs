@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde_json::{Value, json};
+use tessel::NodeId;
+
 use crate::clock::{Micros, SECOND, in_ms};
 use crate::record::{Park, Serial};
 use crate::report::{Check, Report};
@@ -16,6 +19,13 @@ pub struct LateWake {
 }
 
 impl LateWake {
+    /// Its line among the slow calls. Its worker uses the node `seat`.
+    pub fn details(&self, seat: NodeId) -> Value {
+        let Park { worker, since, without_core, .. } = self.park;
+        json!({"kind": "late_wake", "worker": worker, "seat": seat, "submitter": self.job.worker,
+            "parked_before_ms": in_ms(self.from - since), "without_core_ms": without_core.map(in_ms)})
+    }
+
     /// Whether the wakeup would have been in time if its worker had never waited for a core.
     fn lacked_a_core(&self) -> bool {
         self.park.without_core.is_some_and(|waited| waited > self.beside - SECOND)
@@ -55,8 +65,6 @@ pub fn explain(
 
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
-
     use super::*;
     use crate::clock::MILLISECOND;
     use crate::record::QueueId;

@@ -211,6 +211,10 @@ impl<'a> Dispatch<'a> {
         harness.ledger.jobs.leave_out_of_parks(&downtime);
         let late = harness.ledger.jobs.late_wakes(clock_error);
         late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
+        for wake in &late {
+            let details = wake.details(harness.seat_of(wake.park.worker));
+            harness.slow_calls.enter(wake.from..wake.from + wake.beside, || details)?;
+        }
         let own_queues = Vec::from_iter(
             (0..options.common.workers).map(|it| request::queue_of(harness.configuration(), it)),
         );

@@ -31,6 +31,8 @@ impl MachineTails {
             BTreeMap::from_iter(machines.iter().map(|(&place, it)| (place, it.quantile_ms(0.99))))
         };
         if self.calls.len() > 1 {
+            let p50s = self.calls.iter().map(|(&place, it)| (place, it.quantile_ms(0.5)));
+            report.set("p50_ms_by_place", BTreeMap::from_iter(p50s));
             report.set("p99_ms_by_place", p99s(&self.calls));
         }
         if !self.bare_commits.is_empty() {

@@ -7,6 +7,7 @@ mod leads;
 pub mod ledger;
 mod machines;
 mod outage;
+mod slow_calls;
 mod tally;
 mod usage;
 
@@ -14,6 +15,8 @@ use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::FutureExt;
+use serde_json::json;
+use tessel::NodeId;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -21,6 +24,7 @@ pub use self::latency::Latency;
 use self::leads::Leads;
 use self::ledger::Ledger;
 use self::outage::Outage;
+use self::slow_calls::SlowCalls;
 pub use self::tally::Tally;
 use self::usage::Meter;
 use crate::burst::Burst;
@@ -29,7 +33,7 @@ use crate::growth::{Growth, Resize};
 use crate::options::Common;
 use crate::plan::{Configuration, EncodedWork, Order, Round};
 use crate::pool::{Pool, relay_period};
-use crate::record::{Call, HostIndex, Kind, Outcome, Record};
+use crate::record::{Call, HostIndex, Kind, Outcome, Record, Timing};
 use crate::report::{Event, Observer, Report};
 use crate::testbed::{Testbed, median};
 
@@ -97,6 +101,7 @@ pub struct Harness<'a, L> {
     tally: Tally,
     meter: Meter,
     outage: Outage,
+    pub slow_calls: SlowCalls,
     /// Ends once every host is served again, after all the nodes were restarted.
     mass_restart: Option<AbortOnDropHandle<Range<Micros>>>,
     /// How long it took for every worker to start and be ready.
@@ -124,6 +129,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         ledger: L,
         observer: Observer<'a>,
     ) -> Result<Self> {
+        let slow_calls = SlowCalls::create(common)?;
         let pool = Pool::start(common, &testbed, work, observer).await?;
         let (tally, meter, outage, round_trips, rounds, ready, quiet, stopped) = Default::default();
         let mut this = Self {
@@ -138,6 +144,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
             tally,
             meter,
             outage,
+            slow_calls,
             mass_restart: None,
             starting: 0,
             leads: Leads::default(),
@@ -302,7 +309,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     fn enter(&mut self, record: Record) -> Result<()> {
         match record {
-            Record::Call(call) => self.enter_call(&call),
+            Record::Call(call) => self.enter_call(&call)?,
             Record::Parked(park) => self.ledger.enter_park(park),
             Record::Lapsed(job) => self.ledger.enter_lapse(job),
             Record::SettingUse(used) => self.ledger.enter_setting_use(used),
@@ -344,8 +351,10 @@ impl<'a, L: Ledger> Harness<'a, L> {
         Ok(())
     }
 
-    fn enter_call(&mut self, call: &Call) {
+    fn enter_call(&mut self, call: &Call) -> Result<()> {
         let configuration = &self.pool.configuration;
+        let node = |host: HostIndex| self.testbed.hosts[usize::from(host)].home.node;
+        let seat = |worker| node(configuration.home_of(worker));
         self.tally.count(call);
         self.last_ended = self.last_ended.max(call.timing.ended);
         let kind = call.operation.kind();
@@ -359,11 +368,21 @@ impl<'a, L: Ledger> Harness<'a, L> {
                 self.tally.machines.enter_call(self.pool.place_of(call.worker), took);
             }
             self.outage.enter(call, configuration.home_of(call.worker));
+            let Timing { due, sent, attempts, .. } = call.timing;
+            self.slow_calls.enter(due..due + took, || {
+                let hosts = Vec::from_iter(call.operation.hosts().into_iter().map(node));
+                json!({"kind": kind, "worker": call.worker, "seat": seat(call.worker), "hosts": hosts,
+                    "sent_after_ms": in_ms(sent - due), "attempts": attempts})
+            })?;
         }
         if let Some(wait) = self.ledger.enter(call) {
             self.tally.time(Kind::Claim, wait.from, wait.until - wait.from);
             self.outage.enter_wait(wait, configuration.home_of(wait.submitter));
+            self.slow_calls.enter(wait.from..wait.until, || {
+                json!({"kind": Kind::Claim, "seat": seat(wait.submitter), "hosts": [node(wait.host)]})
+            })?;
         }
+        Ok(())
     }
 
     /// The latency that is charged to a call that never ended. It exceeds that of any call that
@@ -380,6 +399,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
     /// The machine that `worker` runs on.
     pub fn place_of(&self, worker: u32) -> usize {
         self.pool.place_of(worker)
+    }
+
+    /// The node that `worker` is meant to use.
+    pub fn seat_of(&self, worker: u32) -> NodeId {
+        self.testbed.hosts[usize::from(self.configuration().home_of(worker))].home.node
     }
 
     /// The largest possible error in a duration that spans two machines.

@@ -104,8 +104,14 @@ pub fn nothing_else(world: &World, reachable: &BTreeSet<VarId>) -> Verdict {
         for state in replicas.iter().filter_map(|&id| Some(world.node(id)?.state(host)?.state())) {
             let mut kept = state.heap().clone().into_vars();
             if let Some(var) = kept.find(|var| !reachable.contains(var) && !var.is_inborn()) {
-                return Promise::Reclaimed
-                    .broken(format!("no one can reach {var}, but it is kept"));
+                let references = state.heap().references();
+                let (counts, is_suspect) =
+                    (references.counts(var), references.suspects().contains(var));
+                let records = state.outcomes().filter(|(_, it)| it.held().any(|it| it == var));
+                let records = Vec::from_iter(records.map(|(id, _)| id));
+                return Promise::Reclaimed.broken(format!(
+                    "no one can reach {var}, but it is kept: {counts:?}, suspect: {is_suspect}, held by {records:?}"
+                ));
             }
             if state.heap().dormant_count() > 0 {
                 return Promise::Reclaimed

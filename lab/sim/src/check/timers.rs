@@ -7,6 +7,7 @@
 //!   of its host's replicas have restarted during it with their wall clocks set forward.
 //! - A delay has fired once there has been a second with no fault since it fell due. A lease counts only the calm
 //!   periods, less a second of each. A delay may start again if a node restarts with its wall clock set back.
+//! - A timer starts when its commit is applied, and at the latest after a calm second since its outcome was known.
 //!
 //! No worker sees a firing, so these transactions are not in the [model](crate::model).
 
@@ -193,6 +194,7 @@ fn check_times(history: &History, payload: Payload, life: &[CommittedEvent]) -> 
                 Some(it) => (it.sent, history.last_applied[&it.attempt], &it.hosts[..]),
                 None => (event.began, event.known, &[][..]),
             };
+            let applied = applied.min(history.troubles.calm_by(event.worker, event.known, SECOND));
             spans.push(Running { sent, applied, hosts, length, is_lease });
         }
     }

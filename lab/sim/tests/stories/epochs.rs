@@ -3,10 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use tessel_sim::{World, ms, rules};
+use tessel_io::Fullness;
+use tessel_sim::{Comeback, Fault, World, ms, rules};
+use tessel_wire::capacity::Resource;
 use tessel_wire::feed::{Lapse, Terms, knows_epochs};
 use tessel_wire::host::Request;
-use tessel_wire::{HostId, NodeId, Shape, Value, VarId};
+use tessel_wire::{Content, HostId, NodeId, Shape, Value, VarId};
 use tessel_worker::respread::{Freezer, Stage};
 use tessel_worker::tree::{Edit, Span};
 use tessel_worker::{Error, Stop, Tx};
@@ -133,6 +135,57 @@ fn a_freeze_that_has_lapsed_at_one_host_deletes_nothing_at_another() {
     assert!(commits(&mut world, write(vec![tables[0]], Stage::Freeze)));
     assert!(commits(&mut world, write(tables.into(), Stage::Delete)));
     assert!(commits(&mut world, async move |tx| tx.read(tables[0].at(RECORD)).await.map(drop)));
+}
+
+#[test]
+fn tables_are_deleted_while_their_hosts_are_full() {
+    let (mut world, tables) = two_tables();
+    for node in world.nodes() {
+        world.inflict(Fault::Fill(node, Fullness::Short(Resource::Memory)));
+    }
+    world.run_for(ms(1000));
+    assert!(!commits(&mut world, async move |tx| rewrite(tx, tables[0], 0).await));
+    for stage in [Stage::Freeze, Stage::Delete] {
+        let freezer =
+            Freezer { vars: tables.into(), new_hosts: Vec::new(), token: 1, forward: None };
+        assert!(commits(&mut world, async move |tx| Ok(freezer.write(tx, stage).await??)));
+    }
+    assert!(!commits(&mut world, async move |tx| tx.read(tables[0].at(RECORD)).await.map(drop)));
+}
+
+/// To drop an index changes no epoch. So a writer that remembered a drop which was lost would leave the index behind.
+#[test]
+fn no_worker_is_given_a_layout_that_a_crash_then_loses() {
+    let given = || {
+        let (mut world, layout) = (World::ready(1, 2, 1).unwrap(), Rc::new(RefCell::new(vec![])));
+        world.expect_spreads();
+        let var = transact(&mut world, async |tx| {
+            let var = tx.create(HostId(1), Shape::One(Content::Value(b"old"[..].into())))?;
+            let names = VarId::root(HostId(1)).head();
+            let kept = [tx.read(names).await?.refs(), &[var]].concat();
+            tx.write(names, Value::new(b"", kept)).map(|()| var)
+        });
+        world.inflict(Fault::StallDisk(NodeId(1), ms(5000)));
+        start(&mut world, async move |tx| tx.write(var.head(), b"new"[..].into()));
+        world.run_for(ms(20));
+        let told = layout.clone();
+        world.spawn(1, async move |context| {
+            let read = async |tx: &Tx| {
+                tx.read_layout(var).await.map(|it| told.borrow_mut().push(it.bytes().to_vec()))
+            };
+            while context.worker.atomically(read, std::future::pending()).await.result.is_err() {
+                context.sleep(ms(50)).await;
+            }
+        });
+        world.run_for(ms(20));
+        world.inflict(Fault::KillWorker(0));
+        world.inflict(Fault::PowerOff(NodeId(1)));
+        world.inflict(Fault::Restart(NodeId(1), Comeback::Intact));
+        world.run_for(ms(10_000));
+        layout.take()
+    };
+    assert_eq!(given(), [b"old"]);
+    assert_eq!(rules::LayoutsAreDurable.broken_in(given), [b"new", b"old"]);
 }
 
 #[test]

@@ -134,3 +134,30 @@ fn known_issue_nor_does_it_wake_them_after_a_restart() {
     // That many commits have the log compacted.
     assert_eq!(runs_after(3000), 1, "a restart woke it to find the same value");
 }
+
+#[test]
+#[should_panic(expected = "a new expiry woke the take")]
+fn known_issue_nor_does_it_wake_a_deferred_take_that_has_just_begun() {
+    let runs_if_renewed_after = |pause| {
+        let (mut world, cells) = expiring(1);
+        let shape = Shape::Queue { capacity: None };
+        let queue = Items::Queue(world.create(0, [Create(B.host(), shape)]).unwrap()[0]);
+        let (cell, runs) = (cells[0], Rc::new(Cell::new(0)));
+        let counted = runs.clone();
+        world.spawn(0, async move |context| {
+            let take = async |tx: &tessel_worker::Tx, _: &_| {
+                tx.read(cell).await?;
+                counted.update(|it| it + 1);
+                tx.take_later(vec![tessel_worker::Supply::Items(queue)]).await.map(drop)
+            };
+            context.call_with_timer_events(take, ms(60_000)).await;
+        });
+        world.run_for(pause);
+        let (before, hour) = (runs.get(), Due::After(ms(3_600_000)));
+        transact(&mut world, async move |tx| tx.read(cell).await.and(tx.expire(cell, hour)));
+        world.run_for(ms(100));
+        runs.get() - before
+    };
+    assert_eq!(runs_if_renewed_after(ms(2000)), 0);
+    assert_eq!(runs_if_renewed_after(ms(100)), 0, "a new expiry woke the take");
+}

@@ -5,6 +5,7 @@ mod altering;
 mod backlogs;
 mod barriers;
 mod batches;
+mod beside_queues;
 mod busy_queues;
 mod copied;
 mod crowds;

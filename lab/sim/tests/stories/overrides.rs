@@ -4,9 +4,9 @@ use std::cell::RefCell;
 
 use tessel_sim::KindStep::*;
 use tessel_sim::deferred::Deferred;
-use tessel_sim::{Hardware, rules};
+use tessel_sim::{Hardware, Order, rules};
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{Format, Value, worker};
+use tessel_wire::{ClusterMap, Format, Standing, Value, worker};
 use tessel_worker::{Copied, Copies, HostCopy, Stop, Store, Tx};
 
 use super::jobs::transact_as;
@@ -439,4 +439,24 @@ fn a_listed_copy_that_an_override_has_lost_stops_no_call_and_is_made_again() {
         transact_as(world, 4, async move |tx| var.write(tx, b"last"[..].into()).await);
         assert_eq!(read_beside_host_6(world, 5, var).bytes(), b"last");
     }
+}
+
+/// The directory loses the commit by which a node joined, so only that node's own map remembers it.
+#[test]
+fn a_node_whose_join_the_directory_has_lost_is_still_a_member() {
+    let (world, joiner) = (&mut World::ready(3, 3, 0).unwrap(), NodeId(4));
+    let gone = roll_back(world, HostId::DIRECTORY, |world| {
+        world.inflict(Fault::Order(Order::Join));
+        world.run_for(ms(2000));
+    });
+    world.tell_nodes(&worker::Request::Override { host: HostId::DIRECTORY, gone });
+    world.run_for(ms(1500));
+    let leader = world.leader(HostId::DIRECTORY).and_then(|it| world.node(it)).unwrap();
+    let stored = leader.state(HostId::DIRECTORY).unwrap().state().cell(ClusterMap::KEY).cloned();
+    let Some(Content::Value(stored)) = stored.map(|it| it.content) else { panic!("no map") };
+    let stored: ClusterMap = tessel_wire::frame::decode(stored.bytes()).expect("no map");
+    assert!(stored.members.contains_key(&joiner));
+
+    world.inflict(Fault::Order(Order::Stand(joiner, Standing::Drained)));
+    world.run_until("the order to be taken", |world| world.map().epoch > stored.epoch).unwrap();
 }

@@ -169,3 +169,62 @@ fn a_take_wakes_each_parked_consumer_once_and_reruns_a_lone_one_no_more() {
         }
     }
 }
+
+/// Whether a take commits once the item that it passed over, after this many others, is free again.
+fn gets_the_item_after(ahead: u16) -> bool {
+    let world = &mut World::ready(3, 3, 1).unwrap();
+    let bag = transact(world, async move |tx| {
+        let bag = Items::Bag(tx.create(B.host(), Shape::Bag)?);
+        (0..ahead + 2).try_for_each(|number| tx.put(bag, number.to_be_bytes()[..].into()))?;
+        tx.write(A.var.at(100), Value::new(b"", vec![bag.var()])).map(|()| bag)
+    });
+    let last_of = async move |tx: &Tx, count: u16| -> Result<u16, Stop> {
+        for _ in 1..count {
+            tx.pop(bag).await?;
+        }
+        Ok(u16::from_be_bytes(tx.pop(bag).await?.bytes().try_into().unwrap()))
+    };
+    // Takes items, and keeps them by reading on, until the last one's number is cleared.
+    let reserve = |world: &mut World, count| {
+        let last = Rc::new(Cell::new(None));
+        let kept = last.clone();
+        world.spawn(0, async move |context| {
+            let body = async |tx: &Tx, _: &_| {
+                kept.set(Some(last_of(tx, count).await?));
+                for index in (0..).take_while(|_| kept.get().is_some()) {
+                    tx.read(B.var.at(index)).await?;
+                    context.sleep(ms(10)).await;
+                }
+                Err::<(), _>(tessel_worker::Error::Invalid("it gives up".into()).into())
+            };
+            context.call_with_timer_events(body, HOUR).await;
+        });
+        world.run_until("the items to be taken", |_| last.get().is_some()).unwrap();
+        last
+    };
+    let (early, late) = (reserve(world, ahead), reserve(world, 1));
+    early.set(None);
+    world.run_for(ms(50));
+    let (call, wanted) = (world.history().calls.len(), late.get().unwrap());
+    assert_eq!(wanted, ahead);
+    let has_passed_over = Rc::new(Cell::new(false));
+    let noted = has_passed_over.clone();
+    world.spawn(1, async move |context| {
+        let body = async |tx: &Tx, _: &_| {
+            noted.set(last_of(tx, wanted + 1).await? != wanted);
+            if noted.get() { Err(tx.retry()) } else { Ok(()) }
+        };
+        context.call_with_timer_events(body, HOUR).await;
+    });
+    world.run_until("the item to be passed over", |_| has_passed_over.get()).unwrap();
+    late.set(None);
+    world.run_for(ms(3000));
+    the_call(world, call).end.is_some_and(|(_, end)| end == End::Done)
+}
+
+#[test]
+#[should_panic(expected = "it stayed parked")]
+fn known_issue_a_long_take_gets_the_late_item_that_it_passed_over() {
+    assert!(gets_the_item_after(200));
+    assert!(gets_the_item_after(1100), "it stayed parked");
+}

@@ -1,49 +1,114 @@
-//! Keys that come in order do not make one leaf of a tree hot.
+//! Edits of different entries do not queue for one leaf of a tree.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessel_worker::tree::Edit;
+use tessel_worker::tree::{Edit, Entry, Span};
 use tessel_worker::{Tx, Worker};
 
 use super::*;
 
-const KEYS: u32 = 6000;
+/// Each entry that a call edits, and whether it is removed.
+type Edits = Vec<(Entry, bool)>;
 
 #[derive(Default)]
 struct Counts {
     begun: Cell<u32>,
     done: Cell<u32>,
+    calls: Cell<u32>,
     rerun: Cell<u32>,
 }
 
-/// Inserts one key after another. Each is a number whose bits `flip` has been applied to.
-async fn append(worker: Worker, tree: VarId, flip: u32, counts: Rc<Counts>) {
-    while let number @ ..KEYS = counts.begun.replace(counts.begun.get() + 1) {
-        let edit =
-            Edit { tree, entry: (number ^ flip).to_be_bytes()[..].into(), is_removal: false };
-        let insert =
-            async |tx: &Tx| tx.apply_plan(tx.plan_edits(vec![edit.clone()], |_| false).await?);
-        let outcome = worker.atomically(insert, std::future::pending()).await;
-        outcome.result.unwrap();
-        counts.done.update(|done| done + 1);
-        counts.rerun.update(|rerun| rerun + u32::from(outcome.attempts > 1));
+fn entry(group: u32, number: u32) -> Entry {
+    [group, number].map(u32::to_be_bytes).as_flattened().into()
+}
+
+/// Returns whether it had to rerun.
+async fn edit(worker: &Worker, tree: VarId, edits: Edits) -> bool {
+    let edit = |(entry, is_removal)| Edit { tree, entry, is_removal };
+    let edits = Vec::from_iter(edits.into_iter().map(edit));
+    let body = async |tx: &Tx| tx.apply_plan(tx.plan_edits(edits.clone(), |_| false).await?);
+    let outcome = worker.atomically(body, std::future::pending()).await;
+    outcome.result.unwrap();
+    outcome.attempts > 1
+}
+
+/// Has 60 tasks make the calls of `count` jobs in all, on a tree that begins with `first`. The tree must end with just the
+/// entries that they leave, and under a `share` of the calls may be rerun.
+fn few_are_rerun(
+    share: f64,
+    first: &[Entry],
+    count: u32,
+    job: impl Fn(u32) -> Vec<Edits> + Copy + 'static,
+) {
+    let mut wanted = std::collections::BTreeSet::from_iter(first.iter().cloned());
+    for (entry, is_removal) in (0..count).flat_map(job).flatten() {
+        assert!(if is_removal { wanted.remove(&entry) } else { wanted.insert(entry) });
     }
+    tell(|world| {
+        let tree = world.create(0, [Create(HostId(1), Shape::RecordTable)])?[0];
+        world.expect_trees(vec![tree]);
+        let first = Vec::from_iter(first.iter().map(|it| (it.clone(), false)));
+        world.spawn(0, |context| async move { _ = edit(&context.worker, tree, first).await });
+        world.run_for(ms(500));
+        let counts = Rc::new(Counts::default());
+        for worker in world.workers().repeat(20) {
+            let counts = counts.clone();
+            world.spawn(worker, |context| async move {
+                while let number = counts.begun.replace(counts.begun.get() + 1)
+                    && number < count
+                {
+                    for edits in job(number) {
+                        let was_rerun = edit(&context.worker, tree, edits).await;
+                        counts.calls.update(|calls| calls + 1);
+                        counts.rerun.update(|rerun| rerun + u32::from(was_rerun));
+                    }
+                    counts.done.update(|done| done + 1);
+                }
+            });
+        }
+        world.run_until("every job", |_| counts.done.get() == count)?;
+        let rerun = f64::from(counts.rerun.get()) / f64::from(counts.calls.get());
+        assert!(rerun < share, "{rerun} of the calls were rerun");
+
+        let found = Rc::new(std::cell::OnceCell::new());
+        let result = found.clone();
+        world.spawn(0, |context| async move {
+            let body = async |tx: &Tx| tx.range(&[tree], Span::all(), false, usize::MAX).await;
+            _ = result.set(context.worker.atomically(body, std::future::pending()).await.result);
+        });
+        world.run_until("the range", |_| found.get().is_some())?;
+        assert!(found.get().unwrap().as_ref().unwrap().iter().eq(&wanted));
+        Ok(())
+    });
 }
 
 #[test]
 fn few_insertions_of_keys_in_order_are_rerun() {
     for flip in [0, 0xffff] {
-        tell(|world| {
-            let tree = world.create(0, [Create(HostId(1), Shape::RecordTable)])?[0];
-            world.expect_trees(vec![tree]);
-            let counts = Rc::new(Counts::default());
-            for worker in world.workers().repeat(20) {
-                world.spawn(worker, |context| append(context.worker, tree, flip, counts.clone()));
-            }
-            world.run_until("every insertion", |_| counts.done.get() == KEYS)?;
-            assert!(counts.rerun.get() < KEYS / 10, "{:?} with {flip}", counts.rerun);
-            Ok(())
-        });
+        few_are_rerun(0.1, &[], 6000, move |number| vec![vec![(entry(0, number ^ flip), false)]]);
     }
+}
+
+#[test]
+fn nor_are_those_of_keys_that_ascend_in_several_places() {
+    let job = |number: u32| vec![vec![(entry(number % 5, number), false)]];
+    few_are_rerun(0.1, &[], 4000, job);
+}
+
+#[test]
+fn nor_are_the_changes_of_an_index_of_states() {
+    let job = |number| {
+        let [done, ready, running] = [0, 1, 2].map(|state| entry(state, number));
+        let (start, finish) =
+            ([(ready.clone(), true), (running.clone(), false)], [(running, true), (done, false)]);
+        vec![vec![(ready, false)], start.into(), finish.into()]
+    };
+    few_are_rerun(0.5, &[], 1500, job);
+}
+
+#[test]
+fn nor_are_all_removals_in_order() {
+    let first = Vec::from_iter((0..2000).map(|number| entry(0, number)));
+    few_are_rerun(0.85, &first, 2000, |number| vec![vec![(entry(0, number), true)]]);
 }

@@ -242,15 +242,6 @@ impl Combiner {
         self.due.extend(self.batches.extract_if(.., is_due));
     }
 
-    /// Whether a commit with no locks has read a value that this gateway's calls are queuing to write. Its host
-    /// would refuse it for them, but only after its other hosts had logged their parts and left intents.
-    pub fn is_doomed(&self, parts: &[(HostId, Part)]) -> bool {
-        let mut conditions = parts.iter().flat_map(|(_, part)| &part.conditions);
-        rules::DoomedCommitsAreNotSent.kept()
-            && !parts.iter().any(|(_, part)| part.has_operations())
-            && conditions.any(|it| matches!(*it, ReadCondition::Version(key, _) if self.waiting.is_contested(key)))
-    }
-
     /// Whether a batch is waiting for a body, with its locks held.
     pub fn awaits_body(&self) -> bool {
         !self.batch_of.is_empty()

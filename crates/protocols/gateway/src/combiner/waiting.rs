@@ -131,11 +131,6 @@ impl WaitingCalls {
         }
     }
 
-    /// Whether several calls are waiting to write `key`.
-    pub fn is_contested(&self, key: Key) -> bool {
-        self.writers.get(&key).is_some_and(|calls| calls.len() > 1)
-    }
-
     pub fn get(&self, entry: Entry) -> Option<&WaitingCall> {
         self.calls.get(&entry.caller).filter(|call| call.entry == entry)
     }

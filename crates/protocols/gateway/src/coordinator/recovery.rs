@@ -76,8 +76,10 @@ impl Coordinator {
             let (callers, hosts) = ([caller].into(), round.hosts.clone());
             let response = round.success(timestamp);
             let (whole, call) = (round.batch.unwrap_or(id), None);
-            return self
-                .report_once_placed(whole, Outcome::Committed { callers, response, call, hosts });
+            return self.report_once_placed(
+                whole,
+                Outcome::Committed { id, callers, response, call, hosts },
+            );
         }
         round.withdraw(id, transport, now);
         round.callers.extend(caller);

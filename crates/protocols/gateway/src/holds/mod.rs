@@ -67,9 +67,14 @@ pub struct Holds {
 
 /// The operations that workers' requests cause.
 impl Holds {
-    pub fn change(&mut self, conn: ConnId, taken: Vec<VarId>, dropped: Vec<VarId>) {
+    pub fn change(
+        &mut self,
+        conn: ConnId,
+        taken: impl Iterator<Item = (Block, u64)>,
+        dropped: Vec<VarId>,
+    ) {
         let held = self.open.entry(conn).or_default();
-        held.vars.extend(taken);
+        taken.for_each(|block| held.vars.insert_block(block));
         dropped.into_iter().for_each(|var| held.vars.remove(var));
         self.most = self.most.max(held.vars.len());
     }

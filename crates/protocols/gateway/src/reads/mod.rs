@@ -4,6 +4,7 @@
 //! One query to one host is a **fetch**. Calls that were woken together may [share](coalesce) one.
 
 mod coalesce;
+mod rivals;
 mod straddle;
 
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ use tessel_wire::host::Request;
 use tessel_wire::{Answer, HostId, Key, Priority, Query, RequestId, Seen, limits};
 
 use self::coalesce::Coalescer;
+use self::rivals::Rivals;
 pub use self::straddle::Refetch;
 use self::straddle::Straddle;
 use super::ids::{Caller, FetchId, WaveId};
@@ -54,6 +56,8 @@ struct Fetch {
     request: RequestId,
     /// The wave that shares it. More calls may join a shared fetch, so it is never cancelled.
     wave: Option<WaveId>,
+    /// The keys that it asks to lock exclusively.
+    exclusive: Box<[Key]>,
 }
 
 /// A worker's request. Each of its queries has a fetch, and a slot for the answer.
@@ -72,6 +76,7 @@ pub struct Reads {
     gathers: FxHashMap<Caller, Gather>,
     fetches: FxHashMap<FetchId, Fetch>,
     last_fetch: FetchId,
+    pub rivals: Rivals,
     coalescer: Coalescer,
     /// When each straddle starts to yield. No timer is needed: the transport polls while it waits.
     straddles: VecDeque<(Time, Caller)>,
@@ -124,7 +129,8 @@ impl Reads {
         answer: Result<Answer, HostId>,
         transport: &mut Transport,
     ) {
-        let Some(Fetch { slots, wave, .. }) = self.fetches.remove(&id) else { return };
+        let Some(Fetch { slots, wave, exclusive, .. }) = self.fetches.remove(&id) else { return };
+        self.rivals.remove(&exclusive);
         if let Some(wave) = wave {
             self.coalescer.settle(wave, id, answer.as_ref().ok(), self.last_fetch);
         }
@@ -161,6 +167,7 @@ impl Reads {
             fetch.slots.retain(|(other, _)| *other != caller);
             if fetch.wave.is_none() {
                 transport.cancel(fetch.request);
+                self.rivals.remove(&fetch.exclusive);
                 self.fetches.remove(&id);
             }
         }
@@ -201,8 +208,9 @@ impl Reads {
         self.last_fetch.0 += 1;
         let (id, query) = (self.last_fetch, Arc::new(query));
         let wave = wave.filter(|&wave| self.coalescer.share(wave, id, host, &query));
+        let exclusive = self.rivals.add(&query);
         let request = transport.ask(host, Request::Query(priority, query), Purpose::Query(id), now);
-        self.fetches.insert(id, Fetch { slots: smallvec![slot], request, wave });
+        self.fetches.insert(id, Fetch { slots: smallvec![slot], request, wave, exclusive });
         id
     }
 

@@ -85,6 +85,10 @@ impl Sessions {
             Request::Holds { taken, .. } if !taken.is_empty() => {
                 at_most(self.holds.count(conn) + taken.len(), 2 * limits::HOLDS, what)
             }
+            Request::HoldsInBlocks(taken) => {
+                let count: usize = taken.iter().map(|(_, bits)| bits.count_ones() as usize).sum();
+                at_most(self.holds.count(conn) + count, 2 * limits::HOLDS, what)
+            }
             Request::Commit { .. } | Request::Query { .. } if self.holds.is_crowded() => {
                 at_most(self.holds.count(conn), limits::HOLDS, what)
             }

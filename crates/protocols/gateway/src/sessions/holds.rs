@@ -1,7 +1,7 @@
 //! The references that workers hold, which are roots for garbage collection.
 
 use tessel_base::ConnId;
-use tessel_wire::{NodeId, VarId};
+use tessel_wire::{Block, NodeId, VarId};
 
 use super::Sessions;
 use crate::transport::Transport;
@@ -14,18 +14,18 @@ impl Sessions {
     pub fn change_holds(
         &mut self,
         conn: ConnId,
-        taken: Vec<VarId>,
+        taken: impl IntoIterator<Item = (Block, u64)>,
         dropped: Vec<VarId>,
         transport: &Transport,
     ) {
-        for &VarId { host, .. } in &taken {
+        let taken = taken.into_iter().inspect(|&(Block(VarId { host, .. }), _)| {
             if !self.held_hosts.contains(&host)
                 && let Some(replicas) = transport.map.hosts.get(&host)
             {
                 self.held_hosts.insert(host);
                 self.expected.extend(replicas.first().filter(|&&home| home != transport.node));
             }
-        }
+        });
         self.holds.change(conn, taken, dropped);
     }
 

@@ -105,16 +105,50 @@ fn known_issue_many_connections_that_let_go_in_time_keep_no_one_from_a_variable(
     assert!(gets_it, "many connections kept another from a variable");
 }
 
+/// The news of a commit that may place a job waits for that host to record the decision.
 #[test]
-fn a_request_that_wakes_without_having_been_parked_can_be_closed() {
-    let mut gateway = Gateway::new(NodeId(2), ClusterMap::default().into(), 0);
-    gateway.handle_joined(OTHER, Role::Worker, Time(0));
-    let (sessions, caller) =
-        (&mut gateway.sessions, crate::ids::Caller { conn: OTHER, id: RequestId(1) });
-    let (priority, reason) = (Priority::default(), worker::Reason::Woken);
-    sessions.open(caller, super::Open::Queued { since: Time(0) });
-    sessions.open(caller, super::Open::Waking { priority, reason });
-    assert_eq!(sessions.conns[&OTHER].parked, 1);
-    assert!(sessions.close(caller).is_some());
-    assert_eq!(sessions.conns[&OTHER].parked, 0);
+fn a_cancelled_commits_outcome_does_not_answer_the_next_request_with_its_id() {
+    let hosts = [HOST, HostId(2)];
+    let map =
+        ClusterMap { hosts: hosts.map(|it| (it, vec![NodeId(1)])).into(), ..Default::default() };
+    let (gateway, now) = (&mut Gateway::new(NodeId(2), map.into(), 0), Time(0));
+    let answer_all = |gateway: &mut Gateway, reply: fn(&host::Request) -> Option<Reply>| {
+        let mut sent = Vec::new();
+        gateway.poll(&mut Detector::default(), now);
+        gateway.take_outgoing(now, &mut sent);
+        for outgoing in sent {
+            if let PeerMessage::ToHost(ToHost { host, id, request, .. }) = outgoing.message
+                && let Some(reply) = reply(&request)
+            {
+                let message = FromHost { host, id, term: Term(1), clock: Timestamp(1), reply };
+                gateway.handle_host(NodeId(1), message, now);
+            }
+        }
+    };
+    gateway.handle_joined(OTHER, Role::Worker, now);
+    send(gateway, OTHER, 0, Request::Identify(Secret(1)), now);
+    let priority = Priority { drawn: Timestamp(1), session: Secret(1).session() };
+    let id = TxId::new(Timestamp(1), priority.session, hosts);
+    let put = |host| Write::Put(VarId { host, maker: 1, serial: 1 }, Value::from(&[1][..]));
+    let parts =
+        hosts.map(|host| (host, Part { writes: vec![put(host)], ..Part::default() })).into();
+    send(gateway, OTHER, 1, Request::Commit { id, priority, parts }, now);
+    answer_all(gateway, |it| it.proposal().map(|_| Reply::Vote(host::Vote::Yes(Timestamp(2)))));
+    assert_eq!(gateway.coordinator.stats().commits, 1);
+
+    send(gateway, OTHER, 1, Request::Cancel, now);
+    let read = worker::Parked {
+        key: VarId::root(HOST).head(),
+        version: Timestamp(1),
+        was_empty: false,
+        digest: None,
+        unsure_in: None,
+        wants_item: false,
+    };
+    let (reads, prefetch) = (vec![read], Vec::new());
+    let park = worker::Park { priority, reads, next: priority, prefetch, repeated: false };
+    send(gateway, OTHER, 1, Request::Park(park), now);
+    answer_all(gateway, |it| matches!(it, host::Request::Decide(..)).then_some(Reply::Placed));
+    let open = gateway.sessions.get(crate::ids::Caller { conn: OTHER, id: RequestId(1) });
+    assert!(matches!(open, Some(super::Open::Park(_))), "the park was told of the commit");
 }

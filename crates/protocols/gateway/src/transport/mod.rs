@@ -35,7 +35,7 @@ use self::bulk::Bulk;
 pub use self::cut_off::CutOffCheck;
 use self::route::Route;
 use super::ids::{Caller, FetchId};
-use crate::timing;
+use crate::{rules, timing};
 
 /// About how many packets it takes to probe a host's replicas, and to have them recover transactions.
 const PROBE_PACKETS: u32 = 6;
@@ -465,7 +465,7 @@ impl Transport {
         self.pending.values_mut().filter(|it| it.holder == Some(node)).for_each(Pending::doubt);
         self.bulk.on_broken_link(node);
         for (&host, route) in &mut self.routes {
-            route.leader.take_if(|leader| *leader == node);
+            route.lose_link(node, now);
             if !is_dead
                 && route.is_searching()
                 && self.map.holders(host).any(|replica| replica == node)
@@ -597,6 +597,10 @@ impl Transport {
                 for replica in self.map.clone().holders(host) {
                     self.post(replica, host, RequestId::default(), Request::Probe);
                 }
+            } else if let Some(leader) = self.route(host).take_returned(detector)
+                && rules::ReturnedLeadersAreProbed.kept()
+            {
+                self.post(leader, host, RequestId::default(), Request::Probe);
             }
             self.seek_map(host, now);
         }

@@ -9,6 +9,9 @@
 //! answers it again if it is elected. So a new leader announces itself to the gateways that are
 //! waiting for it, and a probe is repeated only in case it was lost. In a large cluster it announces itself
 //! to every gateway, by gossip, so a gateway that has no urgent need of a late leader just waits.
+//!
+//! Probes draw on the retry budget, which a node that was cut off has spent. So if a leader was lost with
+//! its link, and its node is heard from again, it gets one probe for free.
 
 use std::time::Duration;
 
@@ -39,6 +42,8 @@ pub struct Route {
     /// Whether to keep searching for a leader if this one's node gives no sign of life.
     is_listened_for: bool,
     search: Option<Search>,
+    /// The leader that was lost with its link, and when that last broke, unless it has been probed since.
+    cut_off: Option<(NodeId, Option<Time>)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -122,7 +127,7 @@ impl Route {
 
     pub fn hear_leader(&mut self, node: NodeId, term: Term, delay: Duration, now: Time) {
         (self.leader, self.term, self.search, self.sounded_at) = (Some(node), term, None, None);
-        self.is_listened_for = false;
+        (self.is_listened_for, self.cut_off) = (false, None);
         self.owed_from = match (self.awaited, self.unacknowledged) {
             (1.., _) => Some(now),
             (0, 1..) => Some(now + delay),
@@ -135,6 +140,20 @@ impl Route {
         if self.leader == Some(node) || (term > self.term && self.term != Term(0)) {
             self.leader = None;
         }
+    }
+
+    /// Stops believing that `node` leads, since the link to it has broken.
+    pub fn lose_link(&mut self, node: NodeId, now: Time) {
+        let was_leader = self.leader.take_if(|leader| *leader == node).is_some();
+        if was_leader || self.cut_off.is_some_and(|(last, _)| last == node) {
+            self.cut_off = Some((node, Some(now)));
+        }
+    }
+
+    /// The leader that was lost with its link, if that works again. It is returned once for each break.
+    pub fn take_returned(&mut self, detector: &Detector) -> Option<NodeId> {
+        let (node, broke_at) = self.cut_off.as_mut()?;
+        broke_at.take_if(|at| detector.has_heard(*node, *at)).map(|_| *node)
     }
 
     pub fn end_search(&mut self) {

@@ -5,7 +5,7 @@
 //!
 //! Besides bytes it counts **data**, which is what programs have stored. A job is the same data as an item, a
 //! timer, a record or a dead letter. All small values count the same. Lowering a count adds no data, and nor does
-//! giving an entry an expiry.
+//! giving an entry an expiry. The host's one [`Freeze`] counts for nothing, since an index is dropped by writing that.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use tessel_wire::deferred::{RESULT_BYTES, Returned};
 use tessel_wire::host::Proposal;
 use tessel_wire::jobs::{Job, Listed, Stage, TRIES_BYTES, bag_of};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, Key, Value, VarId, Write, expiry, frame};
+use tessel_wire::{Content, Delivery, Freeze, Key, Value, VarId, Write, expiry, frame};
 
 use crate::Step;
 use crate::jobs::writes::is_work_queue;
@@ -71,6 +71,7 @@ impl Participant {
                 None => {}
             }
         }
+        keys.remove(&Freeze::key(self.host));
         for key in keys {
             let data = growth.data;
             growth.add(-1, key, before);

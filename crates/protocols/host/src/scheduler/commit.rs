@@ -3,7 +3,7 @@
 //! A commit gives way to older transactions that hold or await locks on its keys. A one-host commit
 //! may wait for them. Any other is refused instead, because the older transaction may be waiting
 //! for its intents on another host. The holder of a queue's front does not give way to the consumers
-//! that await it.
+//! that await it. Nor does a deferred take, which never holds the front, and so delays none of them.
 //!
 //! A part that commits in one step leaves no intent. So it is in no one's way on the keys that it only reads,
 //! and passes their locks.
@@ -40,8 +40,15 @@ impl CommitAttempt<'_> {
     pub fn may_wait(&self, wait: Wait, arrived: Time, view: View) -> bool {
         let (locks, priority) = (&self.scheduler.locks, self.commit.proposal.priority);
         let awaits_lock = || {
-            matches!(wait, Wait::Queued(key, access) if locks.has_older(key, access, priority))
-                && rules::DecidersAwaitNoLock.kept()
+            let is_lock = match wait {
+                Wait::Queued(key, access) => locks.has_older(key, access, priority),
+                // Once the holder of a queue's front has prepared, it asks for nothing more.
+                Wait::Blocked(key) => {
+                    locks.has_older_at_front(key, Access::POP, priority)
+                        && !view.intents.conflict_with(key, Access::POP)
+                }
+            };
+            is_lock && rules::DecidersAwaitNoLock.kept()
         };
         let (waited, has_operations) =
             (view.now - arrived, self.commit.proposal.part.has_operations());
@@ -124,9 +131,13 @@ impl CommitPolicy for FreshAttempt<'_> {
     }
 
     fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
-        match access.is_change() && self.scheduler.locks.has_older(key, access, self.priority) {
-            true => Err(Objection::Wait(Wait::Queued(key, access))),
-            false => Ok(()),
-        }
+        let (locks, priority) = (&self.scheduler.locks, self.priority);
+        let wait = match access.contains(Access::POP) && rules::TakesPassTheLine.kept() {
+            // Blocked requests are retried before the next in line is given the front.
+            true => locks.has_older_at_front(key, access, priority).then_some(Wait::Blocked(key)),
+            false => (access.is_change() && locks.has_older(key, access, priority))
+                .then_some(Wait::Queued(key, access)),
+        };
+        wait.map_or(Ok(()), |wait| Err(Objection::Wait(wait)))
     }
 }

@@ -17,7 +17,7 @@ use super::Scheduler;
 use super::read::requested_lock;
 use crate::participant::View;
 use crate::request::{Commit, Wait, Work};
-use crate::timing;
+use crate::{rules, timing};
 
 /// A consumer that finds no free item looks for a younger holder among this many reservations.
 /// There may be thousands, and the oldest transaction is older than the holder of any of them.
@@ -191,10 +191,14 @@ impl Scheduler {
         let var = ask.want.is_take().then_some(ask.key.var)?;
         let items = view.state.variable(var)?.items()?;
         if items.is_empty() {
-            // A commit that relied on "empty" would have to give way to the older put.
+            // A commit that relied on "empty" would have to give way to the older put. A younger put's item
+            // would serve the consumer as well, so it does not wait as a reader.
             let is_doomed = patience == Patience::ForAll
                 && self.locks.has_older(ask.key, Access::READ, priority);
-            return is_doomed.then_some(Wait::Queued(ask.key, Access::READ));
+            return is_doomed.then(|| match rules::WaitingConsumersHoldUpNoPut.kept() {
+                true => wait_for_item(ask),
+                false => Wait::Queued(ask.key, Access::READ),
+            });
         }
         if items.is_queue() {
             // Only for a moment does it wait for a younger holder, which may be waiting for it.

@@ -32,7 +32,7 @@ pub struct Lease {
     pub locks: BTreeSet<(Key, Access)>,
     /// Its queries that are in locks' wait queues.
     pub queued: Vec<Asker>,
-    /// When the transaction last [yielded](super::batch_locks) its locks.
+    /// When the transaction last [yielded](super::first_reads) its locks.
     yielded_at: Option<Time>,
     /// Since when its gateway has been suspected, while it has had locks.
     suspected_at: Option<Time>,

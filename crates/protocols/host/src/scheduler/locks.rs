@@ -101,6 +101,13 @@ impl Locks {
         holders.has_older(access, priority) || queue.has_older(yielding, priority)
     }
 
+    /// As [`Self::has_older`], for a take that passes the consumers in the wait queue.
+    pub fn has_older_at_front(&self, key: Key, access: Access, priority: Priority) -> bool {
+        self.keys.get(&key).is_some_and(|KeyEntry { holders, queue, .. }| {
+            holders.has_older(access, priority) || queue.has_older(access - Access::POP, priority)
+        })
+    }
+
     /// The accesses of the older queued requests that conflict with this one.
     pub fn queued_ahead(&self, key: Key, access: Access, priority: Priority) -> Access {
         let fronts = self.keys.get(&key).into_iter().flat_map(|entry| entry.queue.fronts());

@@ -16,9 +16,9 @@
 //! for a limited time.
 
 mod barrier;
-mod batch_locks;
 mod commit;
 mod copies;
+mod first_reads;
 mod items;
 mod jobs;
 mod large;

@@ -4,9 +4,10 @@
 //! one attempt, each with a new id and only after the last has been refused. In the end it runs the steps
 //! in place, and then commits or parks as any attempt does. So progress rests on nothing here.
 //!
-//! If one of those commits has lost to another, something that the attempt waits for has changed. The steps are
-//! then run in place by a rerun of the body, so that it neither parks nor waits for locks without having woken. So
-//! they are if a take has an item. An attempt whose body has returned never gets in line for one.
+//! If one of those commits has lost to another, something that the attempt waits for has changed. The body is
+//! then rerun, so that it neither parks nor waits for locks without having woken. So it is if a take has an item. An
+//! attempt whose body has returned never gets in line for one. Takes that run in place go one at a time, and
+//! make more takes lose. So the first reruns after a loss defer again.
 //!
 //! A take whose supplies are on two hosts is sent to one of them at a time. The first host's supplies are
 //! the guard of the second's.
@@ -32,6 +33,8 @@ use crate::{Error, Later, Lease, Stop, Worker, rules, timing};
 const MAX_SENDS: usize = 8;
 /// How many of those may be refused for a conflict.
 const MAX_CONFLICTS: usize = 3;
+/// Once a call has lost this often in all, each further loss has it run its steps in place. Wakeups alone never give it a turn.
+const MAX_LOSSES: u8 = 4;
 
 /// Which of a take's supplies a commit is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -119,6 +122,7 @@ impl Call {
         let (mut aim, mut conflicts) = (if was_stocked { Aim::Guard } else { last }, 0);
         // Whether a host has shown that the attempt's keys have changed since its body ran.
         let mut is_owed_rerun = false;
+        let mut may_succeed = true;
         for sends in 0..MAX_SENDS {
             let parts = self.deferred_parts(attempt, aim, until);
             let sent = self.send(attempt, parts).await?;
@@ -179,7 +183,10 @@ impl Call {
                     conflicts += 1;
                     if aim == Aim::Guard { aim } else { last }
                 }
-                _ => break,
+                _ => {
+                    may_succeed = refusal == Refusal::Unmet(Unmet::Retry);
+                    break;
+                }
             };
             let has_lost = match refusal {
                 Refusal::NotEnrolled | Refusal::Unmet(Unmet::Elsewhere) => false,
@@ -193,7 +200,16 @@ impl Call {
                 break;
             }
         }
-        Ok(is_owed_rerun.then(|| self.rerun_in_place()))
+        if !is_owed_rerun {
+            return Ok(None);
+        }
+        let rerun = self.rerun_in_place();
+        self.deferrals_lost = self.deferrals_lost.saturating_add(1);
+        self.runs_in_place = !(may_succeed
+            && rules::LosersDeferAgain.kept()
+            && self.deferrals_lost <= MAX_LOSSES
+            && self.locks().try_deferring_again());
+        Ok(Some(rerun))
     }
 
     /// Until it may defer steps again, the call may owe a wakeup. So its requests are set aside only briefly, and its

@@ -51,6 +51,8 @@ use crate::rules;
 
 /// From this attempt on a call defers nothing, so that its locks cover all that it uses.
 const IN_PLACE_FROM: u32 = 4;
+/// An attempt that relies on this many keys costs too much to repeat in the hope that only a copy had changed.
+const WIDE_KEYS: usize = 8;
 
 /// The result of a call to [`Worker::atomically`].
 #[derive(Debug)]
@@ -121,6 +123,8 @@ pub struct Call {
     has_stood: bool,
     /// The call's priority, from when a host refuses its deferred steps. See [`Self::become_urgent`].
     urgent: Option<tessel_wire::Priority>,
+    /// How many of its attempts' deferred operations have lost, however often it has been woken since.
+    deferrals_lost: u8,
     /// Whether the commit that was last sent has a take.
     stands: bool,
     /// The prefetched answers that came with the wakeup.
@@ -220,6 +224,7 @@ impl Worker {
             own_results: Vec::new(),
             has_stood: false,
             urgent: None,
+            deferrals_lost: 0,
             stands: false,
             commit: None,
             doubt: None,
@@ -473,9 +478,18 @@ impl Call {
             self.prefetch = Prefetch::default();
             return;
         }
+        let view = &attempt.view;
+        let only_reads =
+            attempt.changes.is_empty() && self.worker.session().patterns.of(self.kind).only_reads;
+        if only_reads && view.hosts().count() == 1 && self.locks().try_reading_again() {
+            return;
+        }
         // An attempt that presumed a deduction probably met no conflicting call, and locks would
         // only hold up a busy count. One that assumed a copied variable may have lost to its writer.
-        if !attempt.has_presumed() && (self.stamps.is_empty() || !attempt.may_presume) {
+        let is_wide =
+            saw_the_end && view.condition_count() >= WIDE_KEYS && rules::WideCallsLockAtOnce.kept();
+        let blames_copy = !self.stamps.is_empty() && attempt.may_presume && !is_wide;
+        if !attempt.has_presumed() && !blames_copy {
             let changes: Vec<_> = attempt.changes.accesses().collect();
             // Little is known of an attempt that was cut short, so what it has written gets one try at a batch.
             let is_likely =
@@ -485,6 +499,8 @@ impl Call {
                 self.prefetch.lock_shortfalls(&attempt.view);
             }
             self.locks().advance(&changes, saw_the_end);
+            attempt.trees.iter().for_each(|notes| self.locks().note_pages(&notes.glimpsed));
+            self.worker.session().credits.note_conflict(self.kind);
             self.prefetch.changes = changes;
         }
     }
@@ -500,6 +516,9 @@ impl Call {
         let (view, session) = (&attempt.view, &mut *self.worker.session());
         let mut pattern = session.patterns.of(self.kind);
         pattern.reads_afresh = ran_to_end && attempt.changes.is_empty();
+        if ran_to_end {
+            pattern.only_reads = pattern.reads_afresh;
+        }
         pattern.is_read_only =
             pattern.reads_afresh && view.is_one_answer() && !attempt.is_holding();
         if self.attempts == 1 {

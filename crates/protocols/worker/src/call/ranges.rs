@@ -22,6 +22,9 @@ use crate::{Error, Kind, Stop, Tx, Worker, rules};
 /// The kind of every errand. One may begin inside a body, and waits for no credit.
 pub(super) const ERRAND: Kind = Kind(u64::from_be_bytes(*b"\xfferrand\xff"));
 
+/// How many conflicts an errand meets after a wake before it takes locks. Its reruns fetch all their pages at once, and seldom lose.
+const LOSSES_WITHOUT_LOCKS: u32 = 8;
+
 impl Worker {
     /// Starts a transaction that the worker runs for a call which is under way.
     pub(crate) fn errand(&self) -> Call {
@@ -107,6 +110,7 @@ impl Call {
         ranges: &[&RangeRead],
         notes: &Notes,
     ) -> Result<Reason, Error> {
+        let mut losses = 0;
         loop {
             let tx = self.begin().await?;
             match are_unchanged(&tx, ranges, notes).await {
@@ -126,6 +130,11 @@ impl Call {
             // Another answer counts only once it is confirmed, since it too may yet be lost.
             if self.finish(false).await? == Finish::Done {
                 return Ok(if is_in_doubt { Reason::Conflict } else { Reason::Woken });
+            }
+            losses = if self.retried { 0 } else { losses + 1 };
+            if (1..=LOSSES_WITHOUT_LOCKS).contains(&losses) && rules::ErrandsTryWithoutLocks.kept()
+            {
+                self.locks().restart();
             }
         }
     }

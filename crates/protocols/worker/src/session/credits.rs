@@ -10,6 +10,8 @@
 //! - Calls are grouped by the code of their body (their [`Kind`]). The kinds are served
 //!   round-robin, and the calls of each kind oldest first. A backlog of one kind therefore does not
 //!   hold up the others.
+//! - A call that queues for locks keeps its credit many times as long as another. So it costs its kind some
+//!   turns, or the other kinds could start only as often as the busy key changes hands.
 //! - A call that is about to make a request has a credit **reserved**, or a backlog would start new
 //!   calls in every gap between two requests. A call has at most one reservation. It loses that with its
 //!   next request, when it ends, or after a short time.
@@ -28,6 +30,10 @@ use tessel_wire::{Priority, RequestId, limits};
 
 use crate::aside::rarely;
 use crate::timing;
+
+/// How many turns a kind misses for each of its calls that takes locks, and how many it may owe.
+const TURNS_PER_CONFLICT: u32 = 8;
+const MAX_OWED_TURNS: u32 = 32;
 
 /// Distinguishes the calls that run different code.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -65,6 +71,8 @@ pub struct Credits {
     arrivals: u64,
     /// The kind of the call that was started last.
     served: Kind,
+    /// The turns that each kind is still to miss. They are forgiven once no call waits.
+    owed: FxHashMap<Kind, u32>,
     /// When each reservation ends.
     reservations: FxHashMap<Owner, Time>,
     /// The same, soonest first. Any but the first may have ended already.
@@ -77,9 +85,19 @@ pub struct Credits {
 
 impl Credits {
     pub fn new() -> Self {
-        let (waiting, arrivals, served, reservations, ends) = Default::default();
+        let (waiting, arrivals, served, owed, reservations, ends) = Default::default();
         let (granted, set_aside, was_query_last) = (limits::MIN_CREDITS, VecDeque::new(), false);
-        Self { granted, waiting, arrivals, served, reservations, ends, set_aside, was_query_last }
+        Self {
+            granted,
+            waiting,
+            arrivals,
+            served,
+            owed,
+            reservations,
+            ends,
+            set_aside,
+            was_query_last,
+        }
     }
 
     pub fn grant(&mut self, credits: usize) {
@@ -109,6 +127,14 @@ impl Credits {
     pub fn leave(&mut self, place: Place) {
         if self.waiting.remove(&place).is_none() {
             self.end_reservation(Owner::Started(place));
+        }
+    }
+
+    /// Notes that a call of this kind is about to ask for locks.
+    pub fn note_conflict(&mut self, kind: Kind) {
+        if !self.waiting.is_empty() {
+            let owed = self.owed.entry(kind).or_default();
+            *owed = MAX_OWED_TURNS.min(*owed + TURNS_PER_CONFLICT);
         }
     }
 
@@ -176,11 +202,26 @@ impl Credits {
         if self.was_query_last {
             return self.set_aside.pop_front().map(|(_, id)| Start::Query(id));
         }
-        let mut places = self.waiting.range((self.served, u64::MAX)..).chain(&self.waiting);
-        let (&place, _) = places.next()?;
+        let place = self.next_turn()?;
         self.reserve(Owner::Started(place), now);
-        self.served = place.0;
-        self.waiting.remove(&place).map(Start::Call)
+        let waker = self.waiting.remove(&place);
+        if self.waiting.is_empty() {
+            self.owed.clear();
+        }
+        waker.map(Start::Call)
+    }
+
+    /// The oldest call of the next kind that owes no turn.
+    fn next_turn(&mut self) -> Option<Place> {
+        loop {
+            let mut places = self.waiting.range((self.served, u64::MAX)..).chain(&self.waiting);
+            let (&place, _) = places.next()?;
+            self.served = place.0;
+            match self.owed.get_mut(&place.0) {
+                Some(owed @ 1..) => *owed -= 1,
+                _ => return Some(place),
+            }
+        }
     }
 
     /// Lets every call start, so that each can find out that it must fail.
@@ -202,4 +243,26 @@ impl Credits {
     fn has_spare(&self, outstanding: usize) -> bool {
         outstanding + self.reservations.len() < self.granted
     }
+}
+
+#[test]
+fn a_kind_whose_calls_take_locks_leaves_most_turns_to_the_others() {
+    let (busy, quick, mut credits) = (Kind(1), Kind(2), Credits::new());
+    for kind in [busy, quick].repeat(100) {
+        credits.join(kind, Waker::noop());
+    }
+    // Each call that starts ends at once, and each busy one has taken locks.
+    let mut start = || {
+        let before = credits.waiting.clone();
+        credits.start_next(0, Time(0))?;
+        let place = before.into_keys().find(|place| !credits.waiting.contains_key(place))?;
+        credits.leave(place);
+        if place.0 == busy {
+            credits.note_conflict(busy);
+        }
+        Some(place.0)
+    };
+    let order = Vec::from_iter(std::iter::from_fn(&mut start));
+    assert_eq!(order.len(), 200);
+    assert_eq!(order[..100].iter().filter(|&&kind| kind == busy).count(), 10);
 }

@@ -1,7 +1,8 @@
 //! The variables that a session holds, and what its gateway has been told of them.
 //!
 //! - A new hold is declared ahead of the next request, and so before a program can rely on it.
-//! - Each connection is told everything afresh, and then who the worker is.
+//! - Each connection is told everything afresh, and then who the worker is. Its calls wait behind that, and so do the
+//!   node's other workers. So many holds go as bitmaps, whose cost is for each [`Block`] and not for each variable.
 //! - A hold that comes from no attempt is *adopted*, and the variable's host [is told of it](super::enrolments).
 //! - A hold that comes from an attempt is *unconfirmed* until the attempt commits or is confirmed. A
 //!   program may get the same reference elsewhere meanwhile. So a handle from outside any attempt
@@ -21,9 +22,9 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
 use tessel_wire::limits::BATCH;
-use tessel_wire::reclaim::{Holder, Process};
+use tessel_wire::reclaim::{Bitmaps, Holder, Process};
 use tessel_wire::worker::{Request, Welcome};
-use tessel_wire::{SessionId, VarId};
+use tessel_wire::{Block, SessionId, VarId};
 
 use super::enrolments::Enrolments;
 use crate::WorkQueue;
@@ -33,6 +34,8 @@ use crate::timing;
 
 /// The most drops that are reported at once, since the gateway does nothing else meanwhile.
 const DROPS: usize = 256;
+/// Fewer new holds than this are listed one by one, since sorting them into blocks would gain little.
+const MANY: usize = 16;
 /// An idle worker pings its node after this many heartbeats, which is when it would count as quiet.
 const BEATS_TO_A_PING: u32 = 6;
 
@@ -64,6 +67,8 @@ struct Child {
 
 pub struct Holds {
     pub enrolments: Enrolments,
+    /// Whether the latest connection's node knows [`Request::HoldsInBlocks`].
+    pub may_use_blocks: bool,
     held: FxHashMap<VarId, Arc<()>>,
     /// Those of `held` that came from attempts, none of which has committed or been confirmed.
     unconfirmed: FxHashSet<VarId>,
@@ -96,6 +101,7 @@ impl Holds {
             Holder { session, connection: 0, node: Default::default(), process: process.into() };
         Self {
             enrolments: Enrolments::new(holder),
+            may_use_blocks: false,
             held: FxHashMap::default(),
             unconfirmed: FxHashSet::default(),
             unproven: FxHashSet::default(),
@@ -273,7 +279,7 @@ impl Holds {
         (holder.connection, holder.node) = (holder.connection + 1, welcome.node);
         (self.attached, self.heartbeat) =
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
-        for var in Vec::from_iter(self.held.keys().copied()) {
+        for var in self.find_unused() {
             self.drop_if_spare(var);
         }
         self.unused.clear();
@@ -308,7 +314,13 @@ impl Holds {
 
     #[inline(never)]
     fn tell_taken(&mut self, mut say: impl FnMut(Request)) {
-        for taken in std::mem::take(&mut self.untold).chunks(BATCH) {
+        let untold = std::mem::take(&mut self.untold);
+        if self.may_use_blocks && untold.len() >= MANY {
+            return in_blocks(untold)
+                .chunks(BATCH)
+                .for_each(|it| say(Request::HoldsInBlocks(it.to_vec())));
+        }
+        for taken in untold.chunks(BATCH) {
             say(Request::Holds { taken: taken.to_vec(), dropped: Vec::new() });
         }
     }
@@ -337,10 +349,14 @@ impl Holds {
         say(Request::Alive);
     }
 
+    fn find_unused(&self) -> Vec<VarId> {
+        self.held.iter().filter(|(_, it)| !is_used(it)).map(|it| *it.0).collect()
+    }
+
     fn drop_some(&mut self) -> Vec<VarId> {
         if self.unused.is_empty() {
             self.release_children();
-            self.unused = self.held.iter().filter(|(_, it)| !is_used(it)).map(|it| *it.0).collect();
+            self.unused = self.find_unused();
             self.unused.sort_unstable();
         }
         let mut dropped = self.unused.split_off(self.unused.len().saturating_sub(DROPS));
@@ -409,6 +425,17 @@ impl Holds {
     }
 }
 
+/// The blocks are in order, since the gateway inserts them more quickly then.
+fn in_blocks(vars: Vec<VarId>) -> Bitmaps {
+    let mut blocks = FxHashMap::<Block, u64>::default();
+    vars.into_iter()
+        .map(Block::of)
+        .for_each(|(block, bit)| *blocks.entry(block).or_default() |= bit);
+    let mut blocks = Vec::from_iter(blocks);
+    blocks.sort_unstable();
+    blocks
+}
+
 fn is_used(count: &Arc<()>) -> bool {
     Arc::strong_count(count) > 1
 }
@@ -450,4 +477,43 @@ fn a_child_inherits_what_is_in_use_at_any_moment_of_its_fork() {
     drop((before, holds.take(var(2)), forking));
     drop(holds.take(var(3)));
     assert_eq!(holds.drop_some(), [var(0), var(3)]);
+}
+
+#[test]
+fn a_new_connection_is_told_the_same_holds_in_a_tenth_of_the_bytes_if_its_node_knows_blocks() {
+    use tessel_wire::{ClusterId, HostId, NodeId, frame};
+    let var =
+        |at: u32| VarId { host: HostId(at / 18), maker: u64::MAX, serial: at / 18 * 64 + at % 18 };
+    let mut holds = Holds::new(SessionId(1), Process::default());
+    let mut kept = Vec::from_iter((0..18_000).map(|at| holds.take(var(at))));
+    kept.pop();
+    let welcome = Welcome {
+        cluster: ClusterId(1),
+        node: NodeId(1),
+        home: HostId(1),
+        name_hosts: Vec::new(),
+        fallbacks: Vec::new(),
+        heartbeat_ms: 1_000,
+        sponsors: Default::default(),
+    };
+    let [listed, in_blocks] = [false, true].map(|may_use_blocks| {
+        holds.may_use_blocks = may_use_blocks;
+        holds.welcomed(&welcome);
+        let (mut told, mut bytes, mut is_attached) = (BTreeSet::new(), Vec::new(), false);
+        holds.tell(Time(0), |request| {
+            assert!(!is_attached, "the holds come first");
+            frame::put(&request, &mut bytes);
+            match request {
+                Request::Holds { taken, .. } => told.extend(taken),
+                Request::HoldsInBlocks(blocks) if may_use_blocks => {
+                    told.extend(blocks.into_iter().flat_map(|(block, bits)| block.vars(bits)))
+                }
+                Request::Attach(_) => is_attached = true,
+                other => panic!("{other:?}"),
+            }
+        });
+        assert!(is_attached && told.into_iter().eq((0..17_999).map(var)));
+        bytes.len()
+    });
+    assert!(in_blocks * 10 < listed, "{in_blocks} bytes, against {listed}");
 }

@@ -100,10 +100,13 @@ pub fn two_terms_of_one_host_mean_a_rerun() {
 fn one_answer_is_confirmed_without_conditions_but_only_by_the_same_leader() {
     let mut s = start!(async |tx| tx.read_many(&[X, Z]).await);
     assert_eq!(s.asks().len(), 2);
-    s.answer([found([(Found::Value(value("x")), 5), (Found::Value(value("z")), 6)], 10)]);
-    assert_eq!(s.queries(), [(A, confirm(&[], 6))]);
-    s.answer([Answer::Holds { clock: Timestamp(99), term: Term(2) }]);
-    assert_eq!(s.asks(), [ask(X, Want::Exact, Lock::Shared), ask(Z, Want::Exact, Lock::Shared)]);
+    // A reader of one host takes locks only once it has lost several times.
+    for lock in [Lock::None; 5].into_iter().chain([Lock::Shared]) {
+        s.answer([found([(Found::Value(value("x")), 5), (Found::Value(value("z")), 6)], 10)]);
+        assert_eq!(s.queries(), [(A, confirm(&[], 6))]);
+        s.answer([Answer::Holds { clock: Timestamp(99), term: Term(2) }]);
+        assert_eq!(s.asks(), [ask(X, Want::Exact, lock), ask(Z, Want::Exact, lock)]);
+    }
 }
 
 #[test]

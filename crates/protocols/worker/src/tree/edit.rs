@@ -1,6 +1,5 @@
 //! Inserting and removing entries.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use tessel_wire::{Key, VarId};
@@ -14,10 +13,8 @@ use crate::{Finish, Stop, Tx, rules};
 
 /// An attempt that has made more edits than this writes to the leaves themselves, which costs less for each.
 const MAX_POSTS: usize = 256;
-/// A leaf opens an inbox once this many insertions in a row were beside the one before, if the last had to rerun.
-const HOT_STREAK: usize = 2;
-/// A leaf that has this many inboxes opens one only by rotating another.
-const MAX_INBOXES: usize = 2;
+/// A leaf opens an inbox once this many edits in a row have had to rerun for it.
+const HOT_STREAK: usize = 3;
 /// An insertion into a leaf with more bytes of entries than this drains the inboxes that keep it from splitting.
 const MAX_LEAF_BYTES: usize = 128 << 10;
 
@@ -173,7 +170,7 @@ impl Pass<'_> {
                 continue;
             }
             let step = match is_removal {
-                true => self.remove(*tree, entry).map(|()| None),
+                true => self.remove(*tree, entry, may_post).map(|()| None),
                 false => self.insert(*tree, entry, may_post),
             };
             if let Some(rotation) = unless_waiting(step)?.flatten() {
@@ -197,6 +194,9 @@ impl Pass<'_> {
     fn finish(&mut self) -> Result<Plan, Pause> {
         self.require_all()?;
         self.rebalance()?;
+        for (tree, entry) in std::mem::take(&mut self.mail.crowded) {
+            unless_waiting(self.relieve(tree, &entry))?;
+        }
         let pages = self.changed.iter().map(|&cell| (cell, self.pages[&cell].clone())).collect();
         Ok(Plan {
             edits: Vec::new(),
@@ -229,10 +229,17 @@ impl Pass<'_> {
             self.insert_in_leaf(leaf, entry, may_post)?;
         } else if rotates(entry) && has_leaf {
             self.rotate(leaf, &inbox, entry)?;
-        } else if !has_leaf && self.state.locks.has_changed(leaf) {
-            self.mail.bypassed.push(leaf);
+        } else {
+            self.bypass(leaf);
         }
         Ok(None)
+    }
+
+    /// Notes that an edit has gone to an inbox, so a rerun may not need its lock on the leaf.
+    fn bypass(&mut self, leaf: Key) {
+        if !self.is_relied_on(leaf) && self.state.locks.has_changed(leaf) {
+            self.mail.bypassed.push(leaf);
+        }
     }
 
     fn insert_in_leaf(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
@@ -244,36 +251,48 @@ impl Pass<'_> {
         {
             self.drain(leaf, |inbox| inbox.span.has(entry))?;
         }
-        let has_lost = self.state.locks.has_changed(leaf);
-        let is_first_edit =
-            !self.changed.contains(&leaf) && !self.state.attempt.changes.touches(leaf);
+        self.count_edit(leaf, entry, may_open)?;
         let page = self.page_mut(leaf);
-        let Err(at) = page.entries.binary_search(entry) else { return Ok(()) };
-        page.entries.insert(at, entry.clone());
-        let before = std::mem::replace(&mut page.latest, at);
-        if !is_first_edit {
-            return Ok(());
-        }
-        page.streak =
-            if at == before || at == before + 1 { HOT_STREAK.min(page.streak + 1) } else { 0 };
-        if may_open && has_lost && page.streak == HOT_STREAK && page.inboxes.len() < MAX_INBOXES {
-            // The inbox takes as much of the leaf as it can, since the calls that are queued have older entries.
-            let mut span = page.span.clone();
-            for Inbox { span: taken, .. } in &page.inboxes {
-                match taken.start > *entry {
-                    true => span.end = span.end.min(taken.start.clone()),
-                    false => span.start = span.start.max(taken.end.clone()),
-                }
-            }
-            if span.has(entry) {
-                self.open_inbox(leaf, span, Ordering::Equal)?;
-            }
+        if let Err(at) = page.entries.binary_search(entry) {
+            page.entries.insert(at, entry.clone());
+            page.latest = at;
         }
         Ok(())
     }
 
-    fn remove(&mut self, tree: VarId, entry: &Entry) -> Result<(), Pause> {
-        let (leaf, _) = self.find(tree, entry, 0)?;
+    /// Counts the first edit that an attempt makes to a leaf itself, and notes if the leaf should open an inbox.
+    fn count_edit(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
+        let (value, attempt) = (self.rely_on(leaf)?, &self.state.attempt);
+        if self.changed.contains(&leaf) || attempt.changes.touches(leaf) {
+            return Ok(());
+        }
+        // A call that has read a range would conflict with its rivals anyway.
+        let is_blind = !self.notes.ranges.iter().any(|it| it.trees.contains(&leaf.var));
+        let has_lost = may_open
+            && is_blind
+            && !attempt.is_frugal
+            && self.state.locks.has_lost_page(leaf, &value);
+        self.firm_page(leaf)?;
+        let page = self.page_mut(leaf);
+        page.streak = if has_lost { (page.streak + 1).min(HOT_STREAK) } else { 0 };
+        if page.streak == HOT_STREAK {
+            self.drain(leaf, |it| !it.is_open || it.span.has(entry))?;
+            self.mail.crowded.push((leaf.var, entry.clone()));
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, tree: VarId, entry: &Entry, may_post: bool) -> Result<(), Pause> {
+        let (leaf, page) = self.find(tree, entry, 0)?;
+        if may_post
+            && page.entries.binary_search(entry).is_err()
+            && self.withdraw(tree, &page.inboxes, entry)?
+        {
+            self.bypass(leaf);
+            return Ok(());
+        }
+        drop(page);
+        self.count_edit(leaf, entry, may_post)?;
         if self.firm_page(leaf)?.entries.binary_search(entry).is_err() {
             self.drain(leaf, |inbox| inbox.span.has(entry))?;
         }

@@ -1,14 +1,16 @@
-//! Inboxes, which let many transactions insert at one place in a tree without conflicting.
+//! Inboxes, which let many transactions edit one leaf of a tree without conflicting.
 //!
-//! Ascending entries all belong at the end of one leaf, and each insertion would have to wait for the one before. So a
-//! leaf where that happens opens an **inbox**. An insertion then only glimpses the leaf, and
-//! writes its entry to a cell of the inbox that is chosen by a hash.
+//! Each edit of a leaf has to wait for the one before. So a leaf where edits queue up opens an **inbox**. An insertion
+//! then only glimpses the leaf, and writes its entry to a cell of the inbox that is chosen by a hash. A removal empties
+//! that cell.
 //!
 //! - An inbox's **label** is a cell that holds its span for exactly as long as a leaf lists the inbox. An
 //!   insertion relies on the label in place of the leaf.
-//! - Its **room** is a counter, from which each insertion takes its entry's weight. Entries leave only when the
-//!   whole inbox is **drained** into its leaf. So a reader that has the room, and entries which account for all the
-//!   weight that is gone, has every entry. The listing that led it to them is only a hint.
+//! - Its **room** is a counter. An entry takes its weight from it when it comes, and gives that back if it is removed.
+//!   So a reader that has the room, and entries which account for all the weight that is gone, has every entry. That
+//!   holds for as long as the room and those entries' cells are unchanged. The listing that led it to them is only a hint.
+//! - When an inbox is **drained** into its leaf, its label, its room and all its cells are emptied. So a cell that holds
+//!   an entry is in an inbox that a leaf lists, and a removal need rely on nothing else.
 //!
 //! Now and then an insertion **rotates** the inboxes. It opens a new one, and drains the one before last, which
 //! no one is using any more. So a rotation does not conflict with the insertions that are under way.
@@ -35,6 +37,10 @@ const CELL_BITS: u32 = 32;
 const ROOM: i64 = 192 << 10;
 /// What an entry weighs besides its bytes.
 const TARE: i64 = 24;
+/// A leaf that has this many inboxes opens one only by rotating another.
+const MAX_INBOXES: usize = 2;
+/// A new inbox takes over no more bytes of entries than this, which bounds what that adds to a transaction.
+const MAX_TAKEN_BYTES: usize = 8 << 10;
 /// One entry in this many rotates the inbox that it is put in.
 const ROTATE_EVERY: u64 = 128;
 
@@ -98,8 +104,12 @@ pub(super) struct Listed {
 pub(super) struct Mail {
     /// The leaves that a rerun has locked, and then not needed because they have an inbox.
     pub bypassed: Vec<Key>,
-    /// The values of the new inboxes' labels.
-    opened: BTreeMap<Key, Value>,
+    /// An entry of each leaf that is to open an inbox, once the leaves have been split.
+    pub crowded: Vec<(VarId, Entry)>,
+    /// The values of the new inboxes' labels, and the entries that each takes over from its leaf.
+    opened: BTreeMap<Key, (Value, BTreeMap<Key, Entry>)>,
+    /// The entries that are removed from inboxes, by their cells.
+    withdrawn: BTreeMap<Key, Entry>,
     /// The new entries, by their cells.
     posted: BTreeMap<Key, Entry>,
     /// For each drained inbox, its label, its room and the cells of its entries.
@@ -112,13 +122,19 @@ impl Mail {
     }
 
     pub fn apply(self, attempt: &mut Attempt) -> Result<(), Halt> {
-        for (label, value) in self.opened {
+        for (label, (value, entries)) in self.opened {
             attempt.write(label, value)?;
-            attempt.add(room_of(label), ROOM)?;
+            let weighed = entries.values().filter(|_| rules::TakenEntriesUseRoom.kept());
+            attempt.add(room_of(label), ROOM - weighed.map(|it| weight(it)).sum::<i64>())?;
+            entries.into_iter().try_for_each(|(cell, it)| attempt.write(cell, it[..].into()))?;
         }
         for (cell, entry) in self.posted {
             attempt.write(cell, entry[..].into())?;
             attempt.deduct(room_of(label_of(cell)), weight(&entry))?;
+        }
+        for (cell, entry) in self.withdrawn {
+            attempt.write(cell, Value::default())?;
+            attempt.add(room_of(label_of(cell)), weight(&entry))?;
         }
         for (label, room, cells) in self.drained {
             cells.into_iter().try_for_each(|cell| attempt.write(cell, Value::default()))?;
@@ -152,6 +168,22 @@ impl Pass<'_> {
             self.mail.posted.insert(cell, entry.clone());
         }
         Ok(fits)
+    }
+
+    /// Removes `entry` from whichever of these inboxes has it. Returns false if none has.
+    pub fn withdraw(
+        &mut self,
+        tree: VarId,
+        inboxes: &[Inbox],
+        entry: &Entry,
+    ) -> Result<bool, Pause> {
+        let cells =
+            inboxes.iter().filter(|it| it.span.has(entry)).map(|it| it.cell_for(tree, entry));
+        let cells = Vec::from_iter(cells);
+        let values = self.need(each(&cells, |cell| self.state.attempt.read(cell)))?;
+        let found = values.iter().position(|value| value.bytes() == &entry[..]);
+        self.mail.withdrawn.extend(found.map(|at| (cells[at], entry.clone())));
+        Ok(found.is_some())
     }
 
     /// An inbox's room, and its entries with their cells, before this pass's own changes.
@@ -220,7 +252,10 @@ impl Pass<'_> {
             stored.into_iter().collect::<Option<Vec<_>>>().ok_or(Pause::Wait)?
         {
             self.mail.drained.push((label, room, entries.iter().map(|it| it.0).collect()));
-            moved.extend(entries.into_iter().map(|it| it.1));
+            let stays = |(cell, _): &(Key, Entry)| {
+                self.mail.withdrawn.remove(cell).is_none() || !rules::DrainsOmitRemovals.kept()
+            };
+            moved.extend(entries.into_iter().filter(stays).map(|it| it.1));
         }
         self.mail.opened.retain(|label, _| !labels.contains(label));
         let is_moved = |(cell, _): &(Key, Entry)| labels.contains(&label_of(*cell));
@@ -238,11 +273,40 @@ impl Pass<'_> {
     }
 
     /// Gives a leaf a new inbox.
-    pub fn open_inbox(&mut self, leaf: Key, span: Span, drift: Ordering) -> Result<(), Pause> {
+    fn open_inbox(&mut self, leaf: Key, span: Span, drift: Ordering) -> Result<Inbox, Pause> {
         let label = self.free_cell(|random| label_of(leaf.var.at(FIRST_LABEL | random)))?;
         let inbox = Inbox { number: number_of(label), is_open: true, drift, span };
-        self.mail.opened.insert(label, inbox.label_value());
-        self.page_mut(leaf).inboxes.push(inbox);
+        self.mail.opened.insert(label, (inbox.label_value(), BTreeMap::new()));
+        self.page_mut(leaf).inboxes.push(inbox.clone());
+        Ok(inbox)
+    }
+
+    /// Opens an inbox for all of `entry`'s leaf that has none. If that leaf has just lost an entry, the inbox takes
+    /// over the others, so that they can be removed without conflicts too. The last stays, since only a removal from
+    /// the leaf itself merges it.
+    pub fn relieve(&mut self, tree: VarId, entry: &Entry) -> Result<(), Pause> {
+        let (leaf, _) = self.find(tree, entry, 0)?;
+        let page = self.firm_page(leaf)?;
+        let mut span = page.span.clone();
+        for Inbox { span: taken, .. } in &page.inboxes {
+            match taken.start > *entry {
+                true => span.end = span.end.min(taken.start.clone()),
+                false => span.start = span.start.max(taken.end.clone()),
+            }
+        }
+        if page.inboxes.len() >= MAX_INBOXES || !span.has(entry) {
+            return Ok(());
+        }
+        let inbox = self.open_inbox(leaf, span, Ordering::Equal)?;
+        if self.shrunk.contains(&leaf) && page.weight_in(&inbox.span) <= MAX_TAKEN_BYTES {
+            let all_but_last = page.entries_in(&inbox.span).iter().rev().skip(1);
+            let taken = all_but_last.map(|it| (inbox.cell_for(tree, it), it.clone()));
+            let taken = BTreeMap::from_iter(taken);
+            let page = self.page_mut(leaf);
+            page.entries.retain(|it| taken.get(&inbox.cell_for(tree, it)) != Some(it));
+            page.latest = 0;
+            self.mail.opened.insert(inbox.label(tree), (inbox.label_value(), taken));
+        }
         Ok(())
     }
 
@@ -271,7 +335,7 @@ impl Pass<'_> {
             .iter_mut()
             .filter(|it| *it == open)
             .for_each(|it| it.is_open = false);
-        self.open_inbox(leaf, span, drift)
+        self.open_inbox(leaf, span, drift).map(drop)
     }
 }
 

@@ -8,7 +8,7 @@
 //!   which level and span it has, and a page that leaves its tree is emptied. So any stored leaf whose span
 //!   has an entry is the right leaf, however it was found. Inner pages only guide the search, and are
 //!   [cached](access) outside transactions.
-//! - An entry is in its leaf, or else in exactly one [inbox] that its leaf lists. Insertions into an inbox
+//! - An entry is in its leaf, or else in exactly one [inbox] that its leaf lists. Edits of an inbox
 //!   do not conflict with each other.
 //! - A [range read](range) relies on every leaf and inbox that overlaps the span which it reports. Any
 //!   [edit] in that span changes one of those, so there are no phantoms.
@@ -31,7 +31,7 @@ use tessel_wire::{Key, Value, VarId};
 pub(crate) use self::access::Cache;
 pub use self::edit::{Edit, Plan};
 use self::page::Page;
-pub use self::page::{ENTRY_BYTES, Entry, Span};
+pub use self::page::{ENTRY_BYTES, Entry, Span, landmark};
 pub(crate) use self::range::RangeRead;
 pub use self::shape::build;
 use crate::small_map::SmallMap;
@@ -48,7 +48,7 @@ pub(crate) struct Notes {
     /// The [epochs](crate::epochs) that it has named, by their record tables.
     pub epochs: SmallMap<VarId, i64>,
     /// The pages that it has fetched without relying on them.
-    glimpsed: FxHashMap<Key, Value>,
+    pub glimpsed: FxHashMap<Key, Value>,
     /// The value that each page was last decoded from or encoded to, with that page.
     decoded: Mutex<FxHashMap<Key, (Value, Arc<Page>)>>,
     /// What a host has said is in each inbox, by the inbox's label.

@@ -77,6 +77,12 @@ pub(super) fn successor(entry: &[u8]) -> Entry {
     entry.iter().copied().chain([0]).collect()
 }
 
+/// An entry that shows where in its tree a stored page is. In a leaf it is the latest to have been inserted.
+pub fn landmark(page: &Value) -> Option<Entry> {
+    let page = Page::decode(page)?;
+    page.entries.get(page.latest).or(page.entries.last()).cloned()
+}
+
 /// A leaf, or an inner page.
 #[derive(Debug, PartialEq)]
 pub(super) struct Page {
@@ -89,7 +95,7 @@ pub(super) struct Page {
     pub children: Vec<u64>,
     /// A leaf's inboxes, whose spans are within its own.
     pub inboxes: Vec<Inbox>,
-    /// Where a leaf's latest insertion went, and how many in a row have gone beside the one before.
+    /// Where a leaf's latest insertion went, and how many edits in a row have had to rerun for it.
     pub latest: usize,
     pub streak: usize,
 }

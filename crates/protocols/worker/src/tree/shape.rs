@@ -65,6 +65,7 @@ impl Page {
 
     fn append(&mut self, mut next: Self) {
         self.span.end = next.span.end;
+        self.streak = self.streak.max(next.streak);
         self.entries.append(&mut next.entries);
         self.children.append(&mut next.children);
         self.inboxes.append(&mut next.inboxes);
@@ -108,6 +109,7 @@ impl Pass<'_> {
 
     /// Merges a page with its siblings for as long as it is sparse. A root with one child takes that child's place.
     fn merge(&mut self, mut cell: Key) -> Result<(), Pause> {
+        let mut has_merged = false;
         while self.shrunk.contains(&cell) {
             let page = self.firm_page(cell)?;
             match page.children[..] {
@@ -117,8 +119,10 @@ impl Pass<'_> {
                     self.set_page(cell, Some(child));
                 }
                 _ if cell.index == ROOT || !page.is_sparse() => break,
+                // That sibling is sparse only because its entries are in its inbox.
+                _ if has_merged && !page.inboxes.is_empty() => break,
                 _ => match self.merge_with_sibling(cell, &page)? {
-                    Some(merged) => cell = merged,
+                    Some(merged) => (cell, has_merged) = (merged, true),
                     None => break,
                 },
             }

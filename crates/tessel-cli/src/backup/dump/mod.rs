@@ -9,7 +9,7 @@
 //! ```
 //!
 //! A dump that is loaded gives back every value byte for byte. It leaves out versions, which mean
-//! nothing in another cluster. `docs/upgrading.md` specifies the lines.
+//! nothing in another cluster. `docs/backups.md` specifies the lines.
 
 mod jobs;
 mod lines;

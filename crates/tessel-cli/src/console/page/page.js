@@ -208,6 +208,7 @@ function drawCalls({ calls, contended, disks }) {
   ]);
   table("contended", contended, "No call has met a conflict in the last few seconds.", [
     ["variable", variable],
+    ["kind", (it) => it.kind],
     ["lost by", (it) => code(it.call)],
     ["conflicts/s", (it) => perSecond(it.conflicts_per_s), "number"],
     ["wait each", (it) => span(it.wait_ms), "number"],

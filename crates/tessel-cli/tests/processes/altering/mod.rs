@@ -1,13 +1,14 @@
-//! `tessel alter` against a [model], in generated mixes of writes, snapshots, the feed, backups and faults.
+//! `tessel alter` against a [model], in generated mixes of writes, edits by hand, snapshots, the feed, backups and faults.
 //! `TESSEL_SEED` repeats a run's choices, though not their timing.
 
+mod by_hand;
 mod model;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use fastrand::Rng;
@@ -15,6 +16,7 @@ use futures_util::future::join_all;
 use tessel::{Alteration, Error, Progress, Range, Schema, Step, Tessel};
 use tokio::sync::Notify;
 
+use self::by_hand::{Clerk, WRITER};
 use self::model::{
     INDEXES, Key, Lot, Lots, Model, WRITERS, Writer, audit, first_model, follow, insist,
 };
@@ -153,10 +155,13 @@ async fn a_map_agrees_with_its_model_while_it_is_altered_and_things_fail() {
     let feed = t.feed("audit", [lots.erase()]).await.unwrap();
 
     let (is_over, mut writers) = (Arc::new(AtomicBool::new(false)), Vec::new());
+    let (addresses, told) = (rig.addresses().join(","), is_over.clone());
+    let clerk = Clerk { addresses, dice: dice.fork(), began: Instant::now() };
+    let editing = tokio::task::spawn_blocking(move || clerk.run(&told));
     for number in 0..WRITERS {
         let t = Tessel::connect(rig.addresses()).await.unwrap();
         let model = first.clone().into_iter().filter(|(key, _)| key.1 == number).collect();
-        let lots = t.lookup("lots").await.unwrap();
+        let (lots, t) = (t.lookup("lots").await.unwrap(), t.named(WRITER));
         writers.push(Writer { t, lots, number, model, dice: dice.fork() }.run(is_over.clone()));
     }
     let mut operator =
@@ -181,7 +186,8 @@ async fn a_map_agrees_with_its_model_while_it_is_altered_and_things_fail() {
     };
     let last = Lot::draw(&mut dice);
     let working = async {
-        let (models, (), operator) = tokio::join!(join_all(writers), auditing, operating);
+        let (mut models, (), operator) = tokio::join!(join_all(writers), auditing, operating);
+        models.push(editing.await.unwrap());
         insist(&t, async |tx| lots.insert(tx, LAST, &last).await).await;
         (
             Model::from_iter(models.into_iter().flatten().chain([(LAST, last.clone())])),

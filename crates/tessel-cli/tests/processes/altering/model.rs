@@ -17,6 +17,8 @@ pub type Model = BTreeMap<Key, Lot>;
 /// Each index is named by its fields. The map always has the first.
 pub const INDEXES: [&str; 5] = ["bin", "day", "serial", "bin,day", "due"];
 pub const WRITERS: u32 = 12;
+/// How many calls have been begun.
+pub static CALLS: AtomicU32 = AtomicU32::new(0);
 const SKUS: u32 = 150;
 /// Times in ascending order. Those in other zones have aliases.
 const TIMES: [&str; 3] =
@@ -73,6 +75,7 @@ fn sorted(model: &Model, index: &str) -> Vec<(Key, Lot)> {
 /// Runs a transaction until no outage stops it.
 pub async fn insist<T>(t: &Tessel, body: impl AsyncFn(&Tx) -> Attempt<T>) -> T {
     loop {
+        CALLS.fetch_add(1, Relaxed);
         match t.atomically(async |tx| body(tx).await).await {
             Err(Error::Unreachable(_) | Error::Disconnected) => {
                 tokio::time::sleep(Duration::from_millis(50)).await

@@ -1,4 +1,4 @@
-//! How an ordered map is stored. `docs/values.md` specifies it, and a restore rebuilds the trees by it too.
+//! How an ordered map is stored. A restore rebuilds the trees by this too.
 //!
 //! The entries are in a record map. Beside each of its parts there is one [tree](tessel_worker::tree) for each
 //! *order*: that of the keys, and that of each index. A tree's entry for a record is the sort form of the indexed
@@ -11,8 +11,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessel_wire::{HostId, VarId};
-use tessel_worker::tree::Entry;
+use tessel_wire::{HostId, Value, VarId};
+use tessel_worker::tree::{Entry, landmark};
 
 use super::alter::Choices;
 use super::twin::Twins;
@@ -26,7 +26,7 @@ pub(super) const ALIAS: u8 = 127;
 /// How many bytes of a spelling an alias has. A shorter spelling is filled up with zeros.
 const SPELLED_BYTES: usize = 32;
 
-/// What an ordered map's own variable holds. Only an [alteration](super::alter) changes it.
+/// What an ordered map's own variable holds. Only an alteration changes it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct OrderedLayout {
     /// The record map that has the entries.
@@ -88,7 +88,7 @@ pub struct Order {
     pub numbers: Vec<String>,
     /// Whether an alteration added it. An earlier index may then have had its name.
     pub is_added: bool,
-    /// The [placing](RecordLayout::placing) of the map's records, if an alteration has changed that. Otherwise zero.
+    /// The placing of the map's records, if an alteration has changed that. Otherwise zero.
     pub placing: u16,
 }
 
@@ -157,7 +157,7 @@ impl OrderedLayout {
     }
 
     /// The orders that it has, and those that it is about to have.
-    pub(super) fn all_orders(&self) -> impl Iterator<Item = &Order> {
+    pub fn all_orders(&self) -> impl Iterator<Item = &Order> {
         self.orders
             .iter()
             .chain(self.published().into_iter().flat_map(|it| it.new_orders(&self.orders)))
@@ -256,6 +256,13 @@ impl Order {
         entry.extend_from_slice(&short_form(|out| self.collation.write(key, out))?);
         entry.extend_from_slice(&hash.to_be_bytes());
         Ok((self.trees[place_of(hash, self.trees.len())], entry))
+    }
+
+    /// The indexed fields and then the key, of some record that this cell of one of its trees lists.
+    pub fn values_near(&self, cell: &Value) -> Option<Vec<Dynamic>> {
+        let entry = landmark(cell)?;
+        let entry = if entry.first() == Some(&ALIAS) { entry_in(&entry) } else { entry };
+        Some(self.values_in(&entry))
     }
 
     fn has_aliases(&self) -> bool {

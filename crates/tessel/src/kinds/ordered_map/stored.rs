@@ -1,4 +1,4 @@
-//! The value in an ordered map's own variable, which `docs/values.md` specifies.
+//! The value in an ordered map's own variable. A map with the order of release 0.3 has only the first two items.
 
 use serde::{Deserialize, Serialize};
 use tessel_wire::{ClusterId, HostId, Value, VarId};
@@ -86,8 +86,14 @@ impl OrderedLayout {
         is_sound.then(|| Self::new(records, orders, epoch, pending))
     }
 
-    /// What the variable of `map` holds if it has this layout. Release 0.4 reads that only if the map has no epoch.
-    pub(super) fn to_value(&self, map: &AnyHandle, cluster: ClusterId) -> Result<Value> {
+    /// What the variable of `map` holds if it has this layout. Release 0.4 reads that only if the map has no epoch, and
+    /// no new orders. It remembers a layout that is not yet durable, so it could leave out an index whose drop a crash has undone.
+    pub(super) fn to_value(
+        &self,
+        map: &AnyHandle,
+        cluster: ClusterId,
+        has_new_orders: bool,
+    ) -> Result<Value> {
         let keys = &self.orders[0];
         let numbers = (keys.collation != Collation::V0_3).then_some(&keys.numbers);
         let (records, orders) = (map.part(self.records), stored_orders(&self.orders, map));
@@ -109,8 +115,8 @@ impl OrderedLayout {
                 bytes: choices.has_bytes,
             });
         match (numbers, self.epoch, pending) {
-            (None, 0, None) => value::encode(&(records, orders), cluster),
-            (_, 0, None) => value::encode(&(records, orders, numbers), cluster),
+            (None, 0, None) if !has_new_orders => value::encode(&(records, orders), cluster),
+            (_, 0, None) if !has_new_orders => value::encode(&(records, orders, numbers), cluster),
             (_, epoch, pending) => {
                 value::encode(&(records, orders, numbers, epoch, pending), cluster)
             }

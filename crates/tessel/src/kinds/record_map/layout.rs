@@ -1,8 +1,9 @@
-//! How a record map is stored. `docs/values.md` specifies it, and a restore lays records out by it too.
+//! How a record map is stored. A restore lays records out by this too.
 //!
 //! The map's own variable lists its parts and the names of its counter fields. Each part is a
 //! [record table](Shape::RecordTable). A record is stored as in a map, but each of its counter fields
 //! holds a *pointer*: the index of the count, which follows from the key and the field's name.
+//! That counter is one more than the field, or 0 if there is no record.
 
 use std::collections::BTreeSet;
 
@@ -23,7 +24,7 @@ pub struct RecordLayout {
     pub parts: Vec<Id>,
     /// The names of the counter fields.
     pub counters: Vec<String>,
-    /// How many items of a key choose its [part](super::partition), or zero if the whole key does. It is stored only if
+    /// How many items of a key choose its part, or zero if the whole key does. It is stored only if
     /// it is not zero. Release 0.4 takes such a layout for damaged, and so never misplaces a record.
     pub prefix_len: usize,
 }

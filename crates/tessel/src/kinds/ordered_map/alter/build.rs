@@ -14,8 +14,8 @@ use crate::{AnyHandle, Error, Result, Tx, value};
 
 /// The most bytes and cells that one commit writes, besides those of its last record or page. Other commits wait
 /// behind it.
-const CHUNK_BYTES: usize = 128 << 10;
-const CHUNK_CELLS: usize = 4096;
+const CHUNK_BYTES: usize = 64 << 10;
+const CHUNK_CELLS: usize = 2048;
 
 /// Some writes to cells that have never been written.
 #[derive(Default)]

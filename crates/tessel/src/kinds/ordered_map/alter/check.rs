@@ -19,8 +19,9 @@ use crate::{Attempt, Dynamic, Error, Result, Tx, value};
 /// How many of a tree's entries are compared at a time.
 const COMPARED: usize = 2048;
 /// How many entries or records one transaction mends, and how many such transactions run side by side.
-const MENDED: usize = 32;
-const MENDERS: usize = 4;
+/// Writers wait for the leaves that those are changing.
+const MENDED: usize = 16;
+const MENDERS: usize = 2;
 
 impl Run {
     /// Makes all that has been published exact.

@@ -24,7 +24,7 @@ pub struct Choices {
     pub has_bytes: bool,
 }
 
-/// See the [module](self).
+/// What the records show of the types of the keys and indexed fields.
 #[derive(Default)]
 pub struct Findings {
     fields: BTreeMap<String, Evidence>,
@@ -76,7 +76,7 @@ impl Findings {
         }
     }
 
-    /// Whether a map of release 0.3 can be given the present order with no [choice](Choices).
+    /// Whether a map of release 0.3 can be given the present order with no choice.
     pub fn leave_no_doubt(&self, layout: &OrderedLayout) -> bool {
         self.check(layout.fields(), &Choices::default()).is_ok()
     }

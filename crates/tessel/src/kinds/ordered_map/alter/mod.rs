@@ -161,7 +161,8 @@ impl Run {
                 };
             };
             own = pending.clone();
-            let (step, change) = (self.advance(&found, pending), self.await_change(&found));
+            let step = async { self.apart().await.advance(&found, pending).await };
+            let change = self.await_change(&found);
             match select(Box::pin(step), Box::pin(change)).await.factor_first().0 {
                 Ok(()) => {}
                 Err(Setback::Misfit(why)) => {
@@ -262,7 +263,7 @@ impl Run {
         tables: &RecordLayout,
     ) -> Result<bool> {
         let (cluster, has_new_orders) = (self.tessel.cluster(), new.orders != found.layout.orders);
-        let mut writes = vec![(self.root(), new.to_value(&self.map, cluster)?)];
+        let mut writes = vec![(self.root(), new.to_value(&self.map, cluster, has_new_orders)?)];
         if *tables != found.tables {
             writes.push((new.records.var, tables.to_value(&self.map, cluster)?));
         }

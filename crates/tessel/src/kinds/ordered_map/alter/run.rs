@@ -13,6 +13,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use crate::handle::holding;
 use crate::kinds::map::len_of;
 use crate::kinds::record_map::layout::RecordLayout;
+use crate::link::apart::{self, Serving};
 use crate::{Abort, AnyHandle, Attempt, Error, Reason, Result, Tessel, Tx};
 
 /// An alteration gives up once it has been held up for this long.
@@ -53,11 +54,21 @@ pub(super) struct Run {
     progress: Cell<Progress>,
     /// The last snapshot, and when it was opened.
     snapshot: Cell<Option<(Snapshot, Instant)>>,
+    #[expect(dead_code, reason = "it is only kept")]
+    serving: Option<Serving>,
 }
 
 impl Run {
     pub fn new(tessel: Tessel, map: AnyHandle, reports: UnboundedSender<Progress>) -> Self {
-        Self { tessel, map, reports, progress: Cell::default(), snapshot: Cell::default() }
+        let (progress, snapshot, serving) = Default::default();
+        Self { tessel: tessel.named("tessel.alter"), map, reports, progress, snapshot, serving }
+    }
+
+    /// The same work on a connection [of its own](apart), if it can have one.
+    pub async fn apart(&self) -> Self {
+        let (tessel, serving) = apart::connect(&self.tessel).await.unzip();
+        let tessel = tessel.unwrap_or_else(|| self.tessel.clone());
+        Self { serving, ..Self::new(tessel, self.map.clone(), self.reports.clone()) }
     }
 
     /// Waits until the caller has lost interest.
