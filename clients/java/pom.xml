@@ -4,7 +4,7 @@
 
   <groupId>tessel</groupId>
   <artifactId>tessel-client</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>Distributed, durable software transactional memory</description>
   <licenses>
     <license>

@@ -3,7 +3,7 @@
 target="${CARGO_TARGET_DIR:-$PWD/target}"
 
 # The last release, from which a rolling upgrade must work.
-RELEASED=3eb9b55d
+RELEASED=0baedef0
 
 # The packages that have the feature `sabotage`, or ask for it. Cargo gives every package of one
 # build the same features, so these are built apart from what ships.

@@ -27,13 +27,14 @@ impl Format {
     pub const V0_3: Self = Self::of_release(0, 3);
     pub const V0_4: Self = Self::of_release(0, 4);
     pub const V0_5: Self = Self::of_release(0, 5);
+    pub const V0_6: Self = Self::of_release(0, 6);
 
     /// The oldest format of the clusters that this build runs in, and of the clients that it
     /// serves.
-    pub const OLDEST: Self = Self::V0_4;
+    pub const OLDEST: Self = Self::V0_5;
     /// The newest format that this build knows.
     #[cfg(not(next_format))]
-    pub const NEWEST: Self = Self::V0_5;
+    pub const NEWEST: Self = Self::V0_6;
     #[cfg(next_format)]
     pub const NEWEST: Self = crate::next::FORMAT;
 

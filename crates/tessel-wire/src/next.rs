@@ -16,7 +16,7 @@
 use crate::frame::FrameError;
 use crate::{Format, limits};
 
-pub const FORMAT: Format = Format::of_release(0, 6);
+pub const FORMAT: Format = Format::of_release(0, 7);
 
 pub fn pack(plain: &[u8]) -> Vec<u8> {
     lz4_flex::compress_prepend_size(plain)

@@ -124,7 +124,7 @@ pub enum Request {
     Writers(Vec<Key>),
     /// Asks how slow the node's machine is. The response is `Slowness`. Since format 0.5.
     Slowness,
-    /// Declares many new holds at once, and means the same as `Holds`. Since format 0.5.
+    /// Declares many new holds at once, and means the same as `Holds`. Since format 0.6.
     HoldsInBlocks(Bitmaps),
 }
 

@@ -234,12 +234,11 @@ impl Worker {
         self.drive(|session, now| session.connected(watched, now));
     }
 
-    /// Says which format the next connection's node knows. Only a node of format 0.5 takes reports of calls, and
-    /// holds in blocks.
+    /// Says which format the next connection's node knows. Only a node of format 0.6 takes holds in blocks.
     pub fn expect_format(&self, format: tessel_wire::Format) {
-        let (mut session, is_new) = (self.session(), format >= tessel_wire::Format::V0_5);
-        session.tally.set_wanted(is_new);
-        session.holds.may_use_blocks = is_new;
+        let mut session = self.session();
+        session.tally.set_wanted(format >= tessel_wire::Format::V0_5);
+        session.holds.may_use_blocks = format >= tessel_wire::Format::V0_6;
     }
 
     /// Reports that more has arrived of a message that is not yet whole. The answer to a ping may be
