@@ -109,6 +109,11 @@ impl Arguments {
         }
     }
 
+    /// The next argument, which must be a binary.
+    pub fn bytes(&mut self) -> Result<Vec<u8>, Error> {
+        self.value().try_into().map_err(|other| expected("a binary", &other))
+    }
+
     /// The next argument, which must be a handle. It shares the holds of the arguments.
     pub fn handle(&mut self) -> Result<AnyHandle, Error> {
         let value = self.value();

@@ -28,6 +28,8 @@ mod jobs;
 pub mod keys;
 pub mod later;
 mod limit;
+#[cfg(feature = "c-abi")]
+mod losses;
 pub mod operations;
 mod ordered;
 pub mod reply;

@@ -159,6 +159,22 @@ fn bad_buffers_and_unknown_clients_are_statuses() {
 }
 
 #[test]
+fn a_loss_is_given_once_for_each_type_that_may_hold_it() {
+    let record =
+        |fields: &[&str]| Dynamic::Map(fields.iter().map(|&it| (it.into(), 1.into())).collect());
+    let stored = Dynamic::Array(vec![record(&["a", "b"]), record(&["a", "b"]), 0.1.into()]);
+    let again = Dynamic::Array(vec![record(&["a"]), record(&["a"]), 0.1f32.into()]);
+    let records = Dynamic::from_iter([1, 7, 1, 8, 5, 7]);
+    let request = vec!["losses".into(), pack(&stored).into(), pack(&again).into(), records];
+    let (_, reply) = submit(0, 0, &pack(&Dynamic::Array(request)));
+    let dropped =
+        |owner: u8| vec![owner.into(), false.into(), "drop the stored field \"b\"".into()];
+    let rounded = vec![Dynamic::Nil, true.into(), "round the stored 0.1 to 32 bits".into()];
+    let expected = [dropped(7), dropped(8), rounded].map(Dynamic::Array);
+    assert_eq!(unpack(&reply), Ok(Dynamic::Array(expected.into())));
+}
+
+#[test]
 fn stale_and_invented_numbers_are_misuse() {
     let client = Client::connect();
     let (call, scope) = client.begin();

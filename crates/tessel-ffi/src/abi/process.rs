@@ -10,6 +10,7 @@
 //! - `dead_letters` work queue → a handle.
 //! - `delay` time → a number, for `is_over`.
 //! - `check_listed` id, stored key, key → nil. It checks a key from the feed.
+//! - `losses` stored bytes, rewritten bytes, records → a list of `[type, whether it is a rounding, description]`.
 //! - `use_identity` folder.
 
 use std::collections::BTreeMap;
@@ -40,6 +41,7 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
             released.map(|_| Dynamic::Nil).ok_or_else(|| Fault::misuse("there is no such hold"))?
         }
         "check_listed" => crate::keys::check_in_feed(arguments).map(|()| Dynamic::Nil)?,
+        "losses" => crate::losses::of_types(arguments)?,
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
         "dead_letters" => operations::dead_letters(&arguments.handle()?)?.to_dynamic(),

@@ -12,7 +12,7 @@ pub(crate) mod marking;
 pub(crate) mod orders;
 pub(crate) mod sorting;
 pub(crate) mod spellings;
-mod text;
+pub(crate) mod text;
 pub(crate) mod times;
 pub(crate) mod wide;
 

@@ -5,6 +5,8 @@
 //! walk bounds the nesting, so no value can exhaust the stack of whoever decodes it.
 
 pub(crate) mod addresses;
+pub(crate) mod comparison;
+mod equal_forms;
 pub(crate) mod flattened;
 pub(crate) mod read_back;
 pub(crate) mod repeats;
@@ -165,14 +167,18 @@ impl Item<'_> {
         self.parts.chunks_exact(2).map(|entry| (&entry[0], &entry[1]))
     }
 
+    pub(crate) fn is_array(&self) -> bool {
+        matches!(self.bytes, [0x90..=0x9f | 0xdc | 0xdd, ..])
+    }
+
     pub(crate) fn decode(&self) -> Option<Dynamic> {
         rmpv::decode::read_value(&mut &*self.bytes).ok()
     }
 }
 
-/// The parts of a value that has been encoded or decoded, and so is not too deep.
+/// The parts of a value, or of a reply that has values in it.
 pub(crate) fn outline(bytes: &[u8]) -> Option<Item<'_>> {
-    Walk::over(bytes).outline(bytes, &mut 0).ok()
+    Walk::over(bytes).outline(bytes, &mut 0, 0).ok()
 }
 
 /// A pass over encoded bytes that skips everything but handles.
@@ -213,12 +219,18 @@ impl<'a> Walk<'a> {
         }
     }
 
-    fn outline(&mut self, all: &'a [u8], maps: &mut usize) -> Result<Item<'a>, Flaw> {
+    fn outline(&mut self, all: &'a [u8], maps: &mut usize, depth: usize) -> Result<Item<'a>, Flaw> {
+        if depth > 2 * DEPTH {
+            return Err(Flaw::TooDeep);
+        }
         let start = all.len() - self.rest.len();
         let map = is_map(self.rest).then_some(*maps);
         let count = self.enter()?;
         *maps += usize::from(map.is_some());
-        let parts = (0..count).map(|_| self.outline(all, maps)).collect::<Result<_, _>>()?;
+        let mut parts = Vec::with_capacity(count.min(self.rest.len()).min(USUAL_BYTES));
+        for _ in 0..count {
+            parts.push(self.outline(all, maps, depth + 1)?);
+        }
         Ok(Item { start, bytes: &all[start..all.len() - self.rest.len()], map, parts })
     }
 
