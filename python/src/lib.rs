@@ -40,7 +40,7 @@ mod _native {
         task::Task,
         tracebacks,
         tx::{Branch, Delay, Tx},
-        values::{Key, as_stored, check_in_feed, decode_job, is_plain},
+        values::{Key, as_stored, check_in_feed, decode_job, is_plain, losses},
     };
 
     #[pymodule_init]

@@ -21,17 +21,34 @@ const TOO_LARGE: &str =
     "this is too much for one operation: a value may have 1 MiB, and a transaction 8 MiB; split it";
 
 pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
-    Encoder { bytes: 0, is_key: false }.encode(object, 0)
+    Encoder::default().encode(object, 0)
 }
 
 pub fn key_from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
-    Encoder { bytes: 0, is_key: true }.encode(object, 0)
+    Encoder { is_key: true, ..Encoder::default() }.encode(object, 0)
 }
 
 /// What reading `object` back with no type would give.
 #[pyfunction]
 pub fn as_stored<'py>(object: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     to_python(object.py(), from_python(object)?)
+}
+
+/// `None` if `made` would be stored with all of `stored`. Otherwise, how it would be stored, and its
+/// [losses](tessel_ffi::losses::in_maps).
+#[pyfunction]
+pub fn losses<'py>(
+    stored: &Bound<'py, PyAny>,
+    made: &Bound<'py, PyAny>,
+) -> PyResult<Option<Bound<'py, PyAny>>> {
+    let encode = || Encoder { is_trial: true, ..Encoder::default() }.encode(made, 0);
+    let again = encode()?;
+    let mut failure = None;
+    let twin = || encode().map_err(|error| failure = Some(error)).ok();
+    let found = tessel_ffi::losses::in_maps(&from_python(stored)?, &again, twin);
+    failure.map_or(Ok(()), Err)?;
+    let both = (!found.is_empty()).then(|| Dynamic::Array(vec![again, found.into()]));
+    both.map(|it| to_python(made.py(), it)).transpose()
 }
 
 /// Whether `object` has only built-in scalars, inside at most `depth` lists, tuples and dicts.
@@ -90,8 +107,11 @@ impl Key {
     }
 }
 
+#[derive(Default)]
 struct Encoder {
     is_key: bool,
+    /// Whether the value is only to be compared, so that a part which cannot be stored does not fail it.
+    is_trial: bool,
     /// A lower bound on the size of the encoded value.
     bytes: usize,
 }
@@ -132,7 +152,11 @@ impl Encoder {
     /// Encodes an object of a class that MessagePack lacks, as that class's simplifier says.
     fn simplified(&mut self, object: &Bound<PyAny>, depth: usize) -> PyResult<Dynamic> {
         static SIMPLIFIER_OF: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        let simplifier_of = SIMPLIFIER_OF.import(object.py(), "tessel._values", "simplifier_of")?;
+        static FOR_TRIALS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let simplifier_of = match self.is_trial {
+            true => FOR_TRIALS.import(object.py(), "tessel._values", "trial_simplifier_of")?,
+            false => SIMPLIFIER_OF.import(object.py(), "tessel._values", "simplifier_of")?,
+        };
         let simplifier = simplifier_of.call1((object.get_type(),))?;
         let Ok(names) = simplifier.cast_exact::<PyTuple>() else {
             return self.encode(&simplifier.call1((object,))?, depth);
@@ -248,7 +272,7 @@ impl<'a, 'py> Decoder<'a, 'py> {
         }
     }
 
-    /// A key must be hashable, so an array becomes a tuple, and a map a tuple of pairs.
+    /// A key must be hashable, so an array becomes a tuple, and a map a `Pairs`.
     fn key(&mut self, value: &'a Dynamic) -> PyResult<Bound<'py, PyAny>> {
         if let Some(text) = value.as_str() {
             return Ok(self.name(text));
@@ -260,7 +284,12 @@ impl<'a, 'py> Decoder<'a, 'py> {
                 .collect(),
             other => return self.decode(other),
         };
-        Ok(PyTuple::new(self.py, items?)?.into_any())
+        static PAIRS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let items = PyTuple::new(self.py, items?)?.into_any();
+        match value.is_map() {
+            true => PAIRS.import(self.py, "tessel._values", "Pairs")?.call1((items,)),
+            false => Ok(items),
+        }
     }
 
     fn name(&mut self, text: &'a str) -> Bound<'py, PyAny> {

@@ -18,10 +18,12 @@ from ._later import Later, expect, type_of_items
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_write, revive, unchanged
 from ._values.checking import stored_form
+from ._values.guard import check_losses
 from ._values.keys import listed_keys, listed_value
-from ._values.overwriting import Loss, check_plain_data
+from ._values.losses import decoded
+from ._values.overwriting import Loss, possible_loss
 from ._values.parts import copied
-from ._values.reading import reader_of
+from ._values.unknown import has_met_newer_values
 from ._variables import Variables
 
 A = TypeVar("A", bound="Attempt")
@@ -155,9 +157,9 @@ class Attempt(Variables):
     def drop_unknown_fields(self) -> Any:
         """Lets the rest of this attempt make writes that could drop a newer program's fields.
 
-        Once this process has read a pydantic class without some stored fields, it is a `Misuse` to
-        write that class. So it is to write a new dataclass over one that has unknown fields. Call
-        this first to remove a field on purpose.
+        Once this process has read a class with a loss, it is a `Misuse` to write that class. So it
+        is to write a new dataclass over one that has unknown fields. Call this first to remove,
+        rename or convert a field on purpose.
         """
         self._admit()
         (self._root or self)._may_drop = True
@@ -216,7 +218,7 @@ class Attempt(Variables):
     def _revive_at(self, place: object, stored: Any, hint: Any) -> Any:
         """Reads the value of a variable or an entry, which the attempt may go on to replace."""
         before = unchanged.inexact_readings
-        value = reader_of(hint).read(stored)
+        value = revive(stored, hint)
         if unchanged.inexact_readings != before:
             self._inexact[place] = copied(stored)
         return value
@@ -243,20 +245,42 @@ class Attempt(Variables):
 
     def _revive_entries(self, map: Handle, keys: list[Any], pairs: list[Any]) -> list[Any]:
         """As `_revive_at`, for many of a map's values."""
-        entries, read = [], reader_of(map._type(1)).read
+        entries, hint = [], map._type(1)
         for key, (_, stored) in zip(keys, pairs, strict=True):
             before = unchanged.inexact_readings
-            entries.append((key, listed_value(read, key, stored)))
+            entries.append((key, listed_value(key, stored, hint)))
             if unchanged.inexact_readings != before:
                 self._inexact[map, repr(key)] = copied(stored)
         return entries
 
     def _prepare(self, place: object, value: Any, hint: Any) -> Any:
         """What to store for `value` in a variable or an entry."""
-        check_write(value, hint)
         if hint is None or not self._inexact or place not in self._inexact:
-            return value
-        return unchanged.merged(self._inexact[place], value, lambda it: revive(it, hint))
+            return self._checked(value, hint)
+        old = self._inexact[place]
+        stored = unchanged.merged(old, check_write(value, hint), lambda it: decoded(it, hint))
+        if self._is_guarded():
+            check_losses(value, hint, stored, old)
+        return stored
+
+    def _checked(self, value: Any, hint: Any) -> Any:
+        """Returns a value that is to be written, unless it would be misread or may hold a loss."""
+        check_write(value, hint)
+        self._guard(value, hint)
+        return value
+
+    def _guard(self, value: Any, hint: Any) -> None:
+        """Fails if a value that is to be written may hold a loss."""
+        if self._is_guarded():
+            check_losses(value, hint, value)
+
+    def _is_guarded(self) -> bool:
+        """Whether a write could lose anything, and the body has not given leave for that."""
+        return has_met_newer_values() and not (self._root or self)._may_drop
+
+    def _possible_loss(self, value: Any, hint: Any) -> Loss | None:
+        """Gives a `Loss` if what `value` replaces must first be read."""
+        return possible_loss(value, hint) if self._is_guarded() else None
 
     @abstractmethod
     def _replace(self, cell: Handle, stored: Any, may_be_empty: bool, loss: Loss) -> Any:
@@ -299,9 +323,9 @@ class Attempt(Variables):
         if kind in ("var", "mvar") and args:
             check_write(args[0], types[0], is_first=True)
         if kind in ("var", "mvar", "copied") and args:
-            check_plain_data(args[-1], types[0])
-        elif kind in ("array", "spread_array") and types[0]:
-            check_plain_data(args[-1], *types[0].__args__)
+            self._guard(args[-1], types[0])
+        elif kind in ("array", "spread_array"):
+            self._guard(args[-1], types[0] and types[0].__args__[0])
         handle = _encoded(self._native.create, kind, host, args).now()
         return handle.of(*types) if any(types) else handle
 

@@ -15,8 +15,8 @@ from ._native import check_in_feed, decode_job
 from ._typing import Any
 from ._values import revive
 from ._values.keys import forms_of
+from ._values.losses import decoded
 from ._values.parts import frozen
-from ._values.unknown import Trial
 
 
 class Change:
@@ -48,8 +48,7 @@ class Change:
         """
         if (key := decode_job(self._key)) is None:
             return None
-        with Trial():  # The check refuses a key that has lost a field.
-            key = frozen(revive(key, hint))
+        key = frozen(decoded(key, hint))  # The check refuses a key that has lost a field.
         if hint is not None:
             check_in_feed(self.variable, self._key, forms_of(key, hint))
         return key

@@ -7,7 +7,7 @@ from ._errors import Undecodable
 from ._handle import Handle, reference_of
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
-from ._values import check_write, revive
+from ._values import revive
 
 if TYPE_CHECKING:
     from datetime import datetime, timedelta
@@ -31,7 +31,7 @@ class Target(Handle, Generic[T]):
 
     def put_later(self, tx: Attempt, item: T, due: Due) -> TTimer:
         """Adds an item by a new timer, `due` seconds after the commit or at that `datetime`."""
-        return tx._make(self, "put_later", check_write(item, self._type()), _due_argument(due))
+        return tx._make(self, "put_later", tx._checked(item, self._type()), _due_argument(due))
 
 
 class TTimer(Handle):
@@ -52,7 +52,7 @@ class TTimer(Handle):
         The timer and its target must be on one host.
         """
         reference = reference_of(target)
-        check_write(item, target._type())
+        tx._checked(item, target._type())
         return tx._do(self, "arm", reference, item, _due_argument(due))
 
     @operation
@@ -101,7 +101,7 @@ class TWorkQueue(Target[T]):
 
     def put(self, tx: Attempt, job: T) -> Any:
         """Adds a job that has no options."""
-        return tx._do(self, "put", check_write(job, self._type()))
+        return tx._do(self, "put", tx._checked(job, self._type()))
 
     @operation
     def submit(
@@ -129,7 +129,7 @@ class TWorkQueue(Target[T]):
             "limit": limit,
             "due": None if due is None else _due_argument(due),
         }
-        return tx._ask(self, "submit", check_write(job, self._type()), options)
+        return tx._ask(self, "submit", tx._checked(job, self._type()), options)
 
     @operation
     def claim(self, tx: Attempt, seconds: Span) -> Claim[T]:

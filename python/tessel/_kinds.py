@@ -16,8 +16,7 @@ from ._maps import TRecordMap as TRecordMap
 from ._running import in_body
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
-from ._values import check_write, revive
-from ._values.overwriting import possible_loss
+from ._values import revive
 from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
@@ -44,9 +43,6 @@ class _Holder(Handle):
     def _revive(self, tx: Attempt, value: Any) -> Any:
         return revive(value, self._type())
 
-    def _checked(self, value: Any) -> Any:
-        return check_write(value, self._type())
-
 
 class _Cell(_Holder):
     """A variable whose write replaces its value."""
@@ -61,7 +57,7 @@ class _Cell(_Holder):
             return tx._do(self, "write", value)
         hint = self._type()
         stored = tx._prepare(self, value, hint)
-        if loss := possible_loss(value, hint):
+        if loss := tx._possible_loss(value, hint):
             return tx._replace(self, stored, may_be_empty, loss)
         return tx._do(self, "write", stored)
 
@@ -141,7 +137,7 @@ class TCopied(_Cell, Generic[T]):
         """Sets every copy, if the transaction commits."""
         hint = self._type()
         stored = tx._prepare(self, value, hint)
-        if not (loss := possible_loss(value, hint)):
+        if not (loss := tx._possible_loss(value, hint)):
             return tx._ask(self, "write", stored)
 
         def check(old: Any) -> None:
@@ -197,7 +193,7 @@ class TBag(_Holder, Target[T]):
 
     def put(self, tx: Attempt, item: T) -> Any:
         """Adds an item."""
-        return tx._do(self, "put", self._checked(item))
+        return tx._do(self, "put", tx._checked(item, self._type()))
 
     @operation
     def put_result(self, tx: Attempt, item: Later[T] | Later[Claim[Any]]) -> None:
@@ -236,7 +232,7 @@ class TBoundedBag(_Holder, Target[T]):
     @operation
     def put(self, tx: Attempt, item: T) -> None:
         """Adds an item, or retries if the bag is full."""
-        return tx._ask(self, "put", self._checked(item))
+        return tx._ask(self, "put", tx._checked(item, self._type()))
 
     @operation
     def put_result(self, tx: Attempt, item: Later[T] | Later[Claim[Any]]) -> None:
@@ -274,7 +270,7 @@ class TQueue(_Holder, Target[T]):
 
     def push(self, tx: Attempt, item: T) -> Any:
         """Adds an item at the back, or retries if it is full."""
-        return (tx._ask if self.capacity else tx._do)(self, "push", self._checked(item))
+        return (tx._ask if self.capacity else tx._do)(self, "push", tx._checked(item, self._type()))
 
     @operation
     def push_result(self, tx: Attempt, item: Later[T] | Later[Claim[Any]]) -> None:
@@ -387,7 +383,7 @@ class TChan(_Holder, Generic[T]):
     @operation
     def write(self, tx: Attempt, item: T) -> None:
         """Adds an item for every reader."""
-        return tx._ask(self, "write", self._checked(item))
+        return tx._ask(self, "write", tx._checked(item, self._type()))
 
     @operation
     def read(self, tx: Attempt) -> T:

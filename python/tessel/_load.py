@@ -18,7 +18,7 @@ from ._running import is_from_signal
 from ._typing import Any
 from ._values.checking import check_writes
 from ._values.hints import is_plain_type
-from ._values.unknown import marked_kinds, outdated_kinds
+from ._values.unknown import has_met_newer_values
 
 Progress = Callable[[int], object] | None
 
@@ -120,7 +120,7 @@ class Load:
         timeout = None if self._deadline is None else self._deadline - time.monotonic()
         keys, values = check_writes(keys, map._type(0)), map._checked(values)
         replace = partial(client._insert_all, map, list(zip(keys, values, strict=True)), timeout)
-        if marked_kinds or outdated_kinds:  # Only an attempt refuses a model that has lost fields.
+        if has_met_newer_values():  # Only an attempt refuses a value that may hold a loss.
             self._length = _CHECKED_CHUNK
             return Chunk(len(keys), replace)
         # Only `insert_many` can see that a record would replace one that has more fields.

@@ -11,10 +11,11 @@ from ._jobs import _due_argument, _time
 from ._native import Key, as_stored, is_plain
 from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
-from ._values import check_write, revive, type_of
+from ._values import revive, type_of
 from ._values.checking import check_writes, stored_form
 from ._values.keys import spelled
-from ._values.overwriting import check_plain_data, objection_to, read_aside
+from ._values.losses import decoded
+from ._values.overwriting import objection_to, read_aside
 from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
@@ -54,7 +55,7 @@ def _snapshot(value: Any) -> Any:
     try:
         return copy.deepcopy(value)
     except TypeError:  # A class with a codec may allow no copies.
-        return revive(stored_form(value), type_of(value))
+        return decoded(stored_form(value), type_of(value))
 
 
 def keys_and_values(pairs: Iterable[tuple[K, T]]) -> tuple[list[K], list[T]]:
@@ -97,7 +98,7 @@ class TMap(Handle, Generic[K, T]):
     @operation
     def insert(self, tx: Attempt, key: K, value: T) -> T | None:
         """Sets the value for `key`, and returns the one that it replaces, or None."""
-        check_write(key, self._type(0))
+        tx._checked(key, self._type(0))
 
         def replaced(found: list[Any]) -> Any:
             return self._replaced(tx, found[0], value) if found else None
@@ -131,6 +132,7 @@ class TMap(Handle, Generic[K, T]):
             stored = list(map(partial(self._prepared, tx), keys, values))
         else:
             stored = self._checked(values)
+        self._guard(tx, keys, [] if tx._inexact else values)
 
         def counted(found: list[Any]) -> int:
             for at, old in found:
@@ -183,9 +185,7 @@ class TMap(Handle, Generic[K, T]):
     def _load_many(self, tx: Attempt, entries: list[tuple[K, T]]) -> Any:
         """As `insert_many`, for a load, which may replace values of another type."""
         (keys, values), hint = keys_and_values(entries), self._type(1)
-        for key, value in entries:
-            check_plain_data(key, self._type(0))
-            check_plain_data(value, hint)
+        self._guard(tx, keys, values)
 
         def check(found: list[Any]) -> None:
             for at, stored in found:
@@ -193,6 +193,11 @@ class TMap(Handle, Generic[K, T]):
                     self._replaced(tx, stored, values[at])
 
         return tx._ask(self, "insert_many", Key(self._keys(keys)), values, then=check)
+
+    def _guard(self, tx: Attempt, keys: list[K], values: list[Any]) -> None:
+        for place, parts in enumerate((keys, values) if tx._is_guarded() else ()):
+            for it in parts:
+                tx._guard(it, self._type(place))
 
     def _key(self, key: K) -> Key:
         return Key(spelled(key, self._type(0)))
@@ -212,7 +217,7 @@ class TMap(Handle, Generic[K, T]):
     def _replaced(self, tx: Attempt, stored: Any, value: T) -> Any:
         """Reads what `value` has replaced, and fails the attempt if that has dropped a field."""
         old = revive(stored, hint := self._type(1))
-        if why := objection_to(value, hint, old):
+        if hint is not None and tx._is_guarded() and (why := objection_to(value, hint, old)):
             tx._native.refuse(why)
         return old
 

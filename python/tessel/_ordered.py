@@ -6,6 +6,8 @@ from ._maps import TRecordMap
 from ._native import Key
 from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
+from ._values import revive
+from ._values.guard import whole
 from ._values.keys import (
     bound_on_keys,
     conversions,
@@ -15,7 +17,6 @@ from ._values.keys import (
     uuids_in,
     uuids_in_fields,
 )
-from ._values.reading import reader_of
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -106,7 +107,7 @@ class TOrderedMap(TRecordMap[K, T]):
         Such a range does not conflict with changes to any other counter field. A field that a
         record lacks is left out.
         """
-        return Only(self, [fields, stored_fields(self._type(1))], reader_of(of).read)
+        return Only(self, [fields, stored_fields(self._type(1))], lambda it: revive(it, of))
 
     def _given(self, range: Range, **more: Any) -> Key:
         given = {
@@ -125,7 +126,7 @@ class TOrderedMap(TRecordMap[K, T]):
 
     # An index sorts by what is stored, so plain data must be stored as its declared type is.
     def _checked(self, values: list[T]) -> list[Any]:
-        return [converted(it, self._type(1)) for it in super()._checked(values)]
+        return [whole(it, converted(it, self._type(1))) for it in super()._checked(values)]
 
     def _prepared(self, tx: Attempt, key: K, value: T) -> Any:
         return super()._prepared(tx, key, *self._checked([value]))

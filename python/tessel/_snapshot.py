@@ -14,7 +14,6 @@ from ._typing import Any
 from ._values import revive
 from ._values.hints import split
 from ._values.keys import listed_keys, listed_value
-from ._values.reading import reader_of
 
 
 def next_page(snapshot: Attempt, collection: Handle, position: Any) -> Any:
@@ -41,8 +40,8 @@ def _revived_entries(collection: Handle, page: Any) -> tuple[Any, tuple[Any, ...
         return None, ()
     pairs, (_, _, position) = page
     keys, check = listed_keys([key for key, _ in pairs], collection._type(0))
-    read = reader_of(collection._type(1)).read
-    values = (listed_value(read, key, value) for key, value in pairs)
+    hint = collection._type(1)
+    values = (listed_value(key, value, hint) for key, value in pairs)
     return (zip(keys, values, strict=True), position), check
 
 
@@ -55,5 +54,5 @@ def _revived(collection: Handle, page: Any) -> tuple[Iterable[Any], Any] | None:
     if is_array and hint is not None:
         hint = next(iter(split(hint)[1]), None)  # It is `TCounter`, or a `TVar` of some type.
     if hint is not None:
-        items = map(reader_of(hint).read, items)
+        items = (revive(it, hint) for it in items)
     return zip(count(first, step), items) if is_array else items, position

@@ -45,9 +45,10 @@ def test_a_dict_whose_keys_would_be_stored_alike_is_refused(t):
 @pytest.mark.parametrize("reads", [False, True])
 def test_a_load_keeps_unknown_fields(t, reads, monkeypatch):
     outdated = set()  # As in a process that has met no newer record.
-    for module in ("_load", "_values.unknown", "_values.overwriting"):
+    for module in ("_values.unknown", "_values.overwriting"):
         monkeypatch.setattr(f"tessel.{module}.outdated_kinds", outdated)
-    monkeypatch.setattr("tessel._load.marked_kinds", set())
+    for name in ("marked_kinds", "changed_kinds"):
+        monkeypatch.setattr(f"tessel._values.unknown.{name}", {})
     older, newer = make_dataclass("Older", [("count", int)]), {"count": 1, "note": "new"}
     picks = t.map(of=(int, older))
     t.atomically(picks.of().insert, 0, newer)

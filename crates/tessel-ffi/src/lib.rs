@@ -28,8 +28,7 @@ mod jobs;
 pub mod keys;
 pub mod later;
 mod limit;
-#[cfg(feature = "c-abi")]
-mod losses;
+pub mod losses;
 pub mod operations;
 mod ordered;
 pub mod reply;

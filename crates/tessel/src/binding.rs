@@ -33,7 +33,7 @@ pub use crate::load::{Loader, next_chunk_len};
 pub use crate::taking::{give_back, take};
 pub use crate::thread_locals::with_thread_locals;
 pub use crate::unknown::forget_losses;
-pub use crate::value::comparison::{Change, Loss, losses};
+pub use crate::value::comparison::{Change, Loss, excuse_unsteady, losses};
 use crate::{
     Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Kind, Tessel, Tx, value,
 };

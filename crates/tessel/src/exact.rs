@@ -1,12 +1,9 @@
-//! Watching a value as it is decoded, so that most reads need no other check.
+//! Reading numbers and names exactly.
 //!
-//! `serde` casts any number to the float that is asked for. So [`Exact`] wraps each part of a
-//! deserializer and passes everything on, except that it checks what a float is made from. It also
-//! notes whether the type has rounded a float, skipped any part of the value, or taken one without
-//! saying as what. Only such a read has to be [compared](crate::unknown) with what is stored.
+//! `serde` casts any number to the float that is asked for, and takes a number for the position of a variant. So
+//! [`Exact`] wraps each part of a deserializer and passes everything on, except that it checks those.
 
 use std::any::type_name;
-use std::cell::Cell;
 use std::fmt::{self, Display};
 
 use serde::de::{
@@ -15,16 +12,6 @@ use serde::de::{
 
 use crate::key::wide::FAR_NEGATIVE;
 use crate::{Bytes, Dynamic};
-
-thread_local! {
-    static NEEDS_COMPARING: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Runs `decode`, and tells whether that may have lost something where [`Exact`] cannot see.
-pub(crate) fn watch<T>(decode: impl FnOnce() -> T) -> (T, bool) {
-    let outer = NEEDS_COMPARING.replace(false);
-    (decode(), NEEDS_COMPARING.replace(outer))
-}
 
 /// Why `number` cannot be read. `place` is empty, or says where the number is.
 pub(crate) fn inexact(number: impl Display, place: &str) -> String {
@@ -36,12 +23,8 @@ pub(crate) fn inexact(number: impl Display, place: &str) -> String {
 /// Whether a `T` keeps whatever is stored: it is a [`Dynamic`], or a map's entries of those.
 pub(crate) fn is_untyped<T>() -> bool {
     type Entry = (Dynamic, Dynamic);
-    is_dynamic::<T>()
-        || [type_name::<Vec<Entry>>(), type_name::<[Entry; 1]>()].contains(&type_name::<T>())
-}
-
-fn is_dynamic<T>() -> bool {
-    type_name::<T>() == type_name::<Dynamic>()
+    [type_name::<Dynamic>(), type_name::<Vec<Entry>>(), type_name::<[Entry; 1]>()]
+        .contains(&type_name::<T>())
 }
 
 /// A deserializer, or one of the visitors, seeds and accessors that pass through it.
@@ -94,7 +77,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     type Error = D::Error;
 
     wrap_visitor! { D::Error:
-        deserialize_bool()
+        deserialize_any() deserialize_map() deserialize_bool()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
         deserialize_char() deserialize_str() deserialize_string()
@@ -106,20 +89,8 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         deserialize_enum(name: Name, variants: &'static [Name])
     }
 
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        // A `Dynamic` keeps all that it is given. It matters only once it is given a map.
-        NEEDS_COMPARING.set(NEEDS_COMPARING.get() || !is_dynamic::<V::Value>());
-        self.0.deserialize_any(Exact(visitor))
-    }
-
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        NEEDS_COMPARING.set(true);
         self.0.deserialize_ignored_any(visitor)
-    }
-
-    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        NEEDS_COMPARING.set(true);
-        self.0.deserialize_map(Exact(visitor))
     }
 
     fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
@@ -213,11 +184,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
     }
 
     fn visit_f64<E: Error>(self, number: f64) -> Result<V::Value, E> {
-        let rounded = (self.1)(number);
-        if rounded != number {
-            NEEDS_COMPARING.set(true);
-        }
-        match rounded.is_finite() == number.is_finite() {
+        match (self.1)(number).is_finite() == number.is_finite() {
             true => self.0.visit_f64(number),
             false => Err(E::custom(inexact(format_args!("{number:e}"), ""))),
         }
@@ -238,14 +205,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Exact<V> {
 
     wrap_parts! {
         visit_some(Deserializer) visit_newtype_struct(Deserializer)
-        visit_seq(SeqAccess) visit_enum(EnumAccess)
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<V::Value, A::Error> {
-        if is_dynamic::<V::Value>() {
-            NEEDS_COMPARING.set(true);
-        }
-        self.0.visit_map(Exact(entries))
+        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
     }
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {

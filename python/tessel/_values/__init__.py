@@ -6,16 +6,25 @@ choosing, and Rust sees an ordinary struct. The reader gives the type, as an ann
 Three rules keep a value from changing by accident:
 
 - A write is accepted only if it reads back equal (`checking`).
-- A write drops no stored field that its type lacks (`unknown`).
+- A write drops no stored field that its type lacks (`unknown`, `losses` and `guard`).
 - A field that the body did not change is stored as it was (`unchanged`).
 """
 
 from .checking import check_write
-from .parts import frozen
-from .reading import revive
-from .storing import mark_of, simplifier_of, type_of
+from .losses import read as revive
+from .parts import Pairs, frozen
+from .storing import mark_of, simplifier_of, trial_simplifier_of, type_of
 
-__all__ = ["check_write", "frozen", "mark_of", "revive", "simplifier_of", "type_of"]
+__all__ = [
+    "Pairs",
+    "check_write",
+    "frozen",
+    "mark_of",
+    "revive",
+    "simplifier_of",
+    "trial_simplifier_of",
+    "type_of",
+]
 
 #: Its name in 0.2, by which a script that compares releases finds it in either.
 check_unions = check_write

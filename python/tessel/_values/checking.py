@@ -30,10 +30,10 @@ from .hints import (
     split,
     unstored,
 )
-from .parts import add_step, attributes_of, path_of, typed_parts, walk
+from .parts import Pairs, add_step, attributes_of, path_of, typed_parts
 from .reading import revive
 from .simple import are_simple, is_simple
-from .unknown import Trial, check_unmarked, class_of, marked_kinds
+from .unknown import class_of
 
 #: Stands for the type of a part that must come back just as it was written.
 _EXACT = object()
@@ -54,8 +54,7 @@ def check_write(value: Any, hint: Any, *, is_first: bool = False) -> Any:
         kind = split(hint)[0]
         if is_first and is_record(kind) and origin_of(kind) is not origin_of(class_of(value)):
             hint = None
-        with Trial():
-            _require_same(value, read := revive(stored, hint), hint, False)
+        _require_same(value, revive(stored, hint), hint, False)
     except Exception as error:  # A class's own constructor may raise anything.
         if is_from_signal(error):
             raise
@@ -63,8 +62,6 @@ def check_write(value: Any, hint: Any, *, is_first: bool = False) -> Any:
             f"{_name(value, error)} could not be read back: {error}\nChange the value or its type, "
             "see `tessel.register_codec`, or write the value as plain data through `handle.of()`"
         ) from error
-    for part in walk(read) if marked_kinds else ():  # Plain data may stand for a record.
-        check_unmarked(part)
     return value
 
 
@@ -120,7 +117,7 @@ def _require_same(written: Any, read: Any, hint: Any, by_value: bool) -> None:
             raise _misread(written, read)
         return
     kind, parts = split(hint)
-    if is_any(kind):
+    if is_any(kind) or type(written) is Pairs:
         return _require_records_same(written)
     actual, made = class_of(written), class_of(read)
     if kind is loaded("typing", "Literal") and written == read:

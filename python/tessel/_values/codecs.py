@@ -95,7 +95,7 @@ def _from_iso(kind: Any, text: str) -> Any:
 
 
 def _from_duration(kind: Any, stored: Any) -> Any:
-    stored = dict(stored)  # As the key of a dict, it comes as a tuple of pairs.
+    stored = dict(stored)  # As the key of a dict, it comes as `Pairs`.
     return kind(seconds=stored["secs"], microseconds=stored["nanos"] // 1000)
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import sys
 import types
@@ -20,6 +21,11 @@ _CONCRETE: dict[Any, type] = {
     **dict.fromkeys((abc.Sequence, abc.MutableSequence, abc.Collection, abc.Iterable), list),
     **dict.fromkeys((abc.Mapping, abc.MutableMapping), dict),
     **dict.fromkeys((abc.Set, abc.MutableSet), set),
+}
+#: Pydantic's classes that only constrain one of `datetime`.
+_PYDANTIC_TIMES = {
+    **{f"{it}Datetime": "datetime" for it in ("Aware", "Naive", "Past", "Future")},
+    **{f"{it}Date": "date" for it in ("Past", "Future")},
 }
 
 
@@ -67,6 +73,9 @@ def _split_once(hint: Any) -> tuple[Any, tuple[Any, ...]]:
         return _split_once(hint.__origin__)
     if is_variable(hint) and isinstance(bound := hint.__bound__, type):
         return _split_once(bound) if is_named(bound) or codec_for(bound) else (hint, ())
+    if getattr(hint, "__module__", None) == "pydantic.types" and isinstance(hint, type):
+        if stands_for := _PYDANTIC_TIMES.get(hint.__name__):
+            return loaded("datetime", stands_for), ()
     if hasattr(hint, "__supertype__"):  # NewType
         return _split_once(hint.__supertype__)
     kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
@@ -166,6 +175,24 @@ def is_plain_type(hint: Any, within: tuple[Any, ...] = ()) -> bool:
     if kind not in (types.UnionType, list, *UNCHECKED) or len(within) > 20:
         return False
     return hint in within or all(is_plain_type(it, (*within, hint)) for it in parts)
+
+
+@per_type
+def types_in(hint: Any) -> set[type]:
+    """The classes that a type names, in its arguments and in its records' fields."""
+    pending, seen, found = [hint], {}, set()
+    while pending and len(seen) < 10_000:
+        if id(it := pending.pop()) in seen:
+            continue
+        seen[id(it)] = it
+        with contextlib.suppress(WrongType):  # A part that cannot be read has lost nothing.
+            kind, parts = split(it)
+            pending += parts
+            if isinstance(kind, type) and kind not in found:
+                found.add(kind)
+                if not is_enum(kind) and (is_named(kind) or is_typed_dict(kind)):
+                    pending += hints_of(kind, parts).values()
+    return found
 
 
 def is_made_from(kind: Any, value: Any) -> bool:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from types import UnionType
 
 from .. import _native
@@ -24,21 +24,20 @@ from .hints import (
     split,
     unstored,
 )
+from .losses import decoded, read
 from .overwriting import read_aside
 from .parts import copied, frozen, walk
-from .reading import reader_of
 from .simple import is_simple
 from .storing import Rounded, Spellings
 from .unchanged import precise_times, without_note
-from .unknown import Trial
 
 
 def converted(value: Any, hint: Any) -> Any:
     """`value` as it would be read back, or else as it is."""
     if hint is None or is_plain_type(hint) or is_simple(value, hint):
         return value
-    read = read_aside(value, hint)
-    return value if read is None else read
+    own = read_aside(value, hint)
+    return value if own is None else own
 
 
 def spelled(key: Any, hint: Any) -> Any:
@@ -58,10 +57,10 @@ def forms_of(key: Any, hint: Any) -> Any:
     return key if key is own else Spellings(key, own)
 
 
-def listed_value(read: Callable[[Any], Any], key: Any, stored: Any) -> Any:
+def listed_value(key: Any, stored: Any, hint: Any) -> Any:
     """Reads the value of a listed entry. An error names the key, which the caller cannot know."""
     try:
-        return read(stored)
+        return read(stored, hint)
     except WrongType as error:
         error.args = (f"{error} (in the entry with the key {key!r:.200})",)
         raise
@@ -71,9 +70,8 @@ def listed_keys(stored: list[Any], hint: Any) -> tuple[list[Any], tuple[Any, ...
     """Reads the keys of a listing. It also gives the arguments of their check, if they need one."""
     if hint is None or is_plain_type(hint):
         return list(map(frozen, stored)), ()
-    read = reader_of(hint).read
-    with Trial():  # The check refuses any key that has lost a field.
-        keys = [frozen(read(copied(it))) for it in stored]
+    # The check refuses any key that has lost a field.
+    keys = [frozen(decoded(copied(it), hint)) for it in stored]
     if _native.is_plain(keys, 2) and repr(list(map(_native.as_stored, keys))) == repr(stored):
         return keys, ()
     # Each `Key` has a limit of size to itself, which a whole listing may pass.

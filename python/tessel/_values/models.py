@@ -24,7 +24,6 @@ from .hints import (
     item_hints,
     split,
 )
-from .losses import lost_keys
 from .parts import (
     add_step,
     as_dict,
@@ -39,7 +38,7 @@ from .serializers import Flaws, differences, serialized_fields
 from .simple import is_simple_model
 from .storing import type_of
 from .unions import AMBIGUOUS, best_fits
-from .unknown import Trial, class_of, mark_model
+from .unknown import class_of
 from .validating import mistyped, validate_model, validated
 
 _NOT_UNDONE = "as a serializer stored it"
@@ -50,23 +49,8 @@ _Form = abc.Callable[[Any, Any], Any]
 
 
 def revive_model(value: Any, kind: Any) -> Any:
-    """Makes a model, and marks it if it would be written back without some of what is stored."""
-    stored = as_dict(value) if is_record(kind) else None
-    unknown = [it for it in stored or () if it not in fields_of(kind)]
-    if is_simple_model(kind):
-        model = _make_model(value, kind)  # The models in it answer for themselves.
-    elif unknown or any(
-        type(it) is dict for it in walk(list(stored.values()) if stored else value)
-    ):
-        before = copied(stored or value)  # A validator may edit its input.
-        model = _make_model(value, kind)
-        with Trial():
-            unknown = lost_keys(before, model, lambda it: _make_model(it, kind))
-    else:
-        model = _make_model(value, kind)
-    if unknown and isinstance(model, kind):
-        mark_model(model, unknown)
-    return model
+    # A validator may edit its input, and the stored value is yet to be compared.
+    return _make_model(value if is_simple_model(kind) else copied(value), kind)
 
 
 def _revive(value: Any, hint: Any) -> Any:
@@ -93,25 +77,18 @@ def _make_model(value: Any, kind: Any) -> Any:
             unrevived.append(name)
             return stored  # The model may have a serializer and a validator of its own.
 
-    def make() -> Any:
-        given = value
-        if kind.__pydantic_root_model__:
-            given = prepared(value, "root")
-        elif (stored := as_dict(value)) is not None:
-            given = {name: prepared(it, name) for name, it in stored.items()}
-        if serialized_fields(kind):
-            model = _revive_serialized(kind, value, given)
-        else:
-            model = validated(kind, value, given, validate_model)
-        for name in unrevived if isinstance(model, kind) else ():
-            if not _is_revived(vars(model).get(name)):
-                raise _not_undone(kind, name)
-        return model
-
-    if not serialized_fields(kind):
-        return make()
-    with Trial() as trial:  # Only one of its readings is kept.
-        trial.keep(walk(model := make()))
+    given = value
+    if kind.__pydantic_root_model__:
+        given = prepared(value, "root")
+    elif (stored := as_dict(value)) is not None:
+        given = {name: prepared(it, name) for name, it in stored.items()}
+    if serialized_fields(kind):
+        model = _revive_serialized(kind, value, given)
+    else:
+        model = validated(kind, value, given, validate_model)
+    for name in unrevived if isinstance(model, kind) else ():
+        if not _is_revived(vars(model).get(name)):
+            raise _not_undone(kind, name)
     return model
 
 

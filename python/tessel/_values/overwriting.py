@@ -9,21 +9,12 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .. import _native
-from .._running import is_from_signal, running
+from .._running import is_from_signal
 from .._typing import Any
-from .hints import fields_of, is_dataclass, is_plain_type, is_record
-from .parts import attributes_of, walk
+from .hints import fields_of, is_dataclass, is_plain_type
+from .parts import attributes_of, held_by, walk
 from .reading import revive
-from .unknown import (
-    Trial,
-    check_unmarked,
-    class_of,
-    layout_of,
-    marked_kinds,
-    must_keep_fields,
-    outdated_kinds,
-    refusal,
-)
+from .unknown import class_of, layout_of, marked_kinds, outdated_kinds, refusal
 
 
 class Loss:
@@ -43,7 +34,7 @@ class Loss:
 
 def possible_loss(value: Any, hint: Any) -> Loss | None:
     """Gives a `Loss` if what `value` replaces must first be read."""
-    if hint is None or not outdated_kinds or is_plain_type(hint) or not must_keep_fields():
+    if hint is None or not outdated_kinds or is_plain_type(hint):
         return None
     new = read_aside(value, hint)  # Plain data may stand for a record.
     return Loss(new, hint) if any(class_of(it) in outdated_kinds for it in walk(new)) else None
@@ -51,32 +42,20 @@ def possible_loss(value: Any, hint: Any) -> Loss | None:
 
 def objection_to(value: Any, hint: Any, old: Any) -> str | None:
     """Why `value` may not replace `old`, which has only just been read, if there is a reason."""
-    if marked_kinds and hint is not None and must_keep_fields():
-        for kind in map(class_of, walk(read_aside(value, hint))):
-            if kind in marked_kinds:
-                return refusal(kind, marked_kinds[kind])
+    for kind in map(class_of, held_by(read_aside(value, hint))) if marked_kinds else ():
+        if kind in marked_kinds:
+            return refusal(kind, marked_kinds[kind])
     return loss.if_it_replaces(old) if (loss := possible_loss(value, hint)) else None
 
 
 def read_aside(value: Any, hint: Any) -> Any:
-    """What `value` is read as, outside the attempt. That is None if it is of another type."""
-    token = running.set(None)
+    """What `value` is read as, with no loss noted. That is None if it is of another type."""
     try:
-        with Trial():
-            return revive(_native.as_stored(value), hint)
+        return revive(_native.as_stored(value), hint)
     except Exception as error:  # A class's own constructor may raise anything.
         if is_from_signal(error):
             raise
         return None
-    finally:
-        running.reset(token)
-
-
-def check_plain_data(value: Any, hint: Any) -> None:
-    """Fails if `value` stands for a record of a class that this process has read with a loss."""
-    if marked_kinds and hint is not None and not is_record(class_of(value)):
-        for part in walk(read_aside(value, hint)):
-            check_unmarked(part)
 
 
 def _overwritten(old: Any, new: Any) -> str | None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import OrderedDict, abc, defaultdict, deque
 
+from .._running import is_from_signal
 from .._typing import Any
 from .codecs import codec_for
 from .hints import (
@@ -19,6 +20,39 @@ from .hints import (
     unstored,
 )
 from .unknown import class_of
+
+
+class Pairs(abc.Sequence[tuple[Any, Any]]):
+    """A stored map that is the key of a dict. It equals the tuple of its entries.
+
+    It is stored as a map again. It is no tuple itself, since pydantic would make it a plain one.
+    """
+
+    __slots__ = ("_entries",)
+
+    def __init__(self, entries: tuple[tuple[Any, Any], ...]) -> None:
+        self._entries = entries
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._entries[index]
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __eq__(self, other: object) -> bool:
+        return self._entries == other
+
+    def __lt__(self, other: Any) -> bool:
+        return self._entries < tuple(other)
+
+    def __hash__(self) -> int:
+        return hash(self._entries)
+
+    def __repr__(self) -> str:
+        return f"Pairs({self._entries!r})"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Pairs, (self._entries,)
 
 
 def add_step(error: Exception, step: str) -> None:
@@ -68,8 +102,8 @@ def typed_parts(value: Any, kind: Any, parts: tuple[Any, ...]) -> abc.Iterable[t
 
 
 def as_dict(value: Any) -> dict[Any, Any] | None:
-    """A stored record. As the key of a dict, one comes back as a tuple of pairs."""
-    if isinstance(value, tuple) and all(isinstance(it, tuple) and len(it) == 2 for it in value):
+    """A stored record. As the key of a dict, one comes back as `Pairs`."""
+    if type(value) is Pairs:
         return dict(value)
     return value if isinstance(value, dict) else None
 
@@ -117,6 +151,21 @@ def walk(value: Any, *, into_models: bool = True, only_stored: bool = False) -> 
                 if only_stored and (skipped := unstored(type(it))):
                     fields = {name: fields[name] for name in fields.keys() - skipped}
                 pending.append(fields)
+
+
+def held_by(value: Any, *, into_models: bool = True) -> abc.Iterator[Any]:
+    """As `walk`, but also through what the program's codecs make of their classes."""
+    for it in walk(value, into_models=into_models):
+        yield it
+        if type(it) not in SCALARS and (codec := codec_for(type(it))) and not codec.is_standard:
+            try:
+                encoded = codec.encode(it)
+            except Exception as error:  # A write of it will say so.
+                if is_from_signal(error):
+                    raise
+                continue
+            if type(encoded) is not type(it):
+                yield from held_by(encoded, into_models=into_models)
 
 
 def holds_iterator(value: Any) -> bool:

@@ -37,19 +37,18 @@ from .hints import (
     split,
     type_with,
 )
-from .losses import lost_keys
 from .models import revive_model
-from .parts import add_step, as_dict, copied, frozen
+from .parts import Pairs, add_step, copied, frozen
 from .rounding import unrounded
 from .simple import is_simple_dataclass
 from .unchanged import note_inexact, note_precise
 from .unions import best_fits, revive_union
-from .unknown import mark_model, with_unknown
+from .unknown import with_unknown
 from .validating import construct, validated
 
 
 def revive(value: Any, hint: Any) -> Any:
-    """A stored value, as the type that `hint` describes. What needs no change is not checked."""
+    """A stored value, as the type that `hint` describes. It notes no loss: see `losses`."""
     return value if hint is None else reader_of(hint).read(value)
 
 
@@ -143,7 +142,7 @@ class _Dataclass(_Helper):
         }
 
     def admit(self, value: Any) -> Any:
-        return as_dict(value) or expect({} if value == () else value, dict)
+        return expect(dict(value) if type(value) is Pairs else value, dict)
 
     def locate(self, error: WrongType, name: str) -> None:
         add_step(error, f".{name}")
@@ -153,10 +152,11 @@ class _Dataclass(_Helper):
 
     def make(self, value: Any, stored: dict[Any, Any], found: dict[str, Any]) -> Any:
         if hasattr(kind := self.kind, "__pydantic_validator__"):
-            made = _validate_dataclass(kind, stored, found)
+            made = validated(kind, stored, copied(found), construct)
         else:
             if not is_simple_dataclass(kind):
                 note_inexact()
+                found = copied(found)  # The class's own code may edit what it is given.
             try:
                 made = construct(kind, found)
             except TypeError as error:
@@ -177,6 +177,8 @@ class _Dict(_Helper):
     def empty(self, stored: Any) -> Any:
         """The dict that is to be filled from `stored`."""
         expect(stored, dict)
+        if self.kind is not dict and not is_typed_dict(self.kind):
+            note_inexact()
         return _make(self.kind)
 
     def locate(self, error: WrongType, key: Any) -> None:
@@ -192,7 +194,8 @@ class _Collection(_Helper):
         return reader_of(hints[0]) if is_repeated else list(map(reader_of, hints))
 
     def admit(self, stored: Any) -> None:
-        expect(stored, (list, tuple))
+        if type(expect(stored, (list, tuple, Pairs))) is Pairs:
+            note_inexact()
 
     def locate(self, error: WrongType, index: int) -> None:
         add_step(error, f"[{index}]")
@@ -202,6 +205,8 @@ class _Collection(_Helper):
 
     def make(self, stored: Any, items: list[Any]) -> Any:
         if not issubclass(self.kind, (set, frozenset)):
+            if self.kind is not tuple:
+                note_inexact()
             return getattr(self.kind, "_make", self.kind)(items)
         note_inexact()  # A set is stored in an order of its own.
         made = self.kind(map(frozen, items))
@@ -222,23 +227,10 @@ def _revive_literal(parts: tuple[Any, ...], value: Any) -> Any:
 def _revive_union(parts: tuple[Any, ...], value: Any) -> Any:
     members = [part for part in parts if part is not type(None)]
     # In a dict's key, lists come back as tuples, so those do need a change.
-    if not isinstance(value, tuple) and all(map(is_plain_type, parts)):
+    if not isinstance(value, (tuple, Pairs)) and all(map(is_plain_type, parts)):
         best_fits(value, members)  # This checks all of its parts, and none needs a change.
         return copied(value)
     return revive_union(value, members)
-
-
-def _validate_dataclass(kind: Any, stored: dict[str, Any], found: dict[str, Any]) -> Any:
-    """Pydantic drops the unknown keys of a `TypedDict` in it, and so may a validator."""
-
-    def read(fields: dict[str, Any]) -> Any:
-        return validated(kind, stored, copied(fields), construct)
-
-    made = read(found)
-    nested = {name: it for name, it in found.items() if type(it) in (dict, list)}
-    if nested and (names := lost_keys(nested, made, lambda it: read(found | it))):
-        mark_model(made, names)
-    return made
 
 
 def _exact_members(kind: Any) -> dict[Any, Any]:
@@ -282,7 +274,7 @@ def _revive_other(kind: Any, value: Any) -> Any:
 
 
 def _decode(kind: Any, codec: Codec, value: Any) -> Any:
-    stored = revive(value, codec.stored_as)
+    stored = revive(value if codec.is_standard else copied(value), codec.stored_as)
     try:
         made = codec.decode(kind, stored)
     except Exception as error:

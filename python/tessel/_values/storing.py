@@ -2,19 +2,21 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable
 
 from .. import _native
 from .._errors import BadValue
 from .._handle import Handle
+from .._running import is_from_signal
 from .._typing import Any
 from .caches import per_type
 from .codecs import codec_for, mark_of_codec
 from .hints import fields_of, is_dataclass, is_enum, is_model
-from .parts import holds_iterator
-from .simple import is_simple
+from .parts import Pairs, attributes_of, holds_iterator
+from .simple import is_simple, is_simple_model
 from .unchanged import note_set, precise_form
-from .unknown import check_models, check_unmarked, class_of, has_layout, layout_of
+from .unknown import class_of, has_layout, layout_of
 
 
 class Spellings:
@@ -37,6 +39,8 @@ def simplifier_of(kind: Any) -> Callable[[Any], Any] | tuple[str, ...]:
     """
     if issubclass(kind, Handle):
         return lambda handle: handle._reference
+    if kind is Pairs:
+        return dict
     if issubclass(kind, Spellings):
         return lambda key: key.forms
     if codec := codec_for(kind):
@@ -49,8 +53,34 @@ def simplifier_of(kind: Any) -> Callable[[Any], Any] | tuple[str, ...]:
     return _simplify_enum if is_enum(kind) else _simplify_other
 
 
+@per_type
+def trial_simplifier_of(kind: Any) -> Callable[[Any], Any] | tuple[str, ...]:
+    """As `simplifier_of`, for a value that has been read and is only to be compared.
+
+    What cannot be stored gives its parts, which can, or else None.
+    """
+    if isinstance(simplify := simplifier_of(kind), tuple):
+        return simplify
+    is_dumped = simplify is _simplify_model
+    may_hold_iterator = is_dumped and not is_simple_model(kind)
+
+    def attempt(value: Any) -> Any:
+        try:
+            if not is_dumped:
+                return simplify(value)
+            if not (may_hold_iterator and holds_iterator(value)):
+                return value.model_dump(by_alias=False, round_trip=True, warnings=False)
+        except Exception as error:  # A serializer or a codec may raise anything.
+            if is_from_signal(error):
+                raise
+        if is_dumped:
+            return attributes_of(value)
+        return list(value) if isinstance(value, deque) else None
+
+    return attempt
+
+
 def _simplify_model(model: Any) -> Any:
-    check_models(model)
     if not is_simple(model, type(model)) and holds_iterator(model):
         raise BadValue(
             f"{type(model).__qualname__} holds an iterator or an `Iterable`, which can be used "
@@ -60,7 +90,6 @@ def _simplify_model(model: Any) -> Any:
 
 
 def _simplify_dataclass(record: Any) -> Any:
-    check_unmarked(record)
     return layout_of(record) | {name: getattr(record, name) for name in fields_of(class_of(record))}
 
 

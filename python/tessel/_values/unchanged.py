@@ -12,7 +12,7 @@ from __future__ import annotations
 
 from collections import defaultdict, deque
 from collections.abc import Callable
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 
 from .. import _native
 from .._running import is_from_signal
@@ -21,7 +21,6 @@ from .caches import per_type
 from .notes import Notes
 from .parts import walk
 from .pickles import with_optional_note
-from .unknown import Trial
 
 #: This changes with each inexact reading, in any thread.
 inexact_readings = 0
@@ -106,22 +105,24 @@ def precise_times(value: Any) -> list[Any]:
 
 def merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:
     """What to store for `value` in place of the stored value `old`. `read` revives either."""
-    new, token = _native.as_stored(value), _merging.set(set())
+    # A context of its own ends with the merge, however that is interrupted.
+    return copy_context().run(_merged, old, value, read)
+
+
+def _merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:
+    new = _native.as_stored(value)
+    _merging.set(set())
 
     def again(stored: Any) -> Any:
-        with Trial():
-            return _native.as_stored(read(_native.as_stored(stored)))
+        return _native.as_stored(read(_native.as_stored(stored)))
 
     try:
         both = _merge(old, again(old), new)
-        is_right = not _is_same(both, new) and _is_same(again(both), again(new))
-        return both if is_right and not _has_compound_key(both) else value
+        return both if not _is_same(both, new) and _is_same(again(both), again(new)) else value
     except Exception as error:  # The program's own code may raise anything.
         if is_from_signal(error):
             raise
         return value
-    finally:
-        _merging.reset(token)
 
 
 def _merge(old: Any, again: Any, new: Any) -> Any:
@@ -167,10 +168,3 @@ def _merge_items(old: list[Any], again: list[Any], new: list[Any]) -> list[Any]:
 def _is_same(stored: Any, other: Any) -> bool:
     """As text, 1 differs from 1.0, and NaN is the same as itself."""
     return repr(stored) == repr(other)
-
-
-def _has_compound_key(stored: Any) -> bool:
-    """A key that is a record is read as a tuple of pairs, and would be stored again as one."""
-    if type(stored) is dict:
-        return tuple in map(type, stored) or any(map(_has_compound_key, stored.values()))
-    return type(stored) is list and any(map(_has_compound_key, stored))

@@ -24,7 +24,6 @@ from .hints import (
     split,
 )
 from .parts import as_dict, typed_parts
-from .unknown import Trial
 
 _NO_FIT = float("inf")
 
@@ -68,7 +67,7 @@ def _misfit(value: Any, hint: Any) -> float:
         return _record_misfit(value, kind, parts)
     elif is_enum(kind) or is_model(kind) or codec_for(kind):
         fits = False
-        with Trial(), contextlib.suppress(WrongType):
+        with contextlib.suppress(WrongType):
             fits = reading.revive(value, kind) is not None
     elif issubclass(kind, dict) and isinstance(value, dict):
         if is_typed_dict(kind):

@@ -7,26 +7,32 @@ The class is remembered, so that `overwriting` can keep a new record from replac
 
 A pydantic model has no such place, unless it has `extra="allow"`. Once this process has read a
 class without some stored fields, it writes no record of that class, as in Rust, Go and Java.
-Pydantic leaves out the unknown fields of a dataclass, so no model may be written with one.
+
+A reading may also change a value, as a validator or an enum's `_missing_` does. A rewrite in place
+keeps the stored one (`unchanged`). So such a class is refused only where it would store the value
+that it has made. `losses` notes both kinds of loss here, and `guard` refuses the writes.
 """
 
 from __future__ import annotations
 
 import operator
 from collections import abc
-from contextvars import ContextVar
 
-from .._errors import Misuse
-from .._running import running
 from .._typing import Any
-from .serializers import serialized_fields
 
 #: The dataclasses that this process has read with unknown fields.
 outdated_kinds: set[type] = set()
-#: The pydantic classes that it has read with a loss, and the fields that they lacked.
+#: The classes that it has read without some stored fields, and the names of those.
 marked_kinds: dict[type, list[Any]] = {}
-#: Where a reading notes such classes. Inside a `Trial` it is not yet the process's own dict.
-_notes: ContextVar[dict[type, list[Any]]] = ContextVar("notes", default=marked_kinds)
+#: The classes whose reading has changed a value. Each has what a write would do, by the text of the
+#: value's key and of the value that was made.
+changed_kinds: dict[type, dict[tuple[Any, str], str]] = {}
+#: Stands for the key of a changed value that may have been moved anywhere.
+ANY_KEY = object()
+#: A class that has made more such values than this is marked instead, which bounds the memory.
+_MOST_CHANGES = 10_000
+#: How many fields a refusal names.
+_NAMED = 5
 
 
 def with_unknown(record: Any, layout: dict[Any, Any]) -> Any:
@@ -69,97 +75,51 @@ class _Partial:
 
     def __init__(self, kind: type, names: list[Any]) -> None:
         self.kind, self.names = kind, names
-        _notes.get().setdefault(kind, names)
+        mark_class(kind, names)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Partial, (self.kind, self.names)
 
 
-def mark_model(model: Any, names: list[Any]) -> None:
-    """Keeps a pydantic record's class from being written, since it lacks these stored fields."""
-    mark = _Partial(type(model), [*lacking(model), *names])
-    getattr(model, "__dict__", {})["_tessel_partial"] = mark
+def mark(record: Any, names: list[Any]) -> None:
+    """Keeps a record's class from being written, since the record lacks these stored fields."""
+    attributes = (
+        getattr(record, "__dict__", {}) if hasattr(record, "__pydantic_validator__") else {}
+    )
+    earlier = getattr(attributes.get("_tessel_partial"), "names", [])
+    attributes["_tessel_partial"] = _Partial(class_of(record), [*earlier, *names][:_NAMED])
 
 
-def lacking(value: Any) -> list[Any]:
-    """The stored fields that a marked record lacks."""
-    mark = getattr(value, "__dict__", {}).get("_tessel_partial")
-    return mark.names if mark else []
+def mark_class(kind: type, names: list[Any]) -> None:
+    known = marked_kinds.get(kind, [])
+    marked_kinds[kind] = [*known, *(it for it in names if it not in known)][:_NAMED]
+
+
+def note_change(kind: type, key: Any, made: Any, harm: str) -> None:
+    """Keeps a class from being written with the value that its reading has `made` under `key`."""
+    if len(changes := changed_kinds.setdefault(kind, {})) < _MOST_CHANGES:
+        changes.setdefault((key if key is ANY_KEY else repr(key), repr(made)), harm)
+    else:
+        mark_class(kind, [] if key is ANY_KEY else [key])
+
+
+def has_met_newer_values() -> bool:
+    """Until it has, no write of this process needs a guard."""
+    return bool(outdated_kinds or marked_kinds or changed_kinds)
 
 
 def refusal(kind: type, names: abc.Iterable[Any]) -> str:
     """Why a record of this class is not written."""
-    listed = ", ".join(f"`{it}`" for it in list(dict.fromkeys(names))[:5])
+    listed = ", ".join(f"`{it}`" for it in list(dict.fromkeys(names))[:_NAMED])
     advice = "keep them with `dataclasses.replace`"
-    if kind in marked_kinds:
+    if kind in marked_kinds and hasattr(kind, "__pydantic_validator__"):
         advice = 'add `model_config = ConfigDict(extra="allow")` to it'
+    elif kind in marked_kinds:
+        advice = "read them as a type which keeps them"
     return (
         f"this would drop the stored fields that {kind.__qualname__} lacks ({listed}); {advice}, "
         "or call `tx.drop_unknown_fields()` first"
     )
-
-
-def must_keep_fields() -> bool:
-    """Whether this is in an attempt that has not called `drop_unknown_fields`."""
-    return (tx := running.get()) is not None and not (tx._root or tx)._may_drop
-
-
-def check_unmarked(value: Any) -> None:
-    """Fails if this process has read the class of `value` with a loss."""
-    if marked_kinds and (kind := class_of(value)) in marked_kinds and must_keep_fields():
-        raise Misuse(refusal(kind, marked_kinds[kind]))
-
-
-class Trial:
-    """A reading whose result the program may not get. Its losses count only if it calls `keep`."""
-
-    def __enter__(self) -> Trial:
-        self.losses: dict[type, list[Any]] = {}
-        self._outer, self._token = _notes.get(), _notes.set(self.losses)
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        _notes.reset(self._token)
-
-    def keep(self, given: abc.Iterable[Any]) -> None:
-        """`given` has the values that the program does get."""
-        for it in filter(lacking, given if self.losses else ()):
-            self._outer.setdefault(class_of(it), lacking(it))
-
-
-def check_models(value: Any, *, is_serialized: bool = False, seen: Any = None) -> None:
-    """Fails if `value` has a model of a class that this process has read with a loss.
-
-    It also fails for a dataclass with unknown fields, unless the program's own serializer stores
-    that. The serializer may have added them itself, and reading has marked the model if not.
-    """
-    if not (marked_kinds or outdated_kinds) or not must_keep_fields():
-        return
-    check_unmarked(value)
-    if layout_of(value) and not is_serialized:
-        raise Misuse(
-            f"a pydantic model would drop the stored fields that {type(value).__qualname__} does "
-            'not have; keep them by making that a model with `extra="allow"`, or call '
-            "`tx.drop_unknown_fields()` first"
-        )
-    if isinstance(value, dict):
-        parts: Any = value.values()
-    elif isinstance(value, (list, tuple, set, frozenset)):
-        parts = value
-    elif hasattr(value, "__pydantic_root_model__"):
-        kind: Any = type(value)
-        seen = seen or set()
-        if (id(value), is_serialized) in seen:
-            return  # An excluded field may lead back to the model's parent.
-        seen.add((id(value), is_serialized))
-        for name, part in vars(value).items():
-            has_serializer = is_serialized or name in serialized_fields(kind)
-            check_models(part, is_serialized=has_serializer, seen=seen)
-        return
-    else:
-        parts = (getattr(value, name, None) for name in getattr(value, "__dataclass_fields__", ()))
-    for part in parts:
-        check_models(part, is_serialized=is_serialized, seen=seen)
 
 
 def _without_unknown(value: Any) -> Any:

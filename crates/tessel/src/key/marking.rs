@@ -32,6 +32,10 @@ impl<T: Serialize, const KEY: bool> Serialize for Marked<T, KEY> {
 impl<T: Serialize, const KEY: bool> Marked<T, KEY> {
     fn serialize_in<S: Serializer>(&self, inner: S, is_in_some: bool) -> Result<S::Ok, S::Error> {
         let text = KEY.then(mark_of_text::<T>).flatten();
+        // The compiler can work this out, so a number costs nothing.
+        if !KEY && type_name::<T>().len() > "&&usize".len() {
+            records::note_part(type_name::<T>());
+        }
         self.0.serialize(Marking::<S, KEY> { inner, type_name: type_name::<T>(), text, is_in_some })
     }
 }
@@ -158,11 +162,10 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     pass_on! {
         serialize_bool(it: bool); serialize_char(it: char); serialize_bytes(it: &[u8]);
         serialize_i8(it: i8); serialize_i16(it: i16); serialize_i32(it: i32);
-        serialize_i64(it: i64); serialize_f32(it: f32);
+        serialize_i64(it: i64);
         serialize_u8(it: u8); serialize_u16(it: u16); serialize_u32(it: u32);
         serialize_u64(it: u64); serialize_f64(it: f64);
         serialize_unit_struct(name: Name);
-        serialize_unit_variant(name: Name, index: u32, variant: Name);
     }
 
     pass_on_with_parts! {
@@ -176,12 +179,27 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     type SerializeTupleVariant = Parts<S::SerializeTupleVariant, KEY>;
     type SerializeStructVariant = Parts<S::SerializeStructVariant, KEY>;
 
+    fn serialize_f32(self, number: f32) -> Result<S::Ok, S::Error> {
+        records::note_part(records::FLOAT);
+        self.inner.serialize_f32(number)
+    }
+
+    fn serialize_unit_variant(
+        self,
+        name: Name,
+        index: u32,
+        variant: Name,
+    ) -> Result<S::Ok, S::Error> {
+        records::note_variant(self.type_name, variant);
+        self.inner.serialize_unit_variant(name, index, variant)
+    }
+
     fn serialize_map(self, len: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
         let addresses =
             if self.inner.is_human_readable() { Addresses::Text } else { Addresses::Compact };
         let flattened = (len.is_none() && !KEY).then(|| Flattened::new(addresses));
         let inner = self.inner.serialize_map(len)?;
-        let record = Started::by(self.type_name, "");
+        let record = Started::by(self.type_name);
         if flattened.is_some() {
             record.note_flattened();
         }
@@ -190,7 +208,7 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
 
     fn serialize_struct(self, name: Name, len: usize) -> Result<Self::SerializeStruct, S::Error> {
         let inner = self.inner.serialize_struct(name, len)?;
-        Ok(Parts(inner, Started::by(self.type_name, "").named(name)))
+        Ok(Parts(inner, Started::by(self.type_name).named(name)))
     }
 
     fn serialize_tuple_variant(
@@ -201,11 +219,8 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         len: usize,
     ) -> Result<Self::SerializeTupleVariant, S::Error> {
         // A variant with content is stored in a map from its name.
-        Started::by(self.type_name, "");
-        Ok(Parts(
-            self.inner.serialize_tuple_variant(name, index, variant, len)?,
-            Started::default(),
-        ))
+        let record = Started::by(self.type_name);
+        Ok(Parts(self.inner.serialize_tuple_variant(name, index, variant, len)?, record))
     }
 
     fn serialize_struct_variant(
@@ -215,9 +230,9 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         variant: Name,
         len: usize,
     ) -> Result<Self::SerializeStructVariant, S::Error> {
-        Started::by(self.type_name, "");
+        Started::by(self.type_name).end();
         let inner = self.inner.serialize_struct_variant(name, index, variant, len)?;
-        Ok(Parts(inner, Started::by(self.type_name, variant)))
+        Ok(Parts(inner, Started::by(self.type_name)))
     }
 
     fn serialize_i128(self, number: i128) -> Result<S::Ok, S::Error> {
@@ -275,6 +290,7 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
             false => Vec::from_iter(entries),
         };
         let mut map = self.serialize_map(Some(entries.len()))?;
+        map.record = map.record.note_collection();
         entries.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;
         map.end()
     }
@@ -310,12 +326,26 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         variant: Name,
         value: &T,
     ) -> Result<S::Ok, S::Error> {
-        Started::by(self.type_name, "");
-        self.inner.serialize_newtype_variant(name, index, variant, &Marked::<_, KEY>(value))
+        let record = Started::by(self.type_name);
+        let done =
+            self.inner.serialize_newtype_variant(name, index, variant, &Marked::<_, KEY>(value));
+        record.end();
+        done
     }
 
     fn is_human_readable(&self) -> bool {
         self.inner.is_human_readable() && self.type_name.contains("core::net::")
+    }
+}
+
+impl<S: SerializeMap, const KEY: bool> Entries<S, KEY> {
+    fn add_key<T: Serialize + ?Sized>(&mut self, key: &T, is_inner: bool) -> Result<(), S::Error> {
+        let Some(entries) = &mut self.flattened else {
+            return self.inner.serialize_key(&Marked::<_, KEY>(key));
+        };
+        let declared = entries.add_key(key).map_err(ser::Error::custom)?;
+        declared.inspect(|key| self.record.note_declared(key, is_inner));
+        Ok(())
     }
 }
 
@@ -324,14 +354,21 @@ impl<S: SerializeMap, const KEY: bool> SerializeMap for Entries<S, KEY> {
     type Error = S::Error;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
-        match &mut self.flattened {
-            Some(entries) => entries.add_key(key).map_err(ser::Error::custom),
-            None => self.inner.serialize_key(&Marked::<_, KEY>(key)),
-        }
+        self.add_key(key, true)
+    }
+
+    /// Only the caller tells a struct's own field from one of a struct that it flattens, which comes through `serde`.
+    #[track_caller]
+    fn serialize_entry<K, V>(&mut self, key: &K, value: &V) -> Result<(), S::Error>
+    where
+        K: Serialize + ?Sized,
+        V: Serialize + ?Sized,
+    {
+        self.add_key(key, Location::caller().file().ends_with("private/ser.rs"))?;
+        self.serialize_value(value)
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), S::Error> {
-        self.record.note_value(value);
         match &mut self.flattened {
             Some(entries) => entries.add_value(value).map_err(ser::Error::custom),
             None => self.inner.serialize_value(&Marked::<_, KEY>(value)),
@@ -340,6 +377,7 @@ impl<S: SerializeMap, const KEY: bool> SerializeMap for Entries<S, KEY> {
 
     fn end(mut self) -> Result<S::Ok, S::Error> {
         self.flattened.map_or(Ok(()), |entries| entries.write_to(&mut self.inner))?;
+        self.record.end();
         self.inner.end()
     }
 }
@@ -355,7 +393,6 @@ macro_rules! mark_parts {
                 $($name: Name,)?
                 part: &T,
             ) -> Result<(), S::Error> {
-                self.1.note_value(part);
                 self.0.$method($($name,)? &Marked::<_, KEY>(part))
             })*
 
@@ -365,6 +402,7 @@ macro_rules! mark_parts {
             })?
 
             fn end(self) -> Result<S::Ok, S::Error> {
+                self.1.end();
                 self.0.end()
             }
         }

@@ -1,85 +1,102 @@
-//! A type that has been read with a loss, and which records count as being of that type.
+//! A type that has been read with a loss, and which written values count as being of that type.
 //!
 //! `serde` hides a struct's type where another type wraps it, or has it in a flattened field. In a
 //! wrapper it still has the name that `serde` gives it. Once flattened, it has only its fields.
 
-use std::collections::HashSet;
-use std::fmt::Display;
 use std::sync::Arc;
 
 use serde::Serialize;
 
-use super::records::{self, Record};
-use crate::handle::holding;
-use crate::value::{self, Item};
-use crate::{Storable, exact};
+use super::records::{self, Record, Written};
+use crate::value;
+use crate::value::comparison::{Change, Loss};
 
-/// How many fields an objection names. A newer program most often adds its own last.
-const NAMED: usize = 8;
-
+/// A type that may not be written.
 #[derive(Clone)]
-pub(super) struct Loss {
-    /// It is `None` for a float that is in no record.
-    record: Option<Arc<Record>>,
+pub(super) struct Barred {
+    owner: &'static str,
+    shape: Shape,
     objection: Arc<str>,
 }
 
-impl Loss {
-    /// `record` was read without these stored fields.
-    pub(super) fn of_fields(record: &Record, fields: &[String]) -> Self {
-        let (owner, fields) = (record.owner, &fields[fields.len().saturating_sub(NAMED)..]);
-        let objection = format!(
-            "this process has read a `{owner}` without its stored fields {fields:?}, so a write of that \
-             type could drop them; add `#[serde(flatten)] unknown: BTreeMap<String, tessel::Dynamic>` \
-             to it, or call `tx.drop_unknown_fields()` first"
-        );
-        Self { record: Some(Arc::new(record.clone())), objection: objection.into() }
-    }
+/// How a barred type is known.
+#[derive(Clone)]
+enum Shape {
+    Record(Arc<Record>),
+    /// By its name alone, wherever it is.
+    Named,
+    /// By its name alone, where it is outside any struct.
+    Loose,
+}
 
-    /// The stored `number` was rounded to 32 bits, under this key of this record if it is in one.
-    pub(super) fn of_precision(number: f64, place: Option<(&Record, impl Display)>) -> Self {
-        let (record, what) = match place {
-            Some((it, key)) => (Some(it), format!("the field {key} of a `{}`", it.owner)),
-            None => (None, "an `f32` outside any struct".into()),
+impl Barred {
+    pub(super) fn record(record: &Record, loss: &Loss) -> Self {
+        let remedy = match loss.change {
+            Change::Dropped(_) if !record.is_collection => {
+                "add `#[serde(flatten)] unknown: BTreeMap<String, tessel::Dynamic>` to it"
+            }
+            Change::Rounded => "declare that as `f64`",
+            _ => Self::ANY_REMEDY,
         };
-        let objection = format!(
-            "this process has rounded the stored {number} to read it as {what}, so a write of that type \
-             could change it; declare it as `f64`, or call `tx.drop_unknown_fields()` first"
-        );
-        Self { record: record.cloned().map(Arc::new), objection: objection.into() }
+        let what = format!("a `{}`", record.owner);
+        let objection = objection_to(&what, &loss.to_string(), remedy);
+        Self { owner: record.owner, shape: Shape::Record(Arc::new(record.clone())), objection }
     }
 
-    /// The names that Rust and `serde` have for the record's type.
-    pub(super) fn type_of(&self) -> [&'static str; 2] {
-        self.record.as_ref().map_or(["f32", ""], |it| [it.owner, it.name])
+    /// A write of the type `owner` could do this `harm`.
+    pub(super) fn named(owner: &'static str, harm: &str, is_loose: bool) -> Self {
+        let objection = objection_to(&format!("a `{owner}`"), harm, Self::ANY_REMEDY);
+        Self { owner, shape: if is_loose { Shape::Loose } else { Shape::Named }, objection }
+    }
+
+    pub(super) fn loose_floats(loss: &Loss) -> Self {
+        let what = "an `f32` outside any struct";
+        let objection = objection_to(what, &loss.to_string(), "declare that as `f64`");
+        Self { owner: records::FLOAT, shape: Shape::Loose, objection }
+    }
+
+    const ANY_REMEDY: &str = "read that as a type which keeps it";
+
+    /// What tells it from other barred types. The variants of one enum may wrap or flatten different structs.
+    pub(super) fn identity(&self) -> Identity {
+        match &self.shape {
+            Shape::Record(it) => (self.owner, it.name, it.inner.clone()),
+            Shape::Named => (self.owner, "*", Vec::new()),
+            Shape::Loose => (self.owner, "-", Vec::new()),
+        }
+    }
+
+    fn is_in(&self, written: &Written) -> bool {
+        match &self.shape {
+            Shape::Loose => written.loose.contains(self.owner),
+            _ if written.types().any(|it| it == self.owner) => true,
+            Shape::Named => false,
+            Shape::Record(lossy) => written
+                .records
+                .iter()
+                .any(|it| is_rewrapped(lossy, it) || share_a_struct(lossy, it)),
+        }
     }
 }
 
-/// Why `value`, which is `encoded` and is read as a `T`, may not be written after these losses.
-pub(super) fn objection<T: Storable>(
-    losses: &[Loss],
+pub(super) type Identity = (&'static str, &'static str, Vec<Vec<u8>>);
+
+fn objection_to(what: &str, harm: &str, remedy: &str) -> Arc<str> {
+    format!(
+        "this process has read {what} with a loss, so a write of that type could {harm}; {remedy}, \
+         or call `tx.drop_unknown_fields()` first"
+    )
+    .into()
+}
+
+/// Why `value`, which is `encoded`, may not be written while these types are barred.
+pub(super) fn objection(
+    barred: &[Barred],
     value: &impl Serialize,
     encoded: &[u8],
 ) -> Option<String> {
-    let outline = value::outline(encoded)?;
-    let records = records::of(value, &outline);
-    let mut probed = HashSet::new();
-    let found = losses.iter().find(|loss| {
-        let Some(lossy) = &loss.record else { return has_loose_float(&outline) };
-        records.iter().any(|it| {
-            it.owner == lossy.owner
-                || is_rewrapped(lossy, it)
-                || (has_flattened(lossy, it) || has_flattened(it, lossy))
-                    && probed.insert(it.owner)
-                    && !keeps_unknown_fields::<T>(it, encoded)
-        })
-    });
-    found.map(|loss| loss.objection.to_string())
-}
-
-/// Whether it has a float of 32 bits that is in no map.
-fn has_loose_float(item: &Item) -> bool {
-    item.bytes[0] == 0xca || item.map.is_none() && item.parts.iter().any(has_loose_float)
+    let written = records::of(value, value::outline(encoded).as_ref());
+    barred.iter().find(|it| it.is_in(&written)).map(|it| it.objection.to_string())
 }
 
 /// Whether these may be one struct, which has been put into a wrapper or taken out of one.
@@ -87,22 +104,18 @@ fn is_rewrapped(one: &Record, other: &Record) -> bool {
     one.name == other.name && (one.is_wrapped() || other.is_wrapped())
 }
 
-/// Whether `outer` may have `inner` in a flattened field, since it has the same fields in the same order.
-fn has_flattened(outer: &Record, inner: &Record) -> bool {
-    let is_struct = (inner.is_flattened || !inner.name.is_empty()) && !inner.keys.is_empty();
-    outer.is_flattened
-        && is_struct
-        && outer.keys.windows(inner.keys.len()).any(|it| it == inner.keys)
-}
-
-/// Whether a record of `encoded` has a place for unknown fields. An empty place leaves no trace in an
-/// encoding, so this gives the record one more field, and sees whether a `T` keeps that.
-fn keeps_unknown_fields<T: Storable>(record: &Record, encoded: &[u8]) -> bool {
-    const ENTRY: &[u8] = b"\xa1\0\xc0";
-    let mut wider = encoded[..record.header.start].to_vec();
-    _ = rmp::encode::write_map_len(&mut wider, record.keys.len() as u32 + 1);
-    wider.extend([ENTRY, &encoded[record.header.end..]].concat());
-    let read = exact::watch(|| holding::without_holds(|| T::read_back(&wider))).0;
-    let again = read.and_then(|it| value::pack(&it));
-    again.is_ok_and(|it| it.len() > encoded.len() && it.windows(ENTRY.len()).any(|it| it == ENTRY))
+/// Whether one of these may have the other in a flattened field, or both may have the same struct in one.
+fn share_a_struct(one: &Record, other: &Record) -> bool {
+    let is_within = |few: &[Vec<u8>], all: &[Vec<u8>]| {
+        !few.is_empty() && few.iter().all(|key| all.contains(key))
+    };
+    // A struct may leave out fields in one record that it has in another.
+    let flattens = |outer: &Record, inner: &Record| {
+        !inner.name.is_empty()
+            && (is_within(&inner.keys, &outer.inner) || is_within(&outer.inner, &inner.keys))
+            || inner.is_flattened && is_within(&inner.declared, &outer.inner)
+    };
+    flattens(one, other)
+        || flattens(other, one)
+        || one.inner.iter().any(|key| other.inner.contains(key))
 }

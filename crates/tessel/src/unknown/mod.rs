@@ -1,6 +1,6 @@
 //! Once a process has read a type with a loss, it writes no record of that type.
 //!
-//! A read that [loses a field or rounds a float](compare) succeeds, so that an older program can read a
+//! A read that [loses part of what is stored](crate::value::comparison) succeeds, so that an older program can read a
 //! newer record. Nothing tells a changed copy of that record from a new one, so every later write of its
 //! type is refused, unless the attempt has called [`Tx::drop_unknown_fields`].
 
@@ -18,13 +18,13 @@ use serde::de::DeserializeOwned;
 use tessel_wire::Value;
 use tessel_worker as worker;
 
-use self::loss::Loss;
+use self::loss::{Barred, Identity};
 use crate::handle::holding;
 use crate::value::read_back;
 use crate::{Error, Id, Result, Storable, Tx, exact, value};
 
-/// The first loss of each [type](Loss::type_of). It is unset until there is one.
-static LOSSES: OnceLock<RwLock<BTreeMap<[&str; 2], Loss>>> = OnceLock::new();
+/// The types that have been read with a loss. It is unset until there is one.
+static LOSSES: OnceLock<RwLock<BTreeMap<Identity, Barred>>> = OnceLock::new();
 
 impl Tx {
     /// Decodes a value that was found in `id`. This connection holds the handles in it.
@@ -70,7 +70,7 @@ impl Tx {
         };
         // The program's own code runs below, and may read, so the lock is not held.
         let losses = Vec::from_iter(losses.read().values().cloned());
-        let objection = loss::objection::<T>(&losses, value, encoded.bytes());
+        let objection = loss::objection(&losses, value, encoded.bytes());
         objection.map_or(Ok(()), |why| self.refuse_to_drop(why))
     }
 
@@ -91,18 +91,17 @@ pub fn forget_losses() {
 
 /// Every value that a program gets is decoded here, so that the process remembers what it has lost.
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
-    let (decoded, needs_comparing) = exact::watch(|| value::decode::<T>(value, id));
-    let decoded = decoded?;
-    if !needs_comparing || exact::is_untyped::<T>() {
+    let decoded = value::decode::<T>(value, id)?;
+    if exact::is_untyped::<T>() || value::is_packed_as(&decoded, value.bytes()) {
         return Ok(decoded);
     }
-    let losses = compare::losses(value.bytes(), &decoded).map_err(|reason| Error::WrongType {
+    let losses = compare::barred(value.bytes(), &decoded).map_err(|reason| Error::WrongType {
         id,
         expected: type_name::<T>(),
         reason,
     })?;
     for loss in losses {
-        LOSSES.get_or_init(RwLock::default).write().entry(loss.type_of()).or_insert(loss);
+        LOSSES.get_or_init(RwLock::default).write().entry(loss.identity()).or_insert(loss);
     }
     Ok(decoded)
 }

@@ -1,19 +1,20 @@
 //! The records in a value: each map that it is stored with, and the Rust type that wrote that map.
 
+use std::any::type_name;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
 use serde::Serialize;
 
+use crate::Dynamic;
 use crate::key::marking::Marked;
 use crate::thread_locals::{self, Scoped};
-use crate::value::Item;
+use crate::value::{self, Item};
 
 #[derive(Clone, Default)]
 pub(crate) struct Record {
-    /// The name of its type and of any variant. Records of one kind ignore the same fields.
-    pub(super) kind: String,
-    /// The name of its type alone.
+    /// The name of its type.
     pub(super) owner: &'static str,
     /// The name that `serde` gives it, or else is empty. That passes through a type which only wraps it.
     pub(super) name: &'static str,
@@ -25,9 +26,60 @@ pub(crate) struct Record {
     pub(super) omitted: Vec<&'static str>,
     /// Whether it is a struct with a flattened field.
     pub(super) is_flattened: bool,
+    /// If so, the keys that are fields of a struct, and not entries of a flattened map.
+    pub(super) declared: Vec<Vec<u8>>,
+    /// The declared keys that come from its flattened fields.
+    pub(super) inner: Vec<Vec<u8>>,
+    /// Whether it is a map such as a `HashMap`, and no struct or variant.
+    pub(super) is_collection: bool,
+    /// The number of the innermost struct or variant around it.
+    pub(super) within: Option<usize>,
+}
+
+/// The types that a value is written with.
+#[derive(Default)]
+pub(super) struct Written {
+    /// One for each map, in the order in which they start.
+    pub(super) records: Vec<Record>,
+    /// The encoded name of each variant with no content, and the enums that have written it.
+    pub(super) variants: BTreeMap<Vec<u8>, BTreeSet<&'static str>>,
+    /// The types of the parts that are outside any struct.
+    pub(super) loose: BTreeSet<&'static str>,
+    /// How many structs and variants have been started and not ended.
+    open: usize,
+}
+
+/// The name that [`Written::loose`] has for any float of 32 bits.
+pub(crate) const FLOAT: &str = "f32";
+
+impl Written {
+    /// Its structs, enums and maps.
+    pub(super) fn types(&self) -> impl Iterator<Item = &'static str> {
+        let records = self.records.iter().filter(|it| !it.is_dynamic()).map(|it| it.owner);
+        records.chain(self.variants.values().flatten().copied())
+    }
+
+    /// The types that may hold a loss which is outside any struct. A `String` changes only bytes, so it counts
+    /// only if there is no other.
+    pub(super) fn loose_types(&self) -> impl Iterator<Item = &'static str> {
+        const PASSIVE: [&str; 6] =
+            ["(", "[", "core::option::Option<", "alloc::vec::Vec<", "rmpv::", "tessel::handle::"];
+        let active = || {
+            let is_active =
+                |name: &&str| name.contains("::") && !PASSIVE.iter().any(|it| name.starts_with(it));
+            self.loose.iter().copied().filter(is_active)
+        };
+        let has_others = active().any(|it| it != type_name::<String>());
+        active().filter(move |&it| !has_others || it != type_name::<String>())
+    }
 }
 
 impl Record {
+    /// A [`Dynamic`] keeps all that it is given.
+    pub(super) fn is_dynamic(&self) -> bool {
+        self.owner == type_name::<Dynamic>()
+    }
+
     /// Whether it is a struct in a transparent type, or in a variant that adds no map of its own.
     pub(super) fn is_wrapped(&self) -> bool {
         let path = self.owner.split('<').next().unwrap_or_default();
@@ -37,40 +89,56 @@ impl Record {
 
 thread_local! {
     /// It is set only while [`of`] runs.
-    static STARTED: Scoped<Vec<Record>> = const { thread_locals::unset() };
+    static WRITTEN: Scoped<Written> = const { thread_locals::unset() };
 }
 
-/// The records of `value`, which is `encoded`, in the order in which they start.
-pub(super) fn of(value: &impl Serialize, encoded: &Item) -> Vec<Record> {
-    let _outer = thread_locals::set(&STARTED, Vec::new());
-    _ = rmp_serde::encode::write_named(&mut io::sink(), &Marked::<_, false>(value));
-    let mut records = STARTED.with_borrow_mut(|it| it.take()).unwrap_or_default();
-    describe(encoded, &mut records);
-    records
+fn note<T>(change: impl FnOnce(&mut Written) -> T) -> Option<T> {
+    WRITTEN.with_borrow_mut(|written| written.as_mut().map(change))
+}
+
+/// The types of `value`. Its records have their keys and places only if it is given as it is `encoded`.
+pub(super) fn of(value: &impl Serialize, encoded: Option<&Item>) -> Written {
+    let _outer = thread_locals::set(&WRITTEN, Written::default());
+    _ = value::caught(|| {
+        Ok(rmp_serde::encode::write_named(&mut io::sink(), &Marked::<_, false>(value)))
+    });
+    let mut written = note(std::mem::take).unwrap_or_default();
+    encoded.inspect(|it| describe(it, None, &mut written.records));
+    written
 }
 
 /// Runs `encode`, and returns the records that it starts instead of listing them.
 pub(crate) fn set_aside<T>(encode: impl FnOnce() -> T) -> (T, Vec<Record>) {
-    let before = STARTED.with_borrow(|all| all.as_ref().map_or(0, Vec::len));
-    (
-        encode(),
-        STARTED
-            .with_borrow_mut(|all| all.as_mut().map(|it| it.split_off(before)))
-            .unwrap_or_default(),
-    )
+    let before = note(|it| it.records.len()).unwrap_or_default();
+    (encode(), note(|it| it.records.split_off(before)).unwrap_or_default())
 }
 
 /// Lists records that were [set aside](set_aside).
 pub(crate) fn resume(records: Vec<Record>) {
-    STARTED.with_borrow_mut(|all| all.as_mut().map(|it| it.extend(records)));
+    note(|it| it.records.extend(records));
 }
 
-fn describe(item: &Item, records: &mut [Record]) {
+/// Notes that a part of the type with this name is being written.
+pub(crate) fn note_part(type_name: &'static str) {
+    note(|it| it.open == 0 && it.loose.insert(pointee(type_name)));
+}
+
+/// Notes that the enum with this name has written a variant with no content.
+pub(crate) fn note_variant(type_name: &'static str, variant: &str) {
+    note(|it| {
+        let name = rmp_serde::to_vec(variant).unwrap_or_default();
+        it.variants.entry(name).or_default().insert(pointee(type_name));
+    });
+}
+
+fn describe(item: &Item, mut within: Option<usize>, records: &mut [Record]) {
     if let Some(record) = item.map.and_then(|number| records.get_mut(number)) {
         record.header = item.start..item.parts.first().map_or(item.start + 1, |it| it.start);
         record.keys = item.entries().map(|(key, _)| key.bytes.to_vec()).collect();
+        record.within = within;
+        within = item.map.filter(|_| !record.is_collection).or(within);
     }
-    item.parts.iter().for_each(|part| describe(part, records));
+    item.parts.iter().for_each(|part| describe(part, within, records));
 }
 
 /// The serializer's way to describe a map that it has started. It does nothing outside [`of`].
@@ -78,13 +146,12 @@ fn describe(item: &Item, records: &mut [Record]) {
 pub(crate) struct Started(Option<usize>);
 
 impl Started {
-    /// Notes that the type with this name has started a map, for `variant` unless that is empty.
-    pub(crate) fn by(type_name: &'static str, variant: &str) -> Self {
-        Self(STARTED.with_borrow_mut(|records| {
-            let records = records.as_mut()?;
-            let owner = pointee(type_name);
-            records.push(Record { kind: [owner, variant].join(" "), owner, ..Record::default() });
-            Some(records.len() - 1)
+    /// Notes that the type with this name has started a map, which must be [ended](Self::end).
+    pub(crate) fn by(type_name: &'static str) -> Self {
+        Self(note(|it| {
+            it.records.push(Record { owner: pointee(type_name), ..Record::default() });
+            it.open += 1;
+            it.records.len() - 1
         }))
     }
 
@@ -93,27 +160,39 @@ impl Started {
         self
     }
 
-    /// Notes a value of the map. A bare `str` is most likely the tag of an enum.
-    pub(crate) fn note_value<T: Serialize + ?Sized>(self, value: &T) {
-        if std::any::type_name::<T>() == "str" {
-            self.change(|record| {
-                let tag = rmp_serde::to_vec(value).unwrap_or_default();
-                record.kind += &String::from_utf8_lossy(&tag);
-            });
-        }
+    /// Notes that the map is no struct. It then needs no end.
+    pub(crate) fn note_collection(self) -> Self {
+        self.change(|record| record.is_collection = true);
+        self.end();
+        Self::default()
     }
 
     pub(crate) fn note_flattened(self) {
         self.change(|record| record.is_flattened = true);
     }
 
+    /// Notes a field of a struct that has a flattened one.
+    pub(crate) fn note_declared(self, key: &Dynamic, is_inner: bool) {
+        self.change(|record| {
+            let key = rmp_serde::to_vec(key).unwrap_or_default();
+            record.inner.extend(is_inner.then(|| key.clone()));
+            record.declared.push(key);
+        });
+    }
+
     pub(crate) fn note_omitted(self, field: &'static str) {
         self.change(|record| record.omitted.push(field));
     }
 
+    pub(crate) fn end(self) {
+        if self.0.is_some() {
+            note(|it| it.open -= 1);
+        }
+    }
+
     fn change(self, change: impl FnOnce(&mut Record)) {
         if let Some(number) = self.0 {
-            STARTED.with_borrow_mut(|it| it.as_mut()?.get_mut(number).map(change));
+            note(|it| it.records.get_mut(number).map(change));
         }
     }
 }

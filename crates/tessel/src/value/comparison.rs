@@ -6,7 +6,7 @@
 //!
 //! It fails closed: what it cannot parse or pair off is lost.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fmt;
 use std::hash::Hash;
 
@@ -78,6 +78,16 @@ pub fn losses<'a>(stored: &'a [u8], again: &'a [u8], records: &[usize]) -> Vec<L
         }
     }
     search.losses
+}
+
+/// Takes out the losses of the parts that differ between `again` and `twin`, which encodes the same value once more.
+/// Such a part, as text that is encrypted with a nonce, is never stored twice alike, and so shows nothing.
+pub fn excuse_unsteady(found: &mut Vec<Loss>, again: &[u8], twin: &[u8]) {
+    let unsteady = losses(again, twin, &[]).into_iter().filter(|_| !twin.is_empty());
+    let unsteady: HashSet<_> = unsteady.map(|it| it.stored.as_ptr()).collect();
+    found.retain(
+        |it| !matches!(it.change, Change::Replaced(new) if unsteady.contains(&new.as_ptr())),
+    );
 }
 
 /// Whether all of `stored` survives, with every item in its old place. Most values do, and need no pairing.

@@ -44,11 +44,15 @@ impl Flattened {
         Self { addresses, entries: Vec::new() }
     }
 
-    pub(crate) fn add_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), String> {
+    /// Returns the key if it is declared.
+    pub(crate) fn add_key<T: Serialize + ?Sized>(
+        &mut self,
+        key: &T,
+    ) -> Result<Option<&Dynamic>, String> {
         let is_declared = ["str", "&str"].contains(&type_name::<T>());
         let (key, records) = self.untyped(key)?;
         self.entries.push(Entry { is_declared, key, value: Dynamic::Nil, records });
-        Ok(())
+        Ok(self.entries.last().filter(|_| is_declared).map(|it| &it.key))
     }
 
     pub(crate) fn add_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), String> {

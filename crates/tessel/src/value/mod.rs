@@ -13,6 +13,8 @@ pub(crate) mod repeats;
 
 use std::any::type_name;
 use std::collections::BTreeSet;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rmp::Marker;
 use serde::Serialize;
@@ -60,7 +62,10 @@ pub(crate) fn pack<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, String> 
     pack_with(value, Addresses::Compact)
 }
 
-fn pack_with<T: Serialize + ?Sized>(value: &T, addresses: Addresses) -> Result<Vec<u8>, String> {
+pub(crate) fn pack_with<T: Serialize + ?Sized>(
+    value: &T,
+    addresses: Addresses,
+) -> Result<Vec<u8>, String> {
     let (mut bytes, value) = (Vec::with_capacity(USUAL_BYTES), Marked::<_, false>(value));
     let mut packer = rmp_serde::Serializer::new(&mut bytes).with_struct_map();
     let packed = match addresses {
@@ -102,7 +107,43 @@ pub(crate) fn parse<T: DeserializeOwned>(value: &Value) -> Result<T, String> {
         handles_in(value.bytes()).map_err(|flaw| flaw.to_string())?;
     }
     let mut stored = rmp_serde::Deserializer::from_read_ref(value.bytes());
-    T::deserialize(Exact(&mut stored)).map_err(|error| error.to_string())
+    caught(|| T::deserialize(Exact(&mut stored)).map_err(|error| error.to_string()))
+}
+
+/// Runs a type's own code on a stored value. A panic becomes an error, so that a take is undone, or its item is
+/// handed over.
+pub(crate) fn caught<T>(work: impl FnOnce() -> Result<T, String>) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Err(format!("the type's own code panicked: {text}"))
+    })
+}
+
+/// Whether `value` is stored as just these bytes. It allocates no buffer, and stops at the first difference.
+pub(crate) fn is_packed_as<T: Serialize>(value: &T, bytes: &[u8]) -> bool {
+    /// The bytes that are still to be written.
+    struct Expecting<'a>(&'a [u8]);
+
+    impl io::Write for Expecting<'_> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.write_all(bytes).map(|()| bytes.len())
+        }
+
+        #[inline]
+        fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+            self.0 = self.0.strip_prefix(bytes).ok_or(io::ErrorKind::InvalidData)?;
+            Ok(())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut rest = Expecting(bytes);
+    let pack = || Ok(rmp_serde::encode::write_named(&mut rest, &Marked::<_, false>(value)).is_ok());
+    caught(pack) == Ok(true) && rest.0.is_empty()
 }
 
 /// The same value, as a cluster that is restored from a backup stores it: each handle in it belongs

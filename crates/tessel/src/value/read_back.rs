@@ -52,7 +52,7 @@ fn check<T: Storable>(
     if exact::is_untyped::<T>() {
         return Ok(());
     }
-    let read = match exact::watch(|| holding::without_holds(|| T::read_back(stored))).0 {
+    let read = match holding::without_holds(|| T::read_back(stored)) {
         // A type that borrows, such as `&str`, is only ever read as another.
         Err(why) if why.contains("expected a borrowed") => return Ok(()),
         read => read?,
