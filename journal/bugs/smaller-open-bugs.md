@@ -19,8 +19,6 @@ These bugs of the manual have no such test:
 
 - A call that waits on a text prefix of times may rerun for a record whose time is in that span in UTC, but is
   [spelled in another zone](text-taken-for-a-time.md).
-- A Rust decoder that is written by hand, and renames a field, is also run without that field. If it then panics, the
-  read succeeds but prints the panic, or aborts under `panic = "abort"`. Have it return an error.
 
 ## Work queues
 

@@ -217,9 +217,14 @@ def test_a_harmless_serializer_does_not_keep_older_or_foreign_values_from_being_
 
 @pytest.mark.parametrize(
     "hint",
-    [Part, Annotated[Part, WrapSerializer(lambda it, dump: dump(it))], scaled(Part, "size")],
+    [
+        lambda part: part,
+        lambda part: Annotated[part, WrapSerializer(lambda it, dump: dump(it))],
+        lambda part: scaled(part, "size"),
+    ],
 )
 def test_a_model_cannot_drop_the_unknown_fields_of_a_dataclass(t, hint):
+    hint = hint(type("Part", (Part,), {}))  # A loss lasts for the process.
     box, stored = create_model("Box", held=list[hint]), {"held": [{"size": 4, "note": "new"}]}
     var = t.var(stored)
     read = t.atomically(var.of(box).read)

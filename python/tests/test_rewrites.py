@@ -161,7 +161,13 @@ def test_an_old_form_is_not_kept_if_it_would_change_another_fields_meaning(t):
             return {"version": 2, "amount": given["amount"] * (1, 100)[given["version"] == 1]}
 
     var = t.var({"version": 1, "amount": 3}).of(Price)
-    t.atomically(var.modify, lambda it: it.model_copy(update={"amount": 250}))
+
+    def convert(tx):
+        var.modify(tx, lambda it: it.model_copy(update={"amount": 250}))
+
+    with pytest.raises(tessel.Misuse, match='1 in the field "version" to 2'):
+        t.atomically(convert)
+    t.atomically(lambda tx: (tx.drop_unknown_fields(), convert(tx)))
     assert t.atomically(var.read).amount == 250
 
 
@@ -200,14 +206,17 @@ class Holder:
 )
 def test_a_field_that_pydantic_ignores_anywhere_is_not_dropped(t, kind, stored):
     var = t.var(stored)
-    with pytest.raises(tessel.Misuse, match=r"lacks \(`note`\)"):
+    with pytest.raises(tessel.Misuse, match=r"lacks \((`total`, )?`note`\)"):
         t.atomically(var.of(kind).modify, lambda it: it)
     assert t.atomically(var.read) == stored
 
 
-def test_a_field_that_a_validator_renames_is_not_lost(t):
+def test_a_validator_renames_a_field_only_with_leave(t):
     var = t.var({"total": 1})
-    t.atomically(var.of(create_model("Whole", __base__=Renaming)).modify, lambda it: it)
+    typed = var.of(create_model("Whole", __base__=Renaming))
+    with pytest.raises(tessel.Misuse, match="`total`"):
+        t.atomically(typed.modify, lambda it: it)
+    t.atomically(lambda tx: (tx.drop_unknown_fields(), typed.modify(tx, lambda it: it)))
     assert t.atomically(var.read) == {"count": 1}
 
 

@@ -39,8 +39,8 @@ pub fn of_types(mut arguments: Arguments) -> Result<Dynamic, Error> {
 }
 
 /// Gives `[map, change, key, stored part, its replacement, what a write would do]` for each loss. The map is the
-/// number of the innermost one in `again`, or nil. The change is `dropped`, `removed` or `replaced`. `twin` encodes
-/// the value once more, and is called only if there is a loss.
+/// number of the innermost one in `again`, or nil. The change is `dropped` from that map, perhaps `moved` into it,
+/// `removed` or `replaced`. `twin` encodes the value once more, and is called only if there is a loss.
 pub fn in_maps(
     stored: &Dynamic,
     again: &Dynamic,
@@ -59,7 +59,8 @@ pub fn in_maps(
     let rows = losses.iter().map(|loss| {
         let map = loss.record.and_then(|start| starts.binary_search(&start).ok());
         let (change, new) = match loss.change {
-            Change::Dropped(_) => ("dropped", &[][..]),
+            Change::Dropped(from) if Some(from) == loss.record => ("dropped", &[][..]),
+            Change::Dropped(_) => ("moved", &[][..]),
             Change::Replaced(new) => ("replaced", new),
             Change::Removed | Change::Rounded => ("removed", loss.stored),
         };

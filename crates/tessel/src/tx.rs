@@ -214,9 +214,9 @@ impl Tx {
     ///
     /// A newer program may have added fields to a record. A program can read it without them, but any
     /// later write of that type by the process fails its call with [`Error::Misuse`]. So it does once
-    /// the type has rounded a stored float to 32 bits.
+    /// the type has changed any stored part, as by rounding a float to 32 bits.
     ///
-    /// Call this first to remove a field on purpose. To keep such fields, give the struct a field
+    /// Call this first to remove, rename or convert a field on purpose. To keep such fields, give the struct a field
     /// `#[serde(flatten)] unknown: BTreeMap<String, tessel::Dynamic>`.
     pub fn drop_unknown_fields(&self) {
         self.core.alone(|| self.notes.lock().may_drop = true);

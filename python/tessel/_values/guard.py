@@ -10,23 +10,28 @@ from collections import Counter, abc
 from .. import _native
 from .._errors import BadValue, Misuse
 from .._typing import Any
-from .hints import is_model, is_plain_type, is_typed_dict, types_in
+from .hints import is_model, is_plain_type, is_typed_dict, loaded, types_in
 from .losses import losses_of, maps_in
 from .overwriting import read_aside
 from .parts import Pairs, held_by
 from .serializers import serialized_fields
-from .simple import is_simple
+from .simple import DEPTH, is_simple
 from .unknown import ANY_KEY, changed_kinds, class_of, layout_of, marked_kinds, refusal
 
 
 def check_losses(value: Any, hint: Any, stored: Any, old: Any = None) -> None:
     """Fails if `value`, which is to be `stored` in place of `old`, may hold a loss."""
+    is_untyped = hint is None or is_plain_type(hint)
+    if is_untyped and _native.is_plain(value, DEPTH):
+        return
+    if not (marked_kinds or changed_kinds or loaded("pydantic", "VERSION")):
+        return
     parts = list(held_by(value))
     for model in (it for it in parts if is_model(type(it))):
         _check_dataclasses_in(model)
     if not (marked_kinds or changed_kinds):
         return
-    if not (hint is None or is_plain_type(hint) or is_simple(value, hint)):
+    if not (is_untyped or is_simple(value, hint)):
         parts += held_by(read_aside(value, hint))  # Plain data may stand for a record.
     kinds = set(map(class_of, parts))
     if any(isinstance(it, dict) for it in parts):
@@ -61,7 +66,7 @@ def _check_dataclasses_in(model: Any) -> None:
 
     The program's own serializer may add them itself. Reading has marked the model if it does not.
     """
-    serialized = serialized_fields(type(model))
+    serialized = serialized_fields(class_of(model))
     plain = [it for name, it in vars(model).items() if name not in serialized]
     for part in held_by([plain, model.model_extra], into_models=False):
         if layout_of(part):

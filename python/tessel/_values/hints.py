@@ -180,7 +180,8 @@ def is_plain_type(hint: Any, within: tuple[Any, ...] = ()) -> bool:
 @per_type
 def types_in(hint: Any) -> set[type]:
     """The classes that a type names, in its arguments and in its records' fields."""
-    pending, seen, found = [hint], {}, set()
+    pending, found = [hint], set()
+    seen: dict[int, Any] = {}
     while pending and len(seen) < 10_000:
         if id(it := pending.pop()) in seen:
             continue

@@ -65,28 +65,21 @@ def maps_in(again: Any, made: Any, around: tuple[Any, ...] = ()) -> abc.Iterator
     Where a map cannot be paired with its own part, it has the nearest one around it that can.
     """
     parts = _parts(made)
-    has_fields = is_record(type(made))
+    inner = (*around, made) if parts is not made else around
     if isinstance(again, (dict, Pairs)):
-        entries = list(dict(again).items())
         yield again, made, around
-        around += (made,) * (parts is not made)
-        pairs = dict(enumerate(parts.items())) if isinstance(parts, dict) else {}
-        for nth, (key, it) in enumerate(entries):
-            if pairs and type(key) is str and key in parts:
-                own = key, parts[key]
-            else:
-                own = (
-                    pairs[nth]
-                    if not has_fields and len(pairs) == len(entries)
-                    else (_Among(made),) * 2
-                )
-            yield from maps_in(key, own[0], around)
-            yield from maps_in(it, own[1], around)
+        own = list(parts.items()) if isinstance(parts, dict) else []
+        is_paired = len(own) == len(again) and not is_record(type(made))
+        for nth, (key, it) in enumerate(dict(again).items()):
+            entry: Any = own[nth] if is_paired else (_Among(made), _Among(made))
+            if own and type(key) is str and key in parts:
+                entry = key, parts[key]
+            yield from maps_in(key, entry[0], inner)
+            yield from maps_in(it, entry[1], inner)
     elif isinstance(again, (list, tuple)):
         is_paired = isinstance(parts, (list, tuple, deque)) and len(parts) == len(again)
-        around += (made,) * (parts is not made)
         for nth, it in enumerate(again):
-            yield from maps_in(it, parts[nth] if is_paired else _Among(made), around)
+            yield from maps_in(it, parts[nth] if is_paired else _Among(made), inner)
 
 
 class _Among:
@@ -97,6 +90,7 @@ class _Among:
 
 
 def _parts(made: Any) -> Any:
+    """A record's fields, with its unknown ones. Any other value is returned as it is."""
     return layout_of(made) | attributes_of(made) if layout_of(made) else attributes_of(made)
 
 
@@ -105,6 +99,7 @@ def _note_losses(stored: Any, made: Any, hint: Any) -> None:
     maps = list(maps_in(again, made)) if losses else []
     suspects: dict[Any, Any] = {}
     for number, change, key, old, new, harm in losses:
+        change = "dropped" if change == "moved" else change
         _, part, around = (again, _Among(made), ()) if number is None else maps[number]
         if change == "dropped" and _is_kept(key, part, around):
             continue
@@ -114,7 +109,7 @@ def _note_losses(stored: Any, made: Any, hint: Any) -> None:
             suspects[place] = _suspects(change, part, key, around)
         records, others = suspects[place]
         if change != "dropped" and not (new is None and _has_map(old)):
-            for kind in set(map(class_of, records)) or _containers(made):
+            for kind in set(map(class_of, records)) if records or others else _containers(made):
                 note_change(kind, key, new, harm)
             for kind in others:
                 note_change(kind, ANY_KEY, new, harm)
@@ -131,8 +126,8 @@ def _note_losses(stored: Any, made: Any, hint: Any) -> None:
 def _is_kept(key: Any, part: Any, around: tuple[Any, ...]) -> bool:
     """Whether a dropped field is one that a model computes, or that a dataclass in one holds."""
     with contextlib.suppress(TypeError):  # A key that is a list has no hash.
-        if key in layout_of(part):  # `check_models` refuses to drop it, unless a serializer does.
-            return not any(serialized_fields(type(it)) for it in around if is_model(type(it)))
+        if key in layout_of(part):  # The guard refuses to drop it, unless a serializer does.
+            return not any(serialized_fields(class_of(it)) for it in around if is_model(type(it)))
         return key in getattr(type(part), "model_computed_fields", ())
     return False
 
@@ -166,6 +161,7 @@ def _is_of_program(kind: type, change: str) -> bool:
 
 
 def _containers(made: Any) -> set[type]:
+    """What may hold a loss where no class of the program's does. A set merges equal items."""
     return {type(it) for it in held_by(made) if isinstance(it, (set, frozenset))} or {type(made)}
 
 

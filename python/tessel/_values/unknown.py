@@ -110,7 +110,7 @@ def has_met_newer_values() -> bool:
 
 def refusal(kind: type, names: abc.Iterable[Any]) -> str:
     """Why a record of this class is not written."""
-    listed = ", ".join(f"`{it}`" for it in list(dict.fromkeys(names))[:_NAMED])
+    listed = ", ".join(f"`{it}`" for it in list(dict.fromkeys(map(str, names)))[:_NAMED])
     advice = "keep them with `dataclasses.replace`"
     if kind in marked_kinds and hasattr(kind, "__pydantic_validator__"):
         advice = 'add `model_config = ConfigDict(extra="allow")` to it'

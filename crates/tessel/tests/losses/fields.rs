@@ -81,7 +81,8 @@ async fn a_program_may_remove_what_it_has_seen() {
     let (t, _folder) = alone().await;
     let commented = |name| record([("count", 1.into()), (name, "old".into())]);
     assert!(!is_refused::<Old>(&t, commented("comment"), |it| it.comment = None).await);
-    assert!(!is_refused::<Old>(&t, commented("remark"), |_| ()).await);
+    let blank = record([("count", 1.into()), ("comment", Dynamic::Nil)]);
+    assert!(!is_refused::<Old>(&t, blank, |_| ()).await);
     let open = record([("kind", "Open".into()), ("count", 1.into())]);
     assert!(!is_refused::<Tagged>(&t, open, |it| *it = Tagged::Done).await);
     assert!(!is_refused::<Keeping>(&t, newer(), |it| it.count += 1).await);
@@ -297,40 +298,29 @@ async fn another_type_with_just_the_fields_that_were_read_may_be_written() {
 }
 
 #[tokio::test]
-async fn a_type_may_leave_out_a_field_that_it_writes_and_never_reads() {
+async fn a_field_that_a_type_ignores_on_purpose_or_writes_itself_is_lost_too() {
     #[derive(Serialize, Deserialize)]
-    struct Computing {
+    struct Omitting {
         count: i64,
         #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
         note: Option<String>,
     }
-    let (t, _folder) = alone().await;
-    let stored = record([("count", 1.into()), ("note", "its own".into())]);
-    assert!(!is_refused::<Computing>(&t, stored, |_| ()).await, "the write was refused");
-}
-
-#[tokio::test]
-async fn a_struct_is_not_blamed_for_what_it_ignores_on_purpose_or_writes_itself() {
     #[derive(Serialize, Deserialize)]
     struct Ignoring {
-        #[serde(default, skip_serializing)]
+        #[serde(rename = "note", skip_serializing)]
         _note: serde::de::IgnoredAny,
-        #[serde(default, skip_serializing)]
-        _keys: BTreeMap<String, serde::de::IgnoredAny>,
     }
-
     #[derive(Serialize, Deserialize)]
-    #[serde(tag = "kind")]
     struct Computing {
         count: i64,
         #[serde(skip_deserializing)]
         note: String,
     }
-
     let (t, _folder) = alone().await;
-    let stored = record([("_note", 1.into()), ("_keys", newer())]);
-    assert!(!is_refused::<Ignoring>(&t, stored, |_| ()).await);
-    assert!(!is_refused::<Computing>(&t, newer(), |it| it.count += 1).await);
+    let stored = || record([("count", 1.into()), ("note", "new".into())]);
+    assert!(is_refused::<Omitting>(&t, stored(), |_| ()).await);
+    assert!(is_refused::<Ignoring>(&t, stored(), |_| ()).await);
+    assert!(is_refused::<Computing>(&t, stored(), |it| it.count += 1).await);
 }
 
 #[tokio::test]
@@ -409,7 +399,8 @@ async fn a_field_is_found_under_an_alias_in_a_set_and_beside_a_changing_default(
         fastrand::u64(..)
     }
     let (t, _folder) = alone().await;
-    assert!(is_refused::<Renamed>(&t, record([("before", newer())]), |_| ()).await);
+    let renamed = get(&t, &typed::<Renamed>(&t, record([("before", newer())])).await).await;
+    assert!(matches!(t.var(renamed.after).await, Err(Error::Misuse(_))), "the field was dropped");
     let counted = |count: i64| record([("count", count.into())]);
     let set = Dynamic::Array(vec![counted(9), counted(1), newer(), counted(0)]);
     assert!(is_refused::<BTreeSet<Member>>(&t, set, |_| ()).await);
@@ -417,29 +408,18 @@ async fn a_field_is_found_under_an_alias_in_a_set_and_beside_a_changing_default(
 }
 
 #[tokio::test]
-async fn a_decoder_may_rename_a_field_or_respell_every_key() {
-    #[derive(Serialize, Deserialize)]
-    #[serde(from = "BTreeMap<String, i64>")]
-    struct Cents {
-        cents: i64,
-    }
-    impl From<BTreeMap<String, i64>> for Cents {
-        fn from(fields: BTreeMap<String, i64>) -> Self {
-            Self { cents: fields.get("cents").copied().unwrap_or_else(|| 100 * fields["euros"]) }
-        }
-    }
-    #[derive(Serialize, Deserialize)]
-    #[serde(from = "BTreeMap<String, i64>")]
-    struct Lowered(BTreeMap<String, i64>);
-    impl From<BTreeMap<String, i64>> for Lowered {
-        fn from(all: BTreeMap<String, i64>) -> Self {
-            Self(all.into_iter().map(|(key, it)| (key.to_lowercase(), it)).collect())
-        }
-    }
+async fn a_field_is_renamed_only_with_leave() {
     let (t, _folder) = alone().await;
-    assert!(!is_refused::<Cents>(&t, record([("euros", 2.into())]), |_| ()).await);
-    let upper = Dynamic::Map((0..5000).map(|n| (format!("K{n}").into(), n.into())).collect());
-    assert!(!is_refused::<Lowered>(&t, upper, |_| ()).await);
+    let var = typed::<Old>(&t, record([("count", 1.into()), ("remark", "old".into())])).await;
+    let why = t.atomically(async |tx| var.modify(tx, |same| same).await).await.unwrap_err();
+    assert!(matches!(&why, Error::Misuse(why) if why.contains("\"remark\"")), "{why}");
+    let renaming = async |tx: &Tx| {
+        tx.drop_unknown_fields();
+        var.modify(tx, |same| same).await
+    };
+    t.atomically(renaming).await.unwrap();
+    let stored = get::<Dynamic>(&t, &var.erase().cast().unwrap()).await;
+    assert_eq!(stored, record([("count", 1.into()), ("comment", "old".into())]));
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! To round a stored float to 32 bits is a loss too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use serde::Deserialize;
 use tessel::Error;
@@ -20,8 +20,7 @@ enum Event {
 
 #[derive(Serialize, Deserialize)]
 struct Keeping {
-    #[serde(alias = "weight")]
-    mass: Option<f32>,
+    weight: Option<f32>,
     #[serde(flatten)]
     unknown: BTreeMap<String, Dynamic>,
 }
@@ -52,7 +51,7 @@ async fn a_type_that_has_rounded_a_float_is_not_written() {
         let refusals = [
             (refusal::<Parcel>(&t, parcel(number.clone())).await, "\"weight\""),
             (refusal::<Event>(&t, weighed(number.clone())).await, "\"weight\""),
-            (refusal::<Keeping>(&t, weighed(number.clone())).await, "\"mass\""),
+            (refusal::<Keeping>(&t, weighed(number.clone())).await, "\"weight\""),
             (refusal::<BTreeMap<String, f32>>(&t, parcel(number.clone())).await, "\"weight\""),
             (refusal::<Vec<f32>>(&t, vec![number.clone()].into()).await, "outside any struct"),
         ];
@@ -61,6 +60,14 @@ async fn a_type_that_has_rounded_a_float_is_not_written() {
             assert!(why.is_none_or(|it| it.contains(place) && it.contains("`f64`")));
         }
     }
+}
+
+#[tokio::test]
+async fn nor_is_a_rounded_float_in_another_type_of_map() {
+    let (t, _folder) = alone().await;
+    let rates = typed::<HashMap<String, f32>>(&t, record([("tea", 0.1.into())])).await;
+    let sorted = BTreeMap::from_iter(get(&t, &rates).await);
+    assert!(matches!(t.var(sorted).await, Err(Error::Misuse(_))), "the rate was changed");
 }
 
 #[tokio::test]

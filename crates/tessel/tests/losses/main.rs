@@ -5,6 +5,7 @@
 mod fields;
 mod floats;
 mod moved;
+mod table;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -153,6 +153,30 @@ async fn a_record_that_enters_or_leaves_a_flattened_field_keeps_its_unknown_fiel
 }
 
 #[tokio::test]
+async fn so_does_one_that_goes_into_another_struct_that_flattens_it() {
+    #[derive(Serialize, Deserialize)]
+    struct Pending {
+        #[serde(flatten)]
+        pick: Pick,
+        kind: String,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Done {
+        by: u8,
+        #[serde(flatten)]
+        pick: Pick,
+        #[serde(flatten)]
+        unknown: BTreeMap<String, Dynamic>,
+    }
+    fn done(pick: Pick) -> Done {
+        Done { by: 1, pick, unknown: BTreeMap::new() }
+    }
+    let (t, _folder) = alone().await;
+    assert!(cannot_move(&t, newer(1), |it: Pending| done(it.pick)).await, "the field was dropped");
+    assert!(cannot_move(&t, newer(2), done).await, "the field was dropped");
+}
+
+#[tokio::test]
 async fn a_record_that_is_changed_and_moved_later_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let pick = get(&t, &typed::<Pick>(&t, newer(1)).await).await;
@@ -179,9 +203,9 @@ async fn a_record_that_is_left_out_as_a_default_keeps_its_unknown_fields() {
         let var = typed::<Order>(&t, Dynamic::Map(vec![("options".into(), options)])).await;
         t.atomically(async |tx| var.modify(tx, |same| same).await).await
     };
-    rewrite(Dynamic::Map(vec![("count".into(), 0.into())])).await.unwrap();
+    rewrite(Dynamic::Map(vec![])).await.unwrap();
     let refusal = rewrite(newer(0)).await.unwrap_err().to_string();
-    assert!(refusal.contains("options.note") && !refusal.contains("options.count"), "{refusal}");
+    assert!(refusal.contains("\"options\""), "{refusal}");
 }
 
 #[tokio::test]
@@ -224,8 +248,7 @@ async fn a_later_write_through_another_type_of_handle_keeps_unknown_fields() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the decoder was given a record that is not stored")]
-async fn known_issue_a_decoder_that_renames_a_field_is_never_left_without_it() {
+async fn a_decoder_that_renames_a_field_is_never_left_without_it() {
     static HAS_LACKED: AtomicBool = AtomicBool::new(false);
     #[derive(Serialize, Deserialize)]
     #[serde(from = "BTreeMap<String, Dynamic>")]

@@ -1,0 +1,297 @@
+"""A rewrite keeps all that was stored, or else is refused, whatever type has read it."""
+
+import asyncio
+import contextlib
+import enum
+import sys
+from collections import deque
+from dataclasses import dataclass, make_dataclass
+from datetime import datetime, time, timedelta
+from decimal import Decimal
+from traceback import format_exc
+from typing import Annotated, Any, Literal
+from uuid import UUID
+
+import pydantic
+import pytest
+from conftest import ROOT
+from pydantic import create_model
+from test_aio import asynchronous
+from test_rewrites import NANOS, NEWER, with_count
+from typing_extensions import TypedDict
+
+import tessel
+from tessel._values import Pairs, unknown
+
+
+@pytest.fixture(autouse=True)
+def forget():
+    """Gives a function that makes the process as one that has lost nothing."""
+
+    def forget():
+        unknown.marked_kinds.clear()
+        unknown.changed_kinds.clear()
+
+    yield forget
+    forget()
+
+
+def table():
+    """The values that every language's tests share, but for one that Python cannot read."""
+    for line in (ROOT / "clients/conformance/stored_values.tsv").read_text().splitlines():
+        if not line.startswith("#"):
+            name, packed, _ = line.split("\t")
+            with contextlib.suppress(tessel.WrongType):
+                yield name, tessel._native.decode_job(b"\x92\xc0" + bytes.fromhex(packed))
+
+
+def keeps(old, new):
+    """Whether `new` has all of `old`. It shares no code with the library's comparison."""
+    if isinstance(old, (dict, Pairs)):
+        return type(new) is type(old) and all(
+            any(keeps(key, other) and keeps(it, dict(new)[other]) for other in dict(new))
+            for key, it in dict(old).items()
+        )
+    if isinstance(old, (list, tuple)):
+        is_alike = type(new) is type(old) and len(new) == len(old)
+        return is_alike and all(any(keeps(it, other) for other in new) for it in old)
+    if type(old) is int and type(new) in (float, str):
+        return new in (old, str(old))
+    if type(old) is str and type(new) is bytes:
+        return old.replace("-", "") == new.hex()
+    return repr(old) == repr(new)
+
+
+class Status(str, enum.Enum):
+    PAID = "Paid"
+    UNKNOWN = "Unknown"
+
+    @classmethod
+    def _missing_(cls, _):
+        return cls.UNKNOWN
+
+
+class Lower(str):
+    def __new__(cls, text):
+        return super().__new__(cls, text.lower())
+
+
+class Counted(TypedDict):
+    count: int
+
+
+class Boxed:
+    def __init__(self, count):
+        self.count = count
+
+    def __eq__(self, other):
+        return vars(self) == vars(other)
+
+
+tessel.register_codec(Boxed, vars, lambda it: Boxed(it["count"]))
+
+Plain = make_dataclass("Plain", [("count", int)], frozen=True)
+Model = create_model("Model", count=int, __config__={"frozen": True})
+Keeping = create_model("Keeping", count=int, __config__={"extra": "allow"})
+Paid = create_model("Paid", kind=Literal["Paid"], count=int)
+
+#: Each type, and a value of the table that it must be able to write in every way.
+TYPES = [
+    (Any, "a map with a newer record as a key"),
+    (int, "an integer"),
+    (float, "a whole float"),
+    (str, "text"),
+    (bytes, "bytes"),
+    (Lower, "a decimal"),
+    (Annotated[str, pydantic.AfterValidator(str.lower)], "a decimal"),
+    (Status, "the name of a known variant"),
+    (Decimal, "a decimal of 40 digits"),
+    (UUID, "the text of a UUID"),
+    (datetime, "an instant with nanoseconds"),
+    (pydantic.AwareDatetime, "an instant with nanoseconds"),
+    (pydantic.NaiveDatetime, "a local time with nanoseconds"),
+    (time, "a time of day with nanoseconds"),
+    (timedelta, "a duration with nanoseconds"),
+    (Boxed, "a record"),
+    (Plain, "a record"),
+    (Model, "a record"),
+    (Keeping, "a newer record whose field is a whole float"),
+    (Counted, "a record"),
+    (Paid | Plain, "a tagged record"),
+    (set[int], "a list"),
+    (frozenset[Model], "an empty list"),
+    (tuple[int, ...], "a list with an item twice"),
+    (list[Keeping], "a list of newer records"),
+    (list[Counted], "an empty list"),
+    (dict[str, float], "a map of floats"),
+    (dict[str, Model], "an empty map"),
+    (dict[tuple, int], "a map with a list as a key"),
+    (dict[Plain, int], "an empty map"),
+]
+
+
+def rewrites(hint):
+    """Each way: what it stores for a part, what it does, and what it must then have stored."""
+
+    def held(count):
+        return lambda part: {"count": count, "part": part}
+
+    def bare(part):
+        return part
+
+    yield bare, lambda tx, var: var.of(hint).modify(tx, bare) is None or var, bare
+    yield bare, lambda tx, var: tx.var(var.of(hint).read(tx), of=hint), bare
+    config = {"extra": "allow", "arbitrary_types_allowed": True}
+    for holder in (
+        make_dataclass("Holder", [("count", int), ("part", hint)]),
+        create_model("Holder", count=int, part=hint, __config__=config),
+    ):
+
+        def in_place(tx, var, holder=holder):
+            var.of(holder).modify(tx, lambda it: with_count(it, 2))
+            return var
+
+        def moved(tx, var, holder=holder):
+            return tx.var(with_count(var.of(holder).read(tx), 2), of=holder)
+
+        yield held(1), in_place, held(2)
+        yield held(1), moved, held(2)
+
+
+@pytest.mark.parametrize(("hint", "writable"), TYPES, ids=lambda it: str(it)[-40:])
+def test_every_rewrite_keeps_all_that_was_stored_or_is_refused(t, forget, hint, writable):
+    ways, refused = list(rewrites(hint)), {}
+
+    def check(tx):
+        for name, part in table():
+            for nth, (stored, rewrite, expected) in enumerate(ways):
+                forget()
+                var = tx.var(stored(part))
+                try:
+                    result = rewrite(tx, var)
+                # Pydantic cannot dump a record in a set or a key, and raises a bare `TypeError`.
+                except (TypeError, tessel.Misuse) as error:
+                    assert isinstance(error, tessel.Error) or "model_dump" in format_exc()
+                    refused[name] = nth, error
+                else:
+                    now = (var if result is True else result).of().read(tx)
+                    assert keeps(expected(part), now), (name, nth, now)
+
+    t.atomically(check)
+    assert writable in dict(table()) and writable not in refused, refused.get(writable)
+
+
+@pytest.mark.parametrize("holder", [Plain, Keeping])
+def test_a_place_for_unknown_fields_keeps_every_value(t, holder):
+    assert len(parts := dict(table())) > 50
+    for name, part in parts.items():
+        var, bag = t.var({"count": 1, "part": part}), t.bag(of=holder)
+        t.atomically(lambda tx, var=var, bag=bag: bag.put(tx, var.of(holder).read(tx)))
+        assert repr(t.atomically(bag.of().take)) == repr({"count": 1, "part": part}), name
+
+
+def test_a_changed_value_is_kept_in_place_and_refused_elsewhere(t):
+    order = make_dataclass("Order", [("count", int), ("status", Status)])
+    var = t.var({"count": 1, "status": "Refunded"}).of(order)
+    read = t.atomically(var.modify, lambda it: with_count(it, 2))
+    for value in (read, read.status):
+        with pytest.raises(tessel.Misuse, match='"Refunded" in the field "status" to "Unknown"'):
+            t.var(value)
+    assert t.atomically(var.of().read) == {"count": 2, "status": "Refunded"}
+    t.var(order(1, Status.PAID))
+
+
+def batches():
+    yield Model, create_model("Batch", lines=deque[Model])
+    yield Counted, create_model("Batch", lines=list[Counted])
+    line = create_model("Line", count=int, __config__={"revalidate_instances": "always"})
+    as_it_is = pydantic.WrapSerializer(lambda it, dump: dump(it))
+    yield line, create_model("Batch", lines=Annotated[list[line], as_it_is])
+
+
+@pytest.mark.parametrize(("line", "batch"), list(batches()))
+def test_an_inner_record_is_not_moved_without_its_fields(t, line, batch):
+    var, picks = t.var({"lines": [NEWER]}).of(batch), t.queue(of=line)
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        t.atomically(lambda tx: picks.push(tx, var.read(tx).lines[0]))
+
+
+def test_an_ordered_map_keeps_the_fields_of_plain_data_that_it_converts(t):
+    order = create_model("Order", id=UUID, line=Model)
+    orders, id = t.ordered_map(of=(int, order)), UUID(int=7)
+    newer = {"id": str(id), "line": NEWER, "coupon": "SPRING"}
+    t.atomically(orders.insert, 0, newer)
+    t.atomically(orders.insert_many, {1: newer})
+    t.load(orders, {2: newer})
+    assert t.atomically(orders.of().items) == [(it, newer | {"id": id.bytes}) for it in range(3)]
+    with pytest.raises(tessel.BadValue, match="Refunded"):
+        t.atomically(t.ordered_map(of=(int, Status)).insert, 0, "Refunded")
+
+
+def test_no_interruption_of_a_write_turns_the_guard_off(t):
+    """It raises at each line of a write in turn, as a signal's handler may."""
+    line = create_model("Line", sku=Annotated[str, pydantic.AfterValidator(str.lower)])
+    lines = t.var({"sku": "tea"}).of(line)
+
+    def rewrite(tx, at):
+        def trace(frame, event, _):
+            nonlocal at
+            if "/_values/" not in frame.f_code.co_filename:
+                return None
+            if (at := at - (event == "line")) == 0:
+                raise KeyboardInterrupt
+            return trace
+
+        sys.settrace(trace)
+        try:
+            lines.modify(tx, lambda it: it)
+        finally:
+            sys.settrace(None)
+
+    def is_interrupted(tx, at):
+        try:
+            return rewrite(tx, at)
+        except KeyboardInterrupt:
+            return True
+
+    t.atomically(lines.modify, lambda it: it)
+    t.atomically(lambda tx: next(at for at in range(1, 9999) if not is_interrupted(tx, at)))
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        t.atomically(t.var(NEWER).of(Model).modify, lambda it: it)
+    assert t.atomically(t.var(t.atomically(t.var(NANOS).of(datetime).read)).of().read) == NANOS
+
+
+@asynchronous
+async def test_a_task_that_is_older_than_the_call_has_no_leave_to_drop(t, cluster):
+    var, requests = (await t.var(NEWER)).of(Model), asyncio.Queue()
+
+    async def serve():
+        var.write(*await requests.get())
+
+    service = asyncio.create_task(serve())
+
+    async def body(tx):
+        requests.put_nowait((tx.unchecked(), await var.read(tx)))
+        await service
+
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        await t.atomically(body)
+
+
+@dataclass
+class Positive:
+    count: int
+
+    def __post_init__(self):
+        if self.count <= 0:
+            raise KeyError("a count must be positive")
+
+
+def test_whatever_a_class_raises_is_wrong_type_or_after_a_commit_undecodable(t):
+    jobs = t.queue(of=Positive)
+    t.atomically(jobs.of().push, {"count": 0})
+    with pytest.raises(tessel.WrongType, match="positive"):
+        t.atomically(jobs.pop)
+    with pytest.raises(tessel.Undecodable, match="positive") as raised:
+        t.atomically(lambda tx: tx.take_later(jobs)).get()
+    assert raised.value.item.get() == {"count": 0}
