@@ -295,3 +295,10 @@ def test_whatever_a_class_raises_is_wrong_type_or_after_a_commit_undecodable(t):
     with pytest.raises(tessel.Undecodable, match="positive") as raised:
         t.atomically(lambda tx: tx.take_later(jobs)).get()
     assert raised.value.item.get() == {"count": 0}
+
+
+def test_a_part_that_cannot_be_stored_bars_no_other_value(t):
+    page = create_model("Page", url=(pydantic.HttpUrl | None, None), line=Model)
+    read = t.atomically(t.var({"url": "http://localhost/", "line": {"count": 1}}).of(page).read)
+    stored = t.atomically(t.var(page(line=read.line)).of().read)
+    assert stored == {"url": None, "line": {"count": 1}}

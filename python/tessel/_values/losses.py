@@ -19,6 +19,7 @@ from .hints import is_model, is_record, is_typed_dict, types_in
 from .parts import Pairs, attributes_of, held_by
 from .reading import reader_of
 from .serializers import serialized_fields
+from .storing import UNSTORABLE
 from .unknown import ANY_KEY, class_of, layout_of, mark, mark_class, note_change
 
 
@@ -56,7 +57,7 @@ def losses_of(stored: Any, made: Any) -> tuple[Any, list[Any]]:
     except Exception as error:  # It cannot be written as it is, but its parts can.
         if is_from_signal(error):
             raise
-        return None, [[None, "replaced", None, stored, None, f"lose what is stored ({error})"]]
+        return None, [[None, "replaced", None, stored, UNSTORABLE, f"lose what is stored ({error})"]]
 
 
 def maps_in(again: Any, made: Any, around: tuple[Any, ...] = ()) -> abc.Iterator[tuple[Any, ...]]:
@@ -108,7 +109,7 @@ def _note_losses(stored: Any, made: Any, hint: Any) -> None:
         if place not in suspects:
             suspects[place] = _suspects(change, part, key, around)
         records, others = suspects[place]
-        if change != "dropped" and not (new is None and _has_map(old)):
+        if change != "dropped" and not (new == UNSTORABLE and _has_map(old)):
             for kind in set(map(class_of, records)) if records or others else _containers(made):
                 note_change(kind, key, new, harm)
             for kind in others:
@@ -150,14 +151,15 @@ def _suspects(
             inside += held_by(list(parts))  # A key may have changed, or an entry have moved.
     inner = [it for it in inside if _parts(it) is not it and not layout_of(it) and it is not part]
     kinds = {type(it) for it in inside if _parts(it) is it}
-    return records + inner, {it for it in kinds if _is_of_program(it, change)}
+    # A standard class is never marked, and answers for a changed value only if no record does.
+    takes_standard = change != "dropped" and not records
+    return records + inner, {it for it in kinds if _may_convert(it, takes_standard)}
 
 
-def _is_of_program(kind: type, change: str) -> bool:
-    """A standard class may hold a changed value, but none is barred as a whole."""
+def _may_convert(kind: type, takes_standard: bool) -> bool:
     if kind.__module__ in ("builtins", "collections") or kind.__module__.startswith("tessel."):
         return False
-    return change != "dropped" or not getattr(codec_for(kind), "is_standard", False)
+    return takes_standard or not getattr(codec_for(kind), "is_standard", False)
 
 
 def _containers(made: Any) -> set[type]:

@@ -18,6 +18,9 @@ from .simple import is_simple, is_simple_model
 from .unchanged import note_set, precise_form
 from .unknown import class_of, has_layout, layout_of
 
+#: Stands for a part that cannot be stored, in a value that is only compared.
+UNSTORABLE = "what cannot be stored"
+
 
 class Spellings:
     """Forms of one key. A map uses the first that has an entry, and otherwise the last."""
@@ -57,7 +60,7 @@ def simplifier_of(kind: Any) -> Callable[[Any], Any] | tuple[str, ...]:
 def trial_simplifier_of(kind: Any) -> Callable[[Any], Any] | tuple[str, ...]:
     """As `simplifier_of`, for a value that has been read and is only to be compared.
 
-    What cannot be stored gives its parts, which can, or else None.
+    What cannot be stored gives its parts, which can, or else `UNSTORABLE`.
     """
     if isinstance(simplify := simplifier_of(kind), tuple):
         return simplify
@@ -75,7 +78,7 @@ def trial_simplifier_of(kind: Any) -> Callable[[Any], Any] | tuple[str, ...]:
                 raise
         if is_dumped:
             return attributes_of(value)
-        return list(value) if isinstance(value, deque) else None
+        return list(value) if isinstance(value, deque) else UNSTORABLE
 
     return attempt
 

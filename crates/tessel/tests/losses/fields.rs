@@ -307,7 +307,7 @@ async fn a_field_that_a_type_ignores_on_purpose_or_writes_itself_is_lost_too() {
     }
     #[derive(Serialize, Deserialize)]
     struct Ignoring {
-        #[serde(rename = "note", skip_serializing)]
+        #[serde(rename = "note", default, skip_serializing)]
         _note: serde::de::IgnoredAny,
     }
     #[derive(Serialize, Deserialize)]
