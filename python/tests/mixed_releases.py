@@ -131,7 +131,7 @@ def test_each_release_reads_what_the_other_writes_and_goes_on_from_its_place_in_
     address: str,
 ) -> None:
     read = ["feed", "dock", "--consumer", "report", "--once"]
-    run(OLD, address, "set", "dock", 0)
+    run(OLD, address, "set", "--create", "dock", 0)
     run(OLD, address, *read)
     for value, (writer, reader) in enumerate([(OLD, NEW), (NEW, OLD)] * 2, 1):
         run(writer, address, "set", "dock", value)
@@ -161,9 +161,9 @@ def test_no_release_takes_a_reader_for_a_writer(
 
     with nodes(OLD, tmp_path, [address]):
         subprocess.check_call([OLD, "init", address, "--timeout", str(PATIENCE)])
-        run(OLD, address, "set", "dock", 1)
+        run(OLD, address, "set", "--create", "dock", 1)
         for program in OLD, NEW:
-            assert "the role of worker" in as_reader(program, "set", "dock", "2").stderr
+            assert "a reader may only read" in as_reader(program, "set", "dock", "2").stderr
     with nodes(NEW, tmp_path, [address]):
         run(NEW, address, "upgrade", "wait")
         for program in OLD, NEW:
@@ -171,60 +171,29 @@ def test_no_release_takes_a_reader_for_a_writer(
             assert as_reader(program, "get", "dock").stdout == "1\n"
 
 
-def test_top_shows_calls_once_their_node_is_new_and_until_then_says_why_not(
-    address: str, request: pytest.FixtureRequest
-) -> None:
+def test_top_shows_calls_through_nodes_of_either_release(address: str) -> None:
     with tessel.connect(address) as t:
         count = t.counter()
-        t.register("count", count)
 
-        def top() -> Any:
+        def names() -> list[str]:
             t.atomically(tessel.named("bump", count.add), 1)
-            run(OLD, address, "get", "count")
-            return run(NEW, address, "top")[0]
+            return [call["name"] for call in run(NEW, address, "top")[0]["calls"]]
 
-        if request.node.callspec.params["address"] == "old nodes":
-            eventually(lambda: "nodes 1, 2 and 3 are left out, since release" in str(top()["gaps"]))
-            assert top()["calls"] == run(NEW, address, "status")[0]["warnings"] == []
-        else:
-            eventually(lambda: "bump" in [call["name"] for call in top()["calls"]])
+        eventually(lambda: "bump" in names())
 
 
-def test_the_last_release_cannot_misplace_an_entry_of_a_partitioned_map(address: str) -> None:
+def test_both_releases_read_a_partitioned_map_alike(address: str) -> None:
     with tessel.connect(address) as t:
         t.register("lots", lots := t.spread_ordered_map(partition_by=1))
-        t.register("plain", plain := t.spread_ordered_map())
-        for each in (lots, plain):
-            t.load(each, {(sku, 1): sku for sku in range(20)})
-        assert run(OLD, address, "get", "plain") == run(NEW, address, "get", "plain")
-        # Every read or write of an entry begins with the layout, as this does.
-        command = [OLD, "get", "lots", "--address", address, "--timeout", str(PATIENCE)]
-        refused = subprocess.run(command, capture_output=True, text=True)
-        assert refused.returncode and "of another kind" in refused.stderr, refused
+        t.load(lots, {(sku, 1): sku for sku in range(20)})
+        assert run(OLD, address, "get", "lots") == run(NEW, address, "get", "lots")
         assert t.atomically(lots.range, prefix=(7,)) == [((7, 1), 7)]
 
 
-def test_a_map_is_altered_only_once_finalised_and_then_refuses_the_last_release(
-    address: str, request: pytest.FixtureRequest
-) -> None:
+def test_the_last_release_reads_a_map_that_this_one_has_altered(address: str) -> None:
     with tessel.connect(address) as t:
-        t.register("lots", lots := t.spread_ordered_map())
-        t.atomically(lots.insert, 1, {"day": 2})
-        if request.node.callspec.params["address"] != "finalised":
-            with pytest.raises(tessel.Misuse, match="finalised"):
-                t.alter(lots, add_indexes={"day": ["day"]})
-            return
-        watch = [OLD, "watch", "lots[1]", "--address", address, "--timeout", str(PATIENCE)]
-        with subprocess.Popen(watch, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watcher:
-            watcher.stdout.readline()
-            assert t.alter(lots, add_indexes={"day": ["day"]}, hosts=[1])
-            # It would otherwise take the deletion of the old tables for the end of the entry.
-            assert watcher.communicate(timeout=PATIENCE)[0] == b"" and watcher.returncode
-        # It could remember the drop of an index, though a crash then lost that.
-        t.register("bare", bare := t.ordered_map(indexes={"day": ["day"]}))
-        assert run(OLD, address, "get", "bare") == run(NEW, address, "get", "bare")
-        assert t.alter(bare, drop_indexes=["day"])
-        for name in ("lots", "bare"):
-            command = [OLD, "get", name, "--address", address, "--timeout", str(PATIENCE)]
-            refused = subprocess.run(command, capture_output=True, text=True)
-            assert refused.returncode and "of another kind" in refused.stderr, refused
+        t.register("lots", lots := t.spread_ordered_map(indexes={"week": ["week"]}))
+        t.atomically(lots.insert, 1, {"day": 2, "week": 3})
+        assert t.alter(lots, add_indexes={"day": ["day"]}, hosts=[1])
+        assert t.alter(lots, drop_indexes=["week"])
+        assert run(OLD, address, "get", "lots") == run(NEW, address, "get", "lots")

@@ -16,7 +16,7 @@ use tessel_launch::{Probe, Survey};
 use tessel_wire::limits::UNHEARD_LISTED;
 use tessel_wire::reclaim::{Holder, Progress};
 use tessel_wire::worker::Request;
-use tessel_wire::{Format, NodeId, SessionId};
+use tessel_wire::{NodeId, SessionId};
 
 use crate::client::Client;
 use crate::output::{counted, note, one_line, say};
@@ -85,10 +85,6 @@ impl Gone {
             let progress = (report.reclaiming.as_ref())
                 .context("some host has not looked for garbage yet; see `tessel status`")?;
             let page_from = |first| {
-                ensure!(
-                    survey.map.formats.in_use >= Format::V0_5,
-                    "node {node} has more unheard workers than it can list before `tessel upgrade finalise`"
-                );
                 (self.probe(survey, node).unheard(first)).map_err(|why| {
                     anyhow!("node {node} did not list its workers ({why}); try again")
                 })

@@ -9,8 +9,6 @@
 //! whose third member is logged out, that word is all that such a node waits for.
 //!
 //! A host that has lost the folders of a quorum waits for no node, but for the operator to accept the loss.
-//!
-//! No loss is accepted while a running node has release 0.4, which does not follow overrides (`host/src/overrides.rs`).
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
@@ -20,7 +18,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 use tessel_wire::status::{ReplicaStatus, Role};
-use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId};
+use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId};
 
 use crate::client::Client;
 use crate::output::{listed, note, one_line, say};
@@ -52,13 +50,9 @@ impl Override {
     pub fn run(self) -> Result<()> {
         let survey = self.client.survey()?;
         match self.gone {
-            Some(gone) => self.skip(NodeId(gone), &survey)?,
-            None => self.vouch(&survey)?,
+            Some(gone) => self.skip(NodeId(gone), &survey),
+            None => self.vouch(&survey),
         }
-        if self.accept_data_loss && survey.map.formats.required < Format::V0_5 {
-            note("Start no node of release 0.4 again, since it could delete a reachable variable.");
-        }
-        Ok(())
     }
 
     /// Orders the replicas that wait for `gone` to do without it.
@@ -77,7 +71,6 @@ impl Override {
             return self.vouch(survey);
         }
         ensure!(!waiting.is_empty(), "no replica is waiting for node {gone}; see `tessel status`");
-        check_releases(survey)?;
         let nodes: BTreeSet<_> = waiting.iter().map(|&(node, _)| node).collect();
         let predecessors = self.predecessors(survey, &nodes)?;
         self.check_consent(gone, &nodes, &predecessors)?;
@@ -126,9 +119,7 @@ impl Override {
         let predecessors = self.predecessors(survey, &nodes)?;
         let mut risks = Vec::from_iter(self.unstopped(&predecessors, "a peer that loses its disk"));
         let lost = self.waiting_replicas(survey, |_, it| waits_for_node(it, Role::OPERATOR));
-        if !lost.is_empty() {
-            check_releases(survey)?;
-        }
+        if !lost.is_empty() {}
         if !lost.is_empty() && !self.accept_data_loss {
             risks.push(format!(
                 "{} would go on from a minority of the replicas, and commits that no running node has \
@@ -256,23 +247,6 @@ impl Override {
             .map(|(node, hosted)| (node, hosted.host))
             .collect()
     }
-}
-
-/// A node of release 0.4 trusts lists of referrers, of which an override may lose a part.
-fn check_releases(survey: &Survey) -> Result<()> {
-    let is_old = |&&node: &&NodeId| {
-        let release = survey.report(node).map(|it| &it.release);
-        release.is_some_and(|it| it.newest < Format::V0_5) && !survey.map.has_dismissed(node)
-    };
-    let old = Vec::from_iter(survey.nodes.keys().filter(is_old));
-    ensure!(
-        old.is_empty(),
-        "nothing was changed: release 0.4 can delete a reachable variable after an override, and it \
-         runs on {}. Restart each such node on its own folder with this release, and repeat \
-         this command. If you cannot upgrade, the `tessel` of 0.4 gives the order at that risk",
-        listed("node", old)
-    );
-    Ok(())
 }
 
 fn waits_for_node(replica: &ReplicaStatus, node: NodeId) -> bool {

@@ -61,8 +61,6 @@ enum Stage {
     Mixed(Format, Vec<NodeId>),
     /// Every node knows this format.
     Ready(Format),
-    /// The cluster must first be spread over three machines, as this says.
-    Crowded(String),
     /// This format is required, and not yet in use.
     Finalising(Format),
 }
@@ -73,9 +71,7 @@ impl Stage {
         let newest = |node| survey.report(node).map(|report| report.release.newest);
         let target = members(survey).filter_map(newest).max().unwrap_or(in_use);
         let behind: Vec<_> = members(survey).filter(|&node| newest(node) < Some(target)).collect();
-        if let Err(remedy) = survey.map.check_kind() {
-            Self::Crowded(remedy)
-        } else if in_use < required {
+        if in_use < required {
             Self::Finalising(required)
         } else if target <= in_use {
             Self::Current
@@ -91,7 +87,6 @@ impl Stage {
             Self::Current => "current",
             Self::Mixed(..) => "mixed",
             Self::Ready(_) => "ready",
-            Self::Crowded(_) => "crowded",
             Self::Finalising(_) => "finalising",
         }
     }
@@ -100,7 +95,6 @@ impl Stage {
     fn advice(&self) -> Option<String> {
         Some(match self {
             Self::Current => return None,
-            Self::Crowded(remedy) => format!("No node can be upgraded yet, since {remedy}."),
             Self::Mixed(target, behind) => format!(
                 "An upgrade to format {target} is under way, and waits for {}. Until it is \
                  finalised, any node can go back.",
@@ -168,9 +162,7 @@ fn finalise(client: &Client) -> Result<()> {
     let survey = client.survey()?;
     let amend = |edit: &dyn Fn(&mut Formats)| {
         client.amend_map(|map| {
-            map.check_kind()?;
             edit(&mut map.formats);
-            map.record_kind();
             Ok(())
         })
     };
@@ -191,7 +183,6 @@ fn finalise_from(
         Stage::Current if check_heard(survey, &survey.map).is_ok() => Ok(survey.map.formats.in_use),
         // An earlier run may have been cut short in its last wait.
         Stage::Current => await_heard(&survey.map, wait_until),
-        Stage::Crowded(remedy) => bail!("nothing was changed, since {remedy}"),
         Stage::Mixed(target, behind) => bail!(
             "nothing was changed, since {} must first be up and know format {target}; see \
              `tessel upgrade status`, and `tessel remove --gone` for a node that is lost",

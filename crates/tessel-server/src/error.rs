@@ -90,12 +90,6 @@ pub enum NodeError {
         /// The file that keeps the folder from starting.
         mark: PathBuf,
     },
-    /// The folder is of a cluster of release 0.4 that is neither on one machine nor spread over three.
-    #[error(
-        "this folder's data is unchanged, but {0}. If the cluster has been spread since this folder \
-         was last used, start the node on an empty one"
-    )]
-    Crowded(String),
     /// The cluster is on one machine, and the node was given an address on another.
     #[error(
         "node {node}'s cluster is on one machine and stays there, but {seed} is neither a member's \
@@ -113,8 +107,7 @@ pub enum NodeError {
     #[error(
         "node {0}'s folder is from before its cluster grew from one machine or one replica, so it \
          holds another, older cluster; move it aside, and start the node on an empty folder with \
-         --peers. If a node of release 0.4 has only just joined from another machine, run that \
-         release on every node, and see `tessel upgrade status`"
+         --peers"
     )]
     Outgrown(NodeId),
     /// The folder can serve a host with no other machine, and was copied or moved while it was in use.

@@ -5,9 +5,8 @@ use tessel_wire::{ClusterMap, NodeId};
 use crate::NodeError;
 use crate::listener::is_local;
 
-/// Fails if the folder's `map` is of neither kind, or if it is on one machine and a seed is on another.
+/// Fails if the folder's `map` is on one machine and a seed is on another.
 pub fn check(map: &ClusterMap, node: NodeId, seeds: &[String]) -> Result<(), NodeError> {
-    map.check_kind().map_err(NodeError::Crowded)?;
     // A node in a container may be reached at a host that is not its own, and so may a sibling that has yet to join.
     let host_of = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
     let members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
@@ -21,19 +20,19 @@ pub fn check(map: &ClusterMap, node: NodeId, seeds: &[String]) -> Result<(), Nod
 
 #[cfg(test)]
 mod tests {
-    use tessel_wire::{ClusterId, Format, Member};
+    use tessel_wire::{ClusterId, Member};
 
     use super::*;
 
     /// The addresses are reserved for documentation, and nothing is sent to them.
-    fn refusal(machines: &str, format: Format, seed: &str) -> Option<String> {
+    fn refusal(machines: &str, seed: &str) -> Option<String> {
         let member = |(nth, machine): (usize, char)| Member {
             address: format!("192.0.2.{nth}:7400"),
             machine: machine.into(),
             permanent: true,
             ..Member::default()
         };
-        let blank = ClusterMap { cluster: ClusterId(1), formats: format.into(), ..<_>::default() };
+        let blank = ClusterMap { cluster: ClusterId(1), ..<_>::default() };
         let members = machines.chars().enumerate().map(member).collect();
         let map = tessel_placement::found_as(blank, members);
         check(&map, NodeId(1), &[seed.into()]).err().map(|it| it.to_string())
@@ -41,21 +40,11 @@ mod tests {
 
     #[test]
     fn a_node_of_a_cluster_on_one_machine_refuses_a_peer_on_another() {
-        for format in [Format::V0_4, Format::NEWEST] {
-            let words = refusal("aaa", format, "192.0.2.9:7400").expect("it is refused");
-            assert!(words.contains("192.0.2.9:7400") && words.contains("restore"), "{words}");
-            assert_eq!(refusal("aaa", format, "192.0.2.1:7400"), None);
-            assert_eq!(refusal("aaa", format, "192.0.2.1:7404"), None);
-            assert_eq!(refusal("aaa", format, "127.0.0.1:7409"), None);
-            assert_eq!(refusal("abc", format, "192.0.2.9:7400"), None);
-        }
-    }
-
-    #[test]
-    fn a_folder_of_release_0_4_with_two_replicas_on_one_of_several_machines_is_refused() {
-        for machines in ["ab", "aab"] {
-            let words = refusal(machines, Format::V0_4, "192.0.2.1:7400").expect("it is refused");
-            assert!(words.contains("until three machines have one"), "{words}");
-        }
+        let words = refusal("aaa", "192.0.2.9:7400").expect("it is refused");
+        assert!(words.contains("192.0.2.9:7400") && words.contains("restore"), "{words}");
+        assert_eq!(refusal("aaa", "192.0.2.1:7400"), None);
+        assert_eq!(refusal("aaa", "192.0.2.1:7404"), None);
+        assert_eq!(refusal("aaa", "127.0.0.1:7409"), None);
+        assert_eq!(refusal("abc", "192.0.2.9:7400"), None);
     }
 }

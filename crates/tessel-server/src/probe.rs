@@ -52,9 +52,7 @@ impl Probe<'_> {
         if let Ok(Response::Load(load)) = line.ask(Request::Load) {
             status.load = Some(*load);
         }
-        if status.release.newest >= tessel_wire::Format::V0_5
-            && let Ok(Response::Slowness(slowness)) = line.ask(Request::Slowness)
-        {
+        if let Ok(Response::Slowness(slowness)) = line.ask(Request::Slowness) {
             status.slowness = *slowness;
         }
         status.gateway.workers = status.gateway.workers.saturating_sub(1);

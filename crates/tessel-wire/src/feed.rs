@@ -11,8 +11,8 @@ use crate::inspect::Outline;
 use crate::jobs::bag_of;
 use crate::log::Mutation;
 use crate::{
-    Cell, Content, Delivery, Format, HostId, HostTime, Key, Shape, Timestamp, Value, VarId,
-    WallTime, frame, limits,
+    Cell, Content, Delivery, HostId, HostTime, Key, Shape, Timestamp, Value, VarId, WallTime,
+    frame, limits,
 };
 
 /// Fails unless a consumer may have this name, which is shown in metrics and tables.
@@ -313,16 +313,6 @@ pub enum Want {
         vars: Option<Vec<VarId>>,
         reached: Timestamp,
     },
-}
-
-impl Want {
-    /// The format that a cluster must use before it is asked this.
-    pub fn format(&self) -> Format {
-        match self {
-            Self::Give(_) | Self::Check(..) | Self::ReadOn { .. } => Format::V0_4,
-            _ => Format::V0_3,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,8 +29,6 @@ pub struct KnownReplicas {
     pub has_five: bool,
     /// How far the log of the replica that knows this can be trusted. Since format 0.4.
     pub footing: Footing,
-    /// Forbids a leader of release 0.4 to take a host off the machine that it shares with the node that knows this.
-    pub lacks_seeds: bool,
     /// Whether the replica that knows this has a stop mark that its log has not passed. Since format 0.5.
     pub is_marked: bool,
 }
@@ -68,7 +66,6 @@ impl From<&Configuration> for KnownReplicas {
             has_pair: false,
             has_five: committed.voters.len() >= Replication::Five.count(),
             footing: Footing::Unchecked,
-            lacks_seeds: false,
             is_marked: false,
         }
     }
@@ -86,19 +83,18 @@ const HAS_PAIR: NodeId = NodeId(u32::MAX);
 const HAS_FIVE: NodeId = NodeId(0);
 const IS_REBUILDING: NodeId = NodeId(u32::MAX - 1);
 const IS_CURRENT: NodeId = NodeId(u32::MAX - 2);
+/// Release 0.5 sets this until it has heard that the upgrade to it is finalised. It means nothing now.
 const LACKS_SEEDS: NodeId = NodeId(u32::MAX - 3);
 const IS_MARKED: NodeId = NodeId(u32::MAX - 4);
 
 impl From<KnownReplicas> for EncodedReplicas {
     fn from(
-        KnownReplicas { since, mut nodes, has_pair, has_five, footing, lacks_seeds, is_marked }: KnownReplicas,
+        KnownReplicas { since, mut nodes, has_pair, has_five, footing, is_marked }: KnownReplicas,
     ) -> Self {
         nodes.extend(has_pair.then_some(HAS_PAIR).into_iter().chain(has_five.then_some(HAS_FIVE)));
         nodes.extend((footing == Footing::Rebuilding).then_some(IS_REBUILDING));
         nodes.extend((footing == Footing::Current).then_some(IS_CURRENT));
-        nodes.extend(
-            lacks_seeds.then_some(LACKS_SEEDS).into_iter().chain(is_marked.then_some(IS_MARKED)),
-        );
+        nodes.extend(is_marked.then_some(IS_MARKED));
         Self { since, nodes }
     }
 }
@@ -111,8 +107,9 @@ impl From<EncodedReplicas> for KnownReplicas {
             (false, false) => Footing::Unchecked,
         };
         let (has_pair, has_five) = (nodes.remove(&HAS_PAIR), nodes.remove(&HAS_FIVE));
-        let (lacks_seeds, is_marked) = (nodes.remove(&LACKS_SEEDS), nodes.remove(&IS_MARKED));
-        Self { since, nodes, has_pair, has_five, footing, lacks_seeds, is_marked }
+        nodes.remove(&LACKS_SEEDS);
+        let is_marked = nodes.remove(&IS_MARKED);
+        Self { since, nodes, has_pair, has_five, footing, is_marked }
     }
 }
 
@@ -228,7 +225,7 @@ pub enum Body {
 /// How often a leader speaks to its followers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tempo {
-    /// The only tempo of format 0.4.
+    /// The tempo of a host that is neither busy nor idle.
     #[default]
     Usual,
     /// That of a busy host.

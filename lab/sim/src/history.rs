@@ -73,8 +73,6 @@ pub struct History {
     pub(crate) clock_faults: ClockFaults,
     /// The nodes that have ever been short of disk or memory.
     pub filled: BTreeSet<NodeId>,
-    /// Whether a node has run in a format that logs votes only for commits that place jobs.
-    pub has_late_votes: bool,
     /// Whether collections are spread anew.
     pub has_spreads: bool,
     /// What stands behind each copied variable.

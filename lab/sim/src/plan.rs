@@ -129,8 +129,7 @@ impl Plan {
 
     /// Makes deferred operations the commonest theme. Half of the runs also leave many calls in doubt, and kill workers.
     pub fn deferring(mut self, dice: &mut Dice) -> Self {
-        // In an older format, nothing holds the results that a worker has taken itself.
-        self.reads_results = self.hardware.format >= Format::V0_5;
+        self.reads_results = true;
         if dice.chance(0.5) {
             self.hazards.extend(vec![Hazard::WorkerKill; 1 + self.hazards.len() / 3]);
             self.hardware.retention = Retention(dice.pick(&[1, 8, 8]));

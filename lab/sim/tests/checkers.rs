@@ -152,21 +152,18 @@ fn a_resolve_that_changes_its_mind_is_noticed() {
 
 #[test]
 fn a_second_timestamp_is_noticed_unless_a_new_leader_may_have_voted_afresh() {
-    let twice =
-        |story: &mut Story, (hosts, rides, failover, has_late_votes): (u32, bool, bool, bool)| {
-            let commit = story.commit(1, 5, &[write(X, "a")]);
-            commit.hosts = (1..=hosts).map(HostId).collect();
-            commit.verdicts.push((Time(9000), Some(Timestamp(6))));
-            let id = TxId::new(Timestamp(5), SessionId(0), []);
-            story.0.members.extend(rides.then_some((id, (id, 0))));
-            story.0.elected = Time(if failover { 5000 } else { 0 });
-            story.0.has_late_votes = has_late_votes;
-        };
+    let twice = |story: &mut Story, (hosts, rides, failover): (u32, bool, bool)| {
+        let commit = story.commit(1, 5, &[write(X, "a")]);
+        commit.hosts = (1..=hosts).map(HostId).collect();
+        commit.verdicts.push((Time(9000), Some(Timestamp(6))));
+        let id = TxId::new(Timestamp(5), SessionId(0), []);
+        story.0.members.extend(rides.then_some((id, (id, 0))));
+        story.0.elected = Time(if failover { 5000 } else { 0 });
+    };
     for (sound, flaw) in [
-        ((2, false, true, true), (2, false, false, true)),
-        ((2, false, true, true), (2, false, true, false)),
-        ((1, true, true, true), (1, true, false, true)),
-        ((1, true, true, true), (1, false, true, true)),
+        ((2, false, true), (2, false, false)),
+        ((1, true, true), (1, true, false)),
+        ((1, true, true), (1, false, true)),
     ] {
         tells_apart(Promise::Saved, |story, bad| twice(story, if bad { flaw } else { sound }));
     }

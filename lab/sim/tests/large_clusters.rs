@@ -15,7 +15,7 @@ use tessel_sim::history::End;
 use tessel_sim::{Fault, Hardware, Packet, Step, World, ms, rules};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{Format, HostId, Key, NodeId, Shape, VarId};
+use tessel_wire::{HostId, Key, NodeId, Shape, VarId};
 use tessel_worker::Items;
 
 const NODES: usize = 20;
@@ -29,16 +29,12 @@ const OTHER: usize = 5;
 const GATEWAY: NodeId = NodeId(10);
 
 /// Both workers' gateways have heard from both hosts, and have no urgent need of them.
-fn ready_in(format: Format) -> World {
-    let hardware = Hardware { format, ..Hardware::plain(NODES, NODES) };
+fn ready() -> World {
+    let hardware = Hardware::plain(NODES, NODES);
     let mut world = World::ready_on(hardware, 1).unwrap();
     [WRITER, OTHER].into_iter().for_each(|it| _ = time(&mut world, it, [Set(A), Set(B)]));
     world.run_for(ms(2500));
     world
-}
-
-fn ready() -> World {
-    ready_in(Format::NEWEST)
 }
 
 /// How long a call takes to commit.
@@ -115,16 +111,6 @@ fn the_commits_of_a_dead_leaders_gateway_are_soon_recovered() {
         world.run_for(ms(680));
         assert!(time(world, OTHER, [Read(A)]) < ms(20), "it waited for the dead gateway");
     });
-}
-
-/// Release 0.4 would not understand the gossip.
-#[test]
-fn until_an_upgrade_is_finalised_each_gateway_finds_a_new_leader_by_itself() {
-    let world = &mut ready_in(Format::V0_4);
-    world.hold(|packet| matches!(packet.message, PeerMessage::Leaders(_)));
-    world.inflict(Fault::PowerOff(A_LEADER));
-    assert!(time(world, WRITER, [Set(A), Set(B)]) < ms(500));
-    assert!(world.held().is_empty());
 }
 
 fn assert_woken_within_a_second(world: &mut World, parked: usize) {

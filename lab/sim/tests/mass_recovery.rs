@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use tessel_sim::Step::Set;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Costs, Fault, Hardware, World, rules};
+use tessel_sim::{Comeback, Costs, Fault, Hardware, World};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{Format, HostId, NodeId, VarId};
+use tessel_wire::{HostId, NodeId, VarId};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The packets that the network carries in a second, and the calls that start, for each node.
@@ -60,8 +60,8 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(format: Format, nodes: usize) -> Self {
-        let hardware = Hardware { format, encodes: false, ..Hardware::plain(nodes, nodes) };
+    fn new(nodes: usize) -> Self {
+        let hardware = Hardware { encodes: false, ..Hardware::plain(nodes, nodes) };
         let mut world = World::ready_on(hardware, 1).unwrap();
         world.set_costs(Costs { packet: SECOND / (nodes * PACKETS) as u32, ..Costs::default() });
         let sent = Rc::new(RefCell::new(BTreeMap::new()));
@@ -113,20 +113,20 @@ fn restart(node: NodeId) -> Fault {
     Fault::Restart(node, Comeback::Intact)
 }
 
-fn restarted(format: Format, nodes: usize) -> Cluster {
-    let mut cluster = Cluster::new(format, nodes);
+fn restarted(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::new(nodes);
     cluster.strike_every(1, Fault::Kill);
     cluster.strike_every(1, restart);
     cluster
 }
 
 fn recovers_from_a_restart(nodes: usize) -> bool {
-    restarted(Format::NEWEST, nodes).keeps_up_within(30)
+    restarted(nodes).keeps_up_within(30)
 }
 
 /// Every third node has one replica of each host, as a zone would.
 fn recovers_from_a_zones_return(nodes: usize) -> bool {
-    let mut cluster = Cluster::new(Format::NEWEST, nodes);
+    let mut cluster = Cluster::new(nodes);
     for fault in [Fault::Kill, restart] {
         cluster.strike_every(3, fault);
         (0..15).for_each(|_| _ = cluster.keeps_up());
@@ -137,14 +137,6 @@ fn recovers_from_a_zones_return(nodes: usize) -> bool {
 #[test]
 fn a_cluster_comes_back_after_every_node_has_restarted() {
     assert!(recovers_from_a_restart(12) && recovers_from_a_restart(36));
-}
-
-/// In format 0.4 gateways are not patient, and acknowledgements do not wait.
-#[test]
-fn so_it_does_during_an_upgrade_if_repeats_follow_round_trips() {
-    let story = || restarted(Format::V0_4, 36).keeps_up_within(20);
-    assert!(story());
-    assert!(!rules::RepeatsFollowRoundTrips.broken_in(story));
 }
 
 #[test]

@@ -57,7 +57,7 @@ use tessel_state::SpeculativeState;
 use tessel_wire::host::{self, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
-use tessel_wire::{ClusterMap, Format, HostId, NodeId, Term, Timestamp, replica};
+use tessel_wire::{ClusterMap, HostId, NodeId, Term, Timestamp, replica};
 
 use self::controller::PlacementController;
 use self::delays::DelayMeter;
@@ -98,8 +98,6 @@ pub struct Node {
     /// The node acts as if its cluster had at least this many members.
     least_members: usize,
     new_machine: Option<NewMachine>,
-    /// See [`Node::awaits_map`].
-    held_for_map: Vec<(NodeId, PeerMessage)>,
     fence: Fence,
     repeats: Repeats,
     detector: Detector,
@@ -178,7 +176,6 @@ impl Node {
             seed,
             least_members: 0,
             new_machine,
-            held_for_map: Vec::new(),
             fence,
             repeats: Repeats::default(),
             detector: Detector::new(id),
@@ -295,16 +292,12 @@ impl Node {
                 self.repeats.forget(peer);
                 self.reclaimer.handle_link(peer, now);
                 self.override_news.forget(peer);
-                self.tell_old_peers_of_overrides(|it| it == peer);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
             Input::Peer(from, message)
                 if self.map().has_dismissed(from) && rules::DismissedAreIgnored.kept() =>
             {
                 self.turn_away(from, &message)
-            }
-            Input::Peer(from, message) if self.awaits_map(from, &message) => {
-                self.hold_for_map(from, message)
             }
             Input::Peer(from, message) if self.detours.is_astray(from, &message) => {}
             Input::Peer(from, message) => self.handle_peer(from, message, now),
@@ -395,7 +388,7 @@ impl Node {
         self.note_if_rebuilt();
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
-        let pause = repeats::pause(self.fence.run_count(), self.detector.congestion(now));
+        let pause = repeats::pause(self.fence.run_count());
         self.repeats.drop_early(effects, first, pause, now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
@@ -486,9 +479,9 @@ impl Node {
         self.replicas.is_empty() || self.replicas.is_any_leaderless()
     }
 
-    /// Whether the cluster follows the rules for large ones. Nodes of release 0.4 do not know them.
+    /// Whether the cluster follows the rules for large ones.
     fn is_large(&self) -> bool {
-        self.cluster_size() > FEW_MEMBERS && self.map().formats.in_use >= Format::V0_5
+        self.cluster_size() > FEW_MEMBERS
     }
 
     fn cluster_size(&self) -> usize {
@@ -564,10 +557,11 @@ impl Node {
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => self.take_in(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
-            // Only release 0.4 sends this.
-            PeerMessage::RunState(..) => {}
-            // Only release 0.3 sent these.
-            PeerMessage::Seat(..) | PeerMessage::AskToVouch | PeerMessage::Vouch(_) => {}
+            // No release that may be a peer sends these.
+            PeerMessage::RunState(..)
+            | PeerMessage::Seat(..)
+            | PeerMessage::AskToVouch
+            | PeerMessage::Vouch(_) => {}
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
             PeerMessage::RollCall => self.answer_roll_call(from),
             PeerMessage::Present(epoch, arrivals) => {

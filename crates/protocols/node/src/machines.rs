@@ -4,16 +4,13 @@
 //!   can then tell whether it may take part there.
 //! - Release 0.4 let a cluster grow, and a folder from before then is another, older cluster under the same id.
 //!   It may have confirmed commits of its own, so its node stops when it hears of the grown cluster, and
-//!   discards nothing. Until then it answers no node that its map does not list.
+//!   discards nothing.
 
-use tessel_base::Time;
 use tessel_replica::Assignment;
 use tessel_wire::format::Unsupported;
-use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterMap, Format, HostId, NodeId};
+use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::Node;
-use crate::rules;
 
 /// How a node's build or folder has been left behind by its cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,27 +47,5 @@ impl Node {
     pub(super) fn note_machine(&mut self, map: &ClusterMap) -> bool {
         let shown = map.members.get(&self.id).map(|me| &me.machine);
         self.new_machine.take_if(|it| map.epoch >= it.epoch && shown == Some(&it.name)).is_some()
-    }
-
-    /// Whether `message` must wait for a map that lists its sender, which may be of the grown cluster.
-    pub(super) fn awaits_map(&self, from: NodeId, message: &PeerMessage) -> bool {
-        use PeerMessage::{Epoch, Map, MapChange, NewerMap};
-        let map = self.map();
-        (map.formats.required < Format::V0_5 && !map.members.contains_key(&from))
-            && !matches!(message, Epoch(_) | Map(_) | MapChange(_) | NewerMap(_))
-            && map.is_on_one_machine()
-            && rules::OutgrownFoldersStop.kept()
-    }
-
-    pub(super) fn hold_for_map(&mut self, from: NodeId, message: PeerMessage) {
-        self.redirect(from);
-        self.held_for_map.push((from, message));
-    }
-
-    /// Call this once there is a newer map.
-    pub(super) fn release_held(&mut self, now: Time) {
-        for (from, message) in std::mem::take(&mut self.held_for_map) {
-            self.handle(tessel_io::Input::Peer(from, message), now);
-        }
     }
 }

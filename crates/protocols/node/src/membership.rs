@@ -265,7 +265,6 @@ impl Node {
         }
         let unmapped = std::mem::take(&mut self.unmapped);
         self.start_stored(unmapped, now);
-        self.release_held(now);
     }
 
     pub(super) fn hear_seed(&mut self, address: &str, map: Arc<ClusterMap>, now: Time) {

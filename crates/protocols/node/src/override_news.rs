@@ -8,10 +8,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessel_io::Effect;
+use tessel_wire::NodeId;
 use tessel_wire::overrides::Overrides;
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{self, Body};
-use tessel_wire::{Format, NodeId, RequestId};
 
 use crate::{Node, rules};
 
@@ -46,7 +45,7 @@ impl Node {
     pub(crate) fn pass_on_overrides(&mut self, effects: &mut Vec<Effect>, first: usize) {
         let (OverrideNews { known, told, is_for_all }, map) =
             (&mut self.override_news, self.gateway.map());
-        if known.is_empty() || map.formats.in_use < Format::V0_5 {
+        if known.is_empty() {
             return;
         }
         let peer = |it: &Effect| if let Effect::Peer(to, _) = it { Some(*to) } else { None };
@@ -58,19 +57,5 @@ impl Node {
         let at = at.map_or(effects.len(), |it| first + it);
         let message = |to| Effect::Peer(to, PeerMessage::Overrides(known.clone()));
         effects.splice(at..at, news.into_iter().map(message));
-    }
-
-    /// A leader of release 0.4 sees nothing in a gap of terms, and must be told of its host's override.
-    pub(crate) fn tell_old_peers_of_overrides(&mut self, is_to_be_told: impl Fn(NodeId) -> bool) {
-        let map = self.gateway.map();
-        if map.formats.in_use >= Format::V0_5 {
-            return;
-        }
-        for (&host, _) in self.replicas.iter().filter(|it| it.1.replica.is_obeying_override()) {
-            for to in map.holders(host).filter(|&it| it != self.id && is_to_be_told(it)) {
-                let (origin, id, body) = (self.id, RequestId::default(), Body::Overridden(host));
-                self.outbox.send(to, PeerMessage::Reclaim(reclaim::Message { origin, id, body }));
-            }
-        }
     }
 }

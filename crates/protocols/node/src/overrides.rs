@@ -23,9 +23,7 @@ use tessel_base::Time;
 
 use tessel_replica::{Credentials, Replica};
 use tessel_wire::worker::Response;
-use tessel_wire::{
-    ClusterMap, Format, HostId, NodeId, Predecessor, PredecessorId, Predecessors, Run,
-};
+use tessel_wire::{ClusterMap, HostId, NodeId, Predecessor, PredecessorId, Predecessors, Run};
 
 use crate::{Node, Origin, rules};
 
@@ -86,15 +84,13 @@ impl Node {
         if !self.fence.predecessors.is_rebuilding() || !is_settled {
             return;
         }
-        // Release 0.4 would keep the records of single hosts in a folder that it found damaged.
-        let is_finalised = self.map().formats.in_use >= Format::V0_5;
         let predecessors = &mut self.fence.predecessors;
         let count = predecessors.fenced.len();
         let rebuilt = self.replicas.iter().filter(|(_, hosted)| hosted.replica.is_rebuilt());
         let rebuilt = Vec::from_iter(rebuilt.map(|(&host, _)| host));
         if !rebuilt.is_empty() && rebuilt.len() == self.replicas.keys().count() {
             predecessors.set_rebuilding(false);
-        } else if is_finalised && rules::HostsAreRebuiltOneByOne.kept() {
+        } else if rules::HostsAreRebuiltOneByOne.kept() {
             rebuilt.into_iter().for_each(|host| predecessors.set_rebuilt_in(host));
         }
         if predecessors.fenced.len() != count {
@@ -114,14 +110,13 @@ impl Node {
             return self.refuse_override();
         }
         self.replicas.entry(host).and_modify(|hosted| hosted.replica.override_wait(gone, now));
-        self.tell_old_peers_of_overrides(|_| true);
         self.status_response(now)
     }
 
     fn refuse_override(&self) -> Response {
         Response::Invalid(format!(
             "an earlier process of node {} may still be running, and could form a second majority \
-             with the skipped node; `tessel override` of release 0.3 or later names it, and takes \
+             with the skipped node; `tessel override` names it, and takes \
              the word that it has stopped once another replica of the host has answered",
             self.id
         ))

@@ -3,7 +3,7 @@
 tessel_base::rules! {
     /// While replicas are lent, no input passes one that is held, unless that is the traffic of a log.
     HeldInputsKeepTheirOrder,
-    /// A folder from before its cluster left one machine answers no node of the grown cluster, and stops.
+    /// A folder from before its cluster left one machine stops when it hears of the grown cluster.
     OutgrownFoldersStop,
     /// A folder that is being rebuilt records each host in which it has caught up.
     HostsAreRebuiltOneByOne,

@@ -1,4 +1,4 @@
-//! A node on a folder of release 0.4, from before its cluster grew.
+//! A node on a folder from before its cluster grew.
 
 use std::sync::Arc;
 
@@ -10,14 +10,14 @@ use tessel_node::{Fence, Node, Outdated};
 use tessel_replica::rules::LoneReplicaGivesWay;
 use tessel_wire::log::Point;
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterMap, Format, Member, NodeId, Runs, Term, WallTime};
+use tessel_wire::{ClusterMap, Member, NodeId, Runs, Term, WallTime};
 
 const STRANGER: NodeId = NodeId(4);
 
 fn cluster(machines: &str, epoch: u64) -> ClusterMap {
     let member = |it: char| Member { machine: it.into(), permanent: true, ..Member::default() };
-    let blank = ClusterMap { formats: Format::V0_4.into(), ..ClusterMap::default() };
-    let mut map = tessel_placement::found_as(blank, machines.chars().map(member).collect());
+    let mut map =
+        tessel_placement::found_as(ClusterMap::default(), machines.chars().map(member).collect());
     if epoch > 1 {
         map.arrivals.extend(map.hosts.keys().map(|&it| (it, Point { term: Term(2), index: 9 })));
     }
@@ -46,22 +46,16 @@ fn effects(node: &mut Node, input: Input) -> Vec<Effect> {
     all
 }
 
-fn answers_roll_call(effects: &[Effect]) -> bool {
-    effects.iter().any(|it| matches!(it, Effect::Peer(STRANGER, PeerMessage::Present(..))))
-}
-
 #[test]
-fn it_answers_no_node_of_the_grown_cluster_and_stops_when_it_has_their_map() {
+fn it_stops_when_it_has_the_map_of_the_grown_cluster() {
     let meet = |later| {
         let node = &mut start("aaa");
-        let at_once = effects(node, Input::Peer(STRANGER, PeerMessage::RollCall));
-        let map = PeerMessage::Map(cluster(later, 9).into());
-        let afterwards = effects(node, Input::Peer(STRANGER, map));
-        (answers_roll_call(&at_once), answers_roll_call(&afterwards), node.outdated())
+        effects(node, Input::Peer(STRANGER, PeerMessage::Map(cluster(later, 9).into())));
+        node.outdated()
     };
-    assert_eq!(meet("aaabc"), (false, false, Some(Outdated::Folder)));
-    assert_eq!(meet("aaaa"), (false, true, None));
-    assert_eq!(OutgrownFoldersStop.broken_in(|| meet("aaabc")), (true, false, None));
+    assert_eq!(meet("aaabc"), Some(Outdated::Folder));
+    assert_eq!(meet("aaaa"), None);
+    assert_eq!(OutgrownFoldersStop.broken_in(|| meet("aaabc")), None);
 }
 
 #[test]

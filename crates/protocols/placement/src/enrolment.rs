@@ -56,9 +56,6 @@ pub enum Refusal {
          is the same machine, give it the name that `tessel status` shows, with --machine"
     )]
     OtherMachine,
-    /// The cluster is of release 0.4, and of neither kind.
-    #[error("this release cannot run in the cluster yet; see `tessel upgrade status`")]
-    Crowded,
 }
 
 /// Enrols a folder that has `token` as the existing member `node`, without changing the map.
@@ -94,13 +91,12 @@ pub fn apply(
 
 /// Adds a new member, unless that would change the cluster's kind, or give its host too few replicas.
 pub fn admit(map: &mut ClusterMap, joiner: Member, silent: &[NodeId]) -> Result<NodeId, Refusal> {
-    map.check_kind().or(Err(Refusal::Crowded))?;
     let is_beside = map.machines(map.members.keys().copied()).contains(&*joiner.machine);
     if map.is_on_one_machine() && !is_beside {
         return Err(Refusal::OtherMachine);
     }
     let mut next = map.clone();
-    let node = next.keeping_kind(|next| join_avoiding(next, joiner, silent));
+    let node = join_avoiding(&mut next, joiner, silent);
     if next.hosts[&next.own_host(node)].len() < map.wanted_count(HostId::DIRECTORY).min(REPLICAS) {
         return Err(Refusal::TooFewMachines);
     }

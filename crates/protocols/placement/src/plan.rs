@@ -79,7 +79,7 @@ pub(crate) fn order(map: &mut ClusterMap, host: HostId, to: Vec<NodeId>) {
 
 fn drop_leavers(map: &mut ClusterMap) {
     for node in map.spent() {
-        map.keeping_kind(|map| map.members.remove(&node));
+        map.members.remove(&node);
         map.standings.remove(&node);
         map.absent.remove(&node);
         map.hosting.forget(node);

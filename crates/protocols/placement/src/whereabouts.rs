@@ -26,10 +26,6 @@ impl Whereabouts {
     /// that had the same name, and are still reached at the same host, take it too. The addresses are those
     /// of the node's `own` map, since the directory may not have recorded that it has moved.
     pub fn record(&self, map: &mut ClusterMap, own: &ClusterMap, me: NodeId) -> bool {
-        map.keeping_kind(|map| self.edit(map, own, me))
-    }
-
-    fn edit(&self, map: &mut ClusterMap, own: &ClusterMap, me: NodeId) -> bool {
         let Some(entry) = map.members.get_mut(&me) else { return false };
         let old = entry.clone();
         entry.machine = self.machine.as_ref().unwrap_or(&self.identity).clone();
@@ -52,7 +48,7 @@ fn host_of(map: &ClusterMap, node: NodeId) -> Option<&str> {
 
 #[cfg(test)]
 mod tests {
-    use tessel_wire::{ClusterId, Format, Member, Standing};
+    use tessel_wire::{ClusterId, Member, Standing};
 
     use super::*;
 
@@ -89,13 +85,12 @@ mod tests {
     }
 
     #[test]
-    fn before_finalising_a_wrong_name_leaves_the_kind_alone_while_members_come_and_go() {
+    fn a_wrong_name_leaves_the_kind_alone_while_members_come_and_go() {
         let member = |it: char| Member { machine: it.into(), permanent: true, ..Member::default() };
         for (letters, joiner) in [("aaa", 'a'), ("abc", 'd')] {
-            let blank = ClusterMap { formats: Format::V0_4.into(), ..ClusterMap::default() };
-            let first = crate::found_as(blank, letters.chars().map(member).collect());
+            let first =
+                crate::found_as(ClusterMap::default(), letters.chars().map(member).collect());
             let check = |map: &ClusterMap| {
-                assert_eq!(map.check_kind(), Ok(()), "no node can start");
                 assert_eq!(map.is_on_one_machine(), first.is_on_one_machine());
             };
             let (mut map, identity) = (first.clone(), "b".into());

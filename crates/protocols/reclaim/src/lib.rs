@@ -20,8 +20,7 @@
 //!
 //! The *hosts of* a variable are its own host, and those that any of its hosts lists for it. A variable that came from a
 //! backup or an earlier version has no list, and its hosts are all hosts. So are those of a variable that is
-//! older than an override, which may have lost a part of any list (`host/src/overrides.rs`), and those of every variable until
-//! the upgrade from 0.4 is finalised.
+//! older than an override, which may have lost a part of any list (`host/src/overrides.rs`).
 //!
 //! - **Listed.** Only the hosts of a variable store references to it. The commit that first stores one
 //!   at a host also has the variable's own host as a participant, and lists it there. Lists only grow.
@@ -462,7 +461,7 @@ impl Reclaimer {
                     exchange.handle(id, reply.map(|reply| *reply));
                 }
             }
-            // Its sender goes on to ask for `VoidHorizons`.
+            // No release that may be a peer sends this.
             Body::Overridden(_) => {}
             Body::RunsOn(machine) => self.machines.register(origin, machine),
             Body::Condemned(_) => {}

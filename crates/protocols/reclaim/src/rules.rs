@@ -5,8 +5,6 @@ tessel_base::rules! {
 
     /// A variable that predates those lists may be referred to from any host in the newest map.
     UnlistedAsksEveryHost,
-    /// So may every variable until the upgrade from 0.4 is finalised, since hosts hear of each other's overrides only then.
-    ListsWaitForFinalising,
     /// A collection discounts a reference only if it has counted the host that stores it.
     OnlyCountedRefsCancel,
     /// A firm registration is never revoked, so a collection that does not know of it keeps all that is older.

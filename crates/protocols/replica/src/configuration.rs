@@ -107,16 +107,10 @@ impl Assignment {
         if is_rebuilding {
             known_replicas.footing = Footing::Rebuilding;
         }
-        known_replicas.lacks_seeds = self.forbids_growth();
         if self.settled.voters.len() == 1 {
             known_replicas.nodes.extend(&self.visited);
         }
         known_replicas
-    }
-
-    /// Whether this node's answers are to keep a leader of release 0.4 from taking the host to a second machine.
-    pub(super) fn forbids_growth(&self) -> bool {
-        self.is_on_one_machine && self.format < Format::V0_5
     }
 
     /// Whether the two nodes may not both have a vote, since they share one of several machines.

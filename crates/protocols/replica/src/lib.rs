@@ -485,7 +485,6 @@ impl Replica {
         self.announce_runs();
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (mut known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
-        known_replicas.lacks_seeds = self.assignment.forbids_growth();
         known_replicas.footing = self.rejoin.footing();
         known_replicas.is_marked = self.is_marked();
         self.offer_estimate(from);

@@ -20,7 +20,7 @@
 use std::time::Duration;
 
 use tessel_wire::replica::{Body, Conditions, Delays};
-use tessel_wire::{Format, NodeId, Term};
+use tessel_wire::{NodeId, Term};
 
 use super::Replica;
 use super::leader_state::Follower;
@@ -180,9 +180,7 @@ impl Replica {
             let probation = |_| PROBATION_TICKS << (slowness.strikes - 1).min(PROBATION_DOUBLINGS);
             let probation_ticks = slowness.gave_way_in.map_or(0, probation);
             self.tell(leader, Body::Slowness { delays, probation_ticks });
-            if self.format() >= Format::V0_5 {
-                self.tell(leader, Body::Conditions(conditions));
-            }
+            self.tell(leader, Body::Conditions(conditions));
         }
     }
 

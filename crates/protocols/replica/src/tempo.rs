@@ -4,7 +4,7 @@
 //! | [`Tempo`] | when | the leader speaks every | a follower stands after |
 //! | --- | --- | --- | --- |
 //! | quick | the host is busy, and round trips are short | 25 ms | 90 ms |
-//! | usual | otherwise, and in every cluster whose format is 0.4 | 100 ms | 250 to 300 ms |
+//! | usual | otherwise | 100 ms | 250 to 300 ms |
 //! | resting | nothing has happened for half a second, and every follower is level | 300 ms, and is answered one time in six | 450 to 500 ms, or 150 to 200 ms after it is roused |
 //!
 //! - **Nothing here affects safety.** No read rests on a leader's lease, and no clock of leases or delays counts ticks. A
@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use tessel_base::Time;
 use tessel_wire::replica::{Body, Tempo};
-use tessel_wire::{Format, NodeId, Term};
+use tessel_wire::{NodeId, Term};
 
 use super::election::{ELECTION_TIMEOUT_TICKS, LEADER_LEASE_TICKS};
 use super::fanout::IDLE_HEARTBEAT_TICKS;
@@ -244,9 +244,7 @@ impl Replica {
     /// Chooses the tempo. A leader calls this at each tick, before it counts any silence.
     pub(super) fn tick_conductor(&mut self) {
         let (work, end) = (self.work(), self.end().index);
-        let is_steady = self.format() >= Format::V0_5
-            && self.has_usual_timeout()
-            && matches!(self.lead(), Lead::Serving(_));
+        let is_steady = self.has_usual_timeout() && matches!(self.lead(), Lead::Serving(_));
         let may_rest = !self.listener.is_alert && !self.retiring && self.consensus.applied() == end;
         let Some(leader_state) = &mut self.leader_state else { return };
         // A follower that takes over a tick to answer might not be told in time that its leader is there.

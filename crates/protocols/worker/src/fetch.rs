@@ -128,7 +128,7 @@ impl Tx {
         })?;
         let Some(checks) = checks else { return Ok(()) };
         self.add_speculative_takes(&mut asks)?;
-        self.read_ahead(&mut asks).await?;
+        self.read_ahead(&mut asks);
         let mut fetched = self.fetch(asks).await?;
         if fetched.conflict {
             return self.with(|_| Err(Stop::Conflict));

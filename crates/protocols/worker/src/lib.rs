@@ -237,7 +237,7 @@ impl Worker {
     /// Says which format the next connection's node knows. Only a node of format 0.6 takes holds in blocks.
     pub fn expect_format(&self, format: tessel_wire::Format) {
         let mut session = self.session();
-        session.tally.set_wanted(format >= tessel_wire::Format::V0_5);
+        session.tally.start();
         session.holds.may_use_blocks = format >= tessel_wire::Format::V0_6;
     }
 

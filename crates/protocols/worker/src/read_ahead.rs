@@ -4,11 +4,11 @@
 //! dozens would keep every other consumer waiting for as many. So from its third pop on, it also asks for the items
 //! that follow. Those are [prefetched](crate::prefetch): none counts as read until the body asks for it.
 
-use tessel_wire::{Ask, Format, Found, Key, Lock, Seen, Taken, Want};
+use tessel_wire::{Ask, Found, Key, Lock, Seen, Taken, Want};
 
 use crate::tx::State;
 use crate::view::Sighting;
-use crate::{Items, Stop, Tx, rules};
+use crate::{Items, Tx, rules};
 
 /// An attempt reads ahead once it has this many of a queue's items.
 const FROM_ITEMS: usize = 2;
@@ -17,25 +17,19 @@ const GROWTH: usize = 16;
 
 impl Tx {
     /// Adds an ask for the following items, if `asks` end with a further pop from a queue.
-    pub(super) async fn read_ahead(&self, asks: &mut Vec<Ask>) -> Result<(), Stop> {
+    pub(super) fn read_ahead(&self, asks: &mut Vec<Ask>) {
         let Some(&Ask { key, want: Want::Item { ref taken }, .. }) = asks.last() else {
-            return Ok(());
+            return;
         };
-        let (&[after], queue) = (&taken[..], Items::Queue(key.var)) else { return Ok(()) };
+        let (&[after], queue) = (&taken[..], Items::Queue(key.var)) else { return };
         let count = self.inspect(|state| match state.consumers.get(&queue) {
             Some(_) => state.attempt.stored_items(queue).len(),
             None => 0,
         });
-        let has_format = match count {
-            ..FROM_ITEMS => false,
-            FROM_ITEMS => Box::pin(self.worker().has_format(Format::V0_5)).await?,
-            _ => self.worker().session().format >= Some(Format::V0_5),
-        };
-        if has_format && rules::PopsReadAhead.kept() {
+        if count >= FROM_ITEMS && rules::PopsReadAhead.kept() {
             let most = u32::try_from(GROWTH * count).unwrap_or(u32::MAX);
             asks.push(Ask { key, want: Want::Following { after, most }, lock: Lock::None });
         }
-        Ok(())
     }
 }
 

@@ -18,11 +18,6 @@ pub fn risks(survey: &Survey) -> Vec<String> {
                     backup` elsewhere, or restore one into a cluster of three machines.";
         return vec![risk.into()];
     }
-    if map.check_kind().is_err() {
-        return vec![
-            "Some hosts are on fewer than three machines; see `tessel upgrade status`.".into(),
-        ];
-    }
     let hosts = Vec::from_iter(map.hosts.keys().filter(|&&host| !vital(survey, host).is_empty()));
     let machines = BTreeSet::from_iter(hosts.iter().flat_map(|&&host| vital(survey, host)));
     let machines = Vec::from_iter(machines.into_iter().map(one_line)).join(" or ");
@@ -51,8 +46,7 @@ pub fn vital(survey: &Survey, host: HostId) -> Vec<&str> {
 /// A sentence for each two nodes that a move to another machine has brought together, or has parted.
 pub fn misplaced(map: &ClusterMap) -> Vec<String> {
     let mut pairs = BTreeMap::<(NodeId, NodeId), BTreeSet<HostId>>::new();
-    let has_kind = map.check_kind().is_ok();
-    for &host in map.hosts.keys().filter(|_| has_kind) {
+    for &host in map.hosts.keys() {
         for node in map.holders(host) {
             if let Some(other) = map.misplaced_beside(host, node) {
                 pairs.entry((node.min(other), node.max(other))).or_default().insert(host);

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use tessel_launch::{Probe, Survey, in_parallel};
 use tessel_wire::calls::{Figures, Phase, SLOW, Summary};
-use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Format, Key, NodeId};
+use tessel_wire::{Key, NodeId};
 
 use crate::output::{counted, listed, one_line};
 use crate::status::span;
@@ -91,18 +90,13 @@ fn doing(figures: &Figures) -> &'static str {
     }
 }
 
-/// Whether a node can be asked about calls. An older one would hang up.
-pub fn knows_calls(status: &NodeStatus) -> bool {
-    status.release.newest >= Format::V0_5
-}
-
-/// The responses of the nodes that can be asked, and that answer.
+/// The responses of the nodes that answer.
 pub fn ask_all(
     survey: &Survey,
     request: &Request,
     timeout: Duration,
 ) -> impl Iterator<Item = (NodeId, Response)> + use<> {
-    let nodes = survey.nodes.values().flatten().filter(|it| knows_calls(it)).map(|it| it.node);
+    let nodes = survey.nodes.values().flatten().map(|it| it.node);
     let ask = |node| {
         let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
         let mut line = Probe { address, cluster, node, timeout }.open().ok()?;

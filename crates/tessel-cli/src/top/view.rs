@@ -11,7 +11,7 @@ use tessel_wire::calls::{Figures, KeyUse, Phase, REPORT_KEYS};
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{HostId, Key, NodeId};
 
-use super::summaries::{Summaries, ask_all, knows_calls, main_phase, seconds};
+use super::summaries::{Summaries, ask_all, main_phase, seconds};
 use crate::output::listed;
 use crate::status::{Activity, Names};
 
@@ -222,15 +222,14 @@ fn disks(survey: &Survey, summaries: &Summaries) -> Vec<Disk> {
 }
 
 fn gaps(survey: &Survey, summaries: &Summaries) -> Vec<String> {
-    let missing = survey.nodes.keys().copied().filter(|node| !summaries.0.contains_key(node));
-    let (old, silent): (Vec<_>, Vec<_>) =
-        missing.partition(|&node| survey.report(node).is_some_and(|it| !knows_calls(it)));
-    let why = [(old, "release 0.4 does not count them"), (silent, "there was no answer")];
-    let gaps = why.into_iter().filter(|(nodes, _)| !nodes.is_empty());
-    gaps.map(|(nodes, why)| {
-        format!("The calls through {} are left out, since {why}.", listed("node", nodes))
-    })
-    .collect()
+    let silent = survey.nodes.keys().copied().filter(|node| !summaries.0.contains_key(node));
+    let silent = Vec::from_iter(silent);
+    Vec::from_iter((!silent.is_empty()).then(|| {
+        format!(
+            "The calls through {} are left out, since there was no answer.",
+            listed("node", silent)
+        )
+    }))
 }
 
 fn quantile_ms(times: &Histogram, fraction: f64, longest_us: u64) -> f64 {

@@ -359,7 +359,6 @@ async fn finalise_if_alone(tessel: &Tessel, node: &Node) -> Step<()> {
         for in_use in [map.formats.in_use, Format::NEWEST] {
             let raise = |map: &mut ClusterMap| {
                 (map.formats.required, map.formats.in_use) = (Format::NEWEST, in_use);
-                map.record_kind();
                 Ok(())
             };
             node.offer_map(tessel.amend_map(raise).await?.into());

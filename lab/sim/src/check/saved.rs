@@ -35,7 +35,7 @@ pub fn outcomes_agree(history: &History) -> Verdict {
         // A new leader votes afresh on a prepare whose vote was not logged. A one-host member is prepared too if its
         // batch spans hosts. `jobs::check_places` holds the commits that submit jobs to one timestamp.
         let was_prepared = commit.hosts.len() > 1 || history.members.contains_key(id);
-        let may_differ = was_prepared && commit.sent <= history.elected && history.has_late_votes;
+        let may_differ = was_prepared && commit.sent <= history.elected;
         let agrees = |verdict: Option<Timestamp>| match may_differ {
             true => verdict.is_some() == commit.timestamp().is_some(),
             false => verdict == commit.timestamp(),

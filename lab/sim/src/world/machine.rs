@@ -272,10 +272,6 @@ impl World {
         if machine.disk.is_flushed() {
             machine.been_ahead_ms[0] = (machine.wall_clock_ahead_ms, machine.wall_clock_ahead_ms);
         }
-        let map = &machine.disk.durable_state.map;
-        if map.formats.in_use >= tessel_wire::Format::V0_5 && map.members.contains_key(&id) {
-            self.history.borrow_mut().has_late_votes = true;
-        }
         let least = if lends && timer <= now { self.dice.span(us(1), ms(1)) } else { us(1) };
         self.run_node_at(id, timer.max(now + least));
         self.stop_if_retired(id);

@@ -117,7 +117,6 @@ impl World {
             Order::Replicas(count) => map.set_replication(count),
             Order::Finalise if map.formats.required < Format::NEWEST => {
                 map.formats.required = Format::NEWEST;
-                map.record_kind();
             }
             Order::Finalise if map.formats.in_use < Format::NEWEST && self.have_all_saved(map) => {
                 map.formats.in_use = Format::NEWEST

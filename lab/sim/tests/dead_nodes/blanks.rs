@@ -1,10 +1,10 @@
 //! Replicas that have no log, because they have lost it or have never had one.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::Standing;
 use tessel_wire::placement::Wish;
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::worker::Request;
-use tessel_wire::{Format, Standing};
 
 use super::*;
 
@@ -162,8 +162,8 @@ fn a_host_that_has_lost_one_disk_needs_no_operator_to_move_to_another_that_is_be
 }
 
 /// Whether the host serves once both folders have caught up in it, but not in their other hosts, and have then come back so.
-fn serves_after(format: Format, comeback: impl Fn(&mut World, NodeId)) -> bool {
-    let world = &mut World::ready_on(Hardware { format, ..Hardware::plain(4, 1) }, 0).unwrap();
+fn serves_after(comeback: impl Fn(&mut World, NodeId)) -> bool {
+    let world = &mut World::ready_on(Hardware::plain(4, 1), 0).unwrap();
     let both = move_to_a_folder_that_is_being_rebuilt(world);
     assert!(both.iter().all(|&node| replica(world, node).role == Role::Follower));
     both.into_iter().for_each(|node| comeback(world, node));
@@ -176,23 +176,14 @@ fn serves_after(format: Format, comeback: impl Fn(&mut World, NodeId)) -> bool {
 #[test]
 fn nor_if_both_then_restart() {
     for comeback in [Comeback::Intact, Comeback::Rebooted] {
-        let serves = || {
-            serves_after(Format::NEWEST, |world, node| happen(world, restart(node, comeback), 0))
-        };
+        let serves = || serves_after(|world, node| happen(world, restart(node, comeback), 0));
         assert!(serves() && !rules::HostsAreRebuiltOneByOne.broken_in(serves));
     }
 }
 
 #[test]
-#[should_panic(expected = "the host waits for an operator")]
-fn known_issue_nor_if_both_restart_before_the_upgrade_is_finalised() {
-    let restart = |world: &mut World, node| happen(world, restart(node, Comeback::Intact), 0);
-    assert!(serves_after(Format::V0_4, restart), "the host waits for an operator");
-}
-
-#[test]
 fn but_it_does_if_both_then_start_on_copies_again() {
-    assert!(!serves_after(Format::NEWEST, |world, node| world.restart_on_copy(node)));
+    assert!(!serves_after(|world, node| world.restart_on_copy(node)));
 }
 
 /// Its folder is still being rebuilt, when the new host is given a replica there.

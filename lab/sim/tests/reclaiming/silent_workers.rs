@@ -43,15 +43,14 @@ fn hands_over(packet: &Packet) -> bool {
 
 /// An override loses the end of host 1's log, where a silent worker's horizon was withdrawn. Only node 1
 /// is given the order. If its disk is older than node 2's, then node 2 is elected, and stays. Node 2 may
-/// still be cut off when the order is given, and the notices that it is sent afterwards may be lost too.
+/// still be cut off when the order is given.
 #[test]
 fn overrides_void_horizons() {
-    let story = |(is_older, is_cut_off, is_lost): (bool, bool, bool)| {
+    let story = |(is_older, is_cut_off): (bool, bool)| {
         let world = &mut World::ready(5, 5, 0)?;
         make(world, 3, 1)?;
         world.hold(move |packet| {
-            let is_notice = matches!(&packet.message, PeerMessage::Reclaim(it) if matches!(it.body, Body::Overridden(_)));
-            is_request(packet, Party::Gateway(NodeId(4)), |_| true) || hands_over(packet) || is_notice && is_lost
+            is_request(packet, Party::Gateway(NodeId(4)), |_| true) || hands_over(packet)
         });
         world.run_for(2 * MINUTE);
         let var = plant(world, 4, 1, A)?;
@@ -82,9 +81,7 @@ fn overrides_void_horizons() {
         world.run_for(2 * MINUTE);
         Verdict::Ok(world.residence(var))
     };
-    for case in
-        [(false, false, false), (true, false, false), (true, true, false), (true, true, true)]
-    {
+    for case in [(false, false), (true, false), (true, true)] {
         assert_eq!(story(case).unwrap(), Residence::Dormant, "{case:?}");
         let broken = rules::OverridesSkipTerms.broken_in(|| story(case));
         assert_eq!(broken.unwrap(), Residence::Gone);

@@ -1,7 +1,7 @@
 //! Copied variables that earlier releases made. Their copies have ordinary ids, so no host would drop them.
 
-use tessel_sim::{Hardware, Order, rules};
-use tessel_wire::{Format, Value};
+use tessel_sim::rules;
+use tessel_wire::Value;
 use tessel_worker::{Copied, Error, Stop, Tx};
 
 use super::jobs::transact_as;
@@ -57,47 +57,29 @@ fn disposables(world: &mut World, var: Copied) -> Vec<u32> {
     stamps.filter(|it| it.is_disposable()).map(|it| it.host.0).collect()
 }
 
-fn world_in_format_0_4() -> World {
-    let mut world =
-        World::ready_on(Hardware { format: Format::V0_4, ..Hardware::plain(7, 7) }, 0).unwrap();
-    world.expect_spreads();
-    world
+fn seven_nodes() -> World {
+    World::ready(7, 7, 0).unwrap()
 }
 
 #[test]
-fn its_first_reader_after_finalising_replaces_all_its_copies() {
-    let world = &mut world_in_format_0_4();
-    let stored = create(world, &[2, 4, 6]);
-    let made_meanwhile = transact_as(world, 4, async |tx| {
-        let var = Copied::create(tx, B.host(), &[4, 6].map(HostId), &b"on"[..].into())?;
-        tx.write(B, Value::new(b"", vec![var.0])).map(|()| var)
-    });
-    let before = [stored, made_meanwhile].map(|var| {
-        assert_eq!(reads(world, var), [b"on"[..].into()]);
-        assert_eq!(disposables(world, var), []);
-        (var, listed(world, var))
-    });
-    // Finalising takes two steps.
-    for _ in 0..2 {
-        world.inflict(Fault::Order(Order::Finalise));
-        world.run_for(ms(1000));
+fn its_first_reader_replaces_all_its_copies() {
+    let world = &mut seven_nodes();
+    let var = create(world, &[2, 4, 6]);
+    let copies = listed(world, var);
+    assert_eq!(disposables(world, var), []);
+    assert_eq!(reads(world, var), [b"on"[..].into()]);
+    assert_eq!((disposables(world, var), listed(world, var).len()), (vec![4, 6], 3));
+    // A reader that has the old list must not go on with a copy that no write reaches.
+    for old in copies.into_iter().filter(|it| it.stamp.host() != B.host()) {
+        let read = transact_as(world, 4, async move |tx| Ok(tx.read(old.value).await));
+        assert_eq!(read, Err(Error::NotFound(old.value).into()));
     }
-    world.run_until("the new format", |it| it.map().formats.in_use == Format::V0_5).unwrap();
-    for (var, copies) in before {
-        assert_eq!(reads(world, var), [b"on"[..].into()]);
-        assert_eq!((disposables(world, var), listed(world, var).len()), (vec![4, 6], 3));
-        // A reader of release 0.4 that has the old list must not go on with a copy that no write reaches.
-        for old in copies.into_iter().filter(|it| it.stamp.host() != B.host()) {
-            let read = transact_as(world, 4, async move |tx| Ok(tx.read(old.value).await));
-            assert_eq!(read, Err(Error::NotFound(old.value).into()));
-        }
-        write(world, var, b"off");
-        assert_eq!(read_beside_host_6(world, 5, var).bytes(), b"off");
-    }
+    write(world, var, b"off");
+    assert_eq!(read_beside_host_6(world, 5, var).bytes(), b"off");
 }
 
 #[test]
-fn a_reader_of_release_0_4_that_is_parked_on_a_replaced_copy_is_woken() {
+fn a_reader_that_is_parked_on_a_replaced_copy_is_woken() {
     let story = || {
         let world = &mut World::ready(7, 7, 0).unwrap();
         let var = create(world, &[2, 6]);
@@ -125,10 +107,10 @@ fn a_reader_of_release_0_4_that_is_parked_on_a_replaced_copy_is_woken() {
 }
 
 #[test]
-fn an_override_before_finalising_leaves_readers_one_value() {
+fn an_override_before_its_first_read_leaves_readers_one_value() {
     for (lost, value) in [(B.host(), &b"on"[..]), (HostId(6), b"off")] {
         let story = || {
-            let world = &mut world_in_format_0_4();
+            let world = &mut seven_nodes();
             let var = create(world, &[2, 6]);
             let gone = roll_back(world, lost, |world| {
                 write(world, var, b"off");
@@ -140,21 +122,4 @@ fn an_override_before_finalising_leaves_readers_one_value() {
         assert_eq!(story(), [value.into()]);
         assert!(rules::OutdatedCopiesAreNotRead.broken_in(story).len() > 1);
     }
-}
-
-#[test]
-#[should_panic(expected = "the copies differ")]
-fn known_issue_an_override_leaves_readers_of_release_0_4_one_value_too() {
-    let world = &mut World::ready(7, 7, 0).unwrap();
-    let var = create(world, &[2, 6]);
-    let gone = roll_back(world, B.host(), |world| {
-        write(world, var, b"off");
-        world.run_for(ms(500));
-    });
-    give_override(world, gone);
-    // Such a reader uses whichever listed copy is nearest.
-    let [own, other] = listed(world, var)[..] else { panic!("a copy has been unlisted") };
-    let [own, other] =
-        [own, other].map(|it| transact_as(world, 4, async move |tx| tx.read(it.value).await));
-    assert_eq!(own, other, "the copies differ");
 }

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 
 use tessel_sim::KindStep::*;
 use tessel_sim::deferred::Deferred;
-use tessel_sim::{Hardware, Order, rules};
+use tessel_sim::{Order, rules};
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{ClusterMap, Format, Standing, Value, worker};
+use tessel_wire::{ClusterMap, Standing, Value, worker};
 use tessel_worker::{Copied, Copies, HostCopy, Stop, Store, Tx};
 
 use super::jobs::transact_as;
@@ -193,8 +193,8 @@ fn a_variable_that_outlives_an_override_is_kept_for_a_name_on_another_host() {
 }
 
 /// A deferred take moves a handle on a variable of host 7 from a bag of host 2 to host 6. Only host 2 lists that, and loses it.
-fn pass_on_and_lose(format: Format) -> Residence {
-    let world = &mut World::ready_on(Hardware { format, ..Hardware::plain(7, 7) }, 0).unwrap();
+fn pass_on_and_lose() -> Residence {
+    let world = &mut World::ready(7, 7, 0).unwrap();
     let bag = Items::Bag(world.create(4, [Create(B.host(), Shape::Bag)]).unwrap()[0]);
     world.complete(4, [Make(HostId(7))]).unwrap();
     let var = world.history().handles.last().unwrap().var;
@@ -214,16 +214,9 @@ fn pass_on_and_lose(format: Format) -> Residence {
 
 #[test]
 fn so_is_a_variable_of_another_host_that_a_lost_take_passed_on() {
-    assert_eq!(pass_on_and_lose(Format::NEWEST), Residence::Live);
-    let untold = rules::OverridesArePassedOn.broken_in(|| pass_on_and_lose(Format::NEWEST));
+    assert_eq!(pass_on_and_lose(), Residence::Live);
+    let untold = rules::OverridesArePassedOn.broken_in(pass_on_and_lose);
     assert_eq!(untold, Residence::Gone);
-}
-
-#[test]
-fn so_is_it_before_finalising() {
-    assert_eq!(pass_on_and_lose(Format::V0_4), Residence::Live);
-    let trusting = rules::ListsWaitForFinalising.broken_in(|| pass_on_and_lose(Format::V0_4));
-    assert_eq!(trusting, Residence::Gone);
 }
 
 /// The nodes that were given the order crash as soon as they have a leader, before it has logged anything of its own. The third

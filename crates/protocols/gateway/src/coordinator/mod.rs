@@ -38,7 +38,7 @@ use tessel_wire::activity::{Histogram, Stage};
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
 use tessel_wire::worker::Response;
-use tessel_wire::{Format, HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
+use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 
 pub use self::batch::BatchCommit;
 use self::decider::ContendedQueues;
@@ -358,8 +358,7 @@ impl Coordinator {
         now: Time,
     ) {
         // Once some host has shown the commit, nothing is gained by keeping it from the others.
-        let is_unshown = matches!(self.rounds[&id].phase, Phase::Voting { missing: 0, .. })
-            && transport.map.formats.in_use >= Format::V0_5;
+        let is_unshown = matches!(self.rounds[&id].phase, Phase::Voting { missing: 0, .. });
         if let Some(round) = self.rounds.get_mut(&id).filter(|it| it.hosts.len() > 1) {
             self.unplaced.begin(id, std::mem::take(&mut round.placers));
         }

@@ -7,7 +7,7 @@ use tessel_base::Time;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Proposal, Request};
 use tessel_wire::worker::Response;
-use tessel_wire::{Format, HostId, Priority, RequestId, Timestamp, TxId, Write};
+use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, Write};
 
 use super::placing::Placers;
 use crate::ids::Caller;
@@ -133,7 +133,7 @@ impl Round {
         assert_eq!(proposals.len(), self.hosts.len(), "every participant must vote");
         let mut last = None;
         let places_job = |it: &Arc<Proposal>| it.part.writes.iter().any(Write::may_place_job);
-        let may_expose = self.hosts.len() > 1 && transport.map.formats.in_use >= Format::V0_5;
+        let may_expose = self.hosts.len() > 1;
         let votes_late =
             self.placers.is_empty() || decider.is_some() || !proposals.iter().any(places_job);
         let is_exposed =

@@ -5,7 +5,7 @@
 
 use tessel_base::{ConnId, Time};
 use tessel_wire::demand::{Demand, SMALL_BYTES, Verdict, at_most, require};
-use tessel_wire::worker::{FromWorker, Park, Request, Response};
+use tessel_wire::worker::{FromWorker, Request, Response};
 use tessel_wire::*;
 
 use super::{Conn, Sessions};
@@ -42,17 +42,6 @@ impl Sessions {
         self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
 
         check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
-        // The worker has learnt that the upgrade is finalised from another node, which heard of it first.
-        if transport.map.formats.in_use < format_of(&message.request) {
-            return Err(Response::Again);
-        }
-
-        let mut writes = message.request.parts().flat_map(|part| &part.writes);
-        if transport.map.formats.in_use < Format::V0_5
-            && writes.any(|it| matches!(it, Write::Hold(..)))
-        {
-            return Err(Response::Again);
-        }
 
         // A watch is retried until it is set, so a watch on a host that never joins would never
         // end.
@@ -123,25 +112,6 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
         at_most(conn.large_bytes + bytes, limits::CONNECTION_BYTES, what)?;
     }
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
-}
-
-/// The format that every node must know before a request is carried out.
-fn format_of(request: &Request) -> Format {
-    let queries = match request {
-        Request::Query { queries, .. } | Request::Park(Park { prefetch: queries, .. }) => {
-            &queries[..]
-        }
-        _ => &[],
-    };
-    let needs = queries.iter().map(|(_, query)| match query {
-        Query::Feed(it) => it.want.format(),
-        Query::DropCopy(_) => Format::V0_5,
-        _ if query.asks().iter().any(|it| matches!(it.want, Want::Following { .. })) => {
-            Format::V0_5
-        }
-        _ => Format::OLDEST,
-    });
-    needs.fold(Format::OLDEST, Format::max)
 }
 
 /// Every node reads the cluster's map from the directory, so a commit may write nothing else there.

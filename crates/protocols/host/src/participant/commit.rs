@@ -14,7 +14,7 @@ use tessel_wire::deferred::{Returned, Returns};
 use tessel_wire::feed::Edit;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Holding, Mutation, Outcome};
-use tessel_wire::{Format, Key, Shape, Timestamp, VarId, Write};
+use tessel_wire::{Key, Shape, Timestamp, VarId, Write};
 
 use super::put_back;
 use super::recovery::Recovery;
@@ -181,8 +181,7 @@ impl Participant {
             _ => &[],
         });
         let leases = returns.iter().flat_map(|it| &it.results).filter_map(|it| it.lease.as_ref());
-        let may_hold = self.timer_clocks.format() >= Format::V0_5;
-        let queues = leases.map(|it| it.lease.0).filter(|var| may_hold && var.host == self.host);
+        let queues = leases.map(|it| it.lease.0).filter(|var| var.host == self.host);
         own_results.copied().chain(queues).collect()
     }
 

@@ -18,7 +18,7 @@ use tessel_wire::deferred::Returns;
 use tessel_wire::feed::Edit;
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{Format, Key, Recollection, Timestamp, TxId};
+use tessel_wire::{Key, Recollection, Timestamp, TxId};
 
 use super::{Participant, Prepared};
 use crate::request::Asker;
@@ -104,8 +104,7 @@ impl Participant {
             }
             Decision::Commit(timestamp) => {
                 self.assert_reads_hold(id, step);
-                let is_awaited =
-                    self.timer_clocks.format() >= Format::V0_5 && self.bears_on_order(id, step);
+                let is_awaited = self.bears_on_order(id, step);
                 let resolved = self.finish(id, timestamp, returns, step);
                 match step.state().outcome(id) {
                     None if needs_read_index => {

@@ -15,7 +15,7 @@
 use tessel_base::Time;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Format, Timestamp, TxId};
+use tessel_wire::{Timestamp, TxId};
 
 use super::{Participant, Prepared};
 use crate::Step;
@@ -101,7 +101,7 @@ impl Participant {
 
     /// An undecided transaction's yes, for a gateway that cannot tell whether it places a job here.
     pub(super) fn yes(&self, id: TxId, timestamp: Timestamp, step: &Step) -> Vote {
-        let is_free = self.timer_clocks.format() >= Format::V0_5 && !self.bears_on_order(id, step);
+        let is_free = !self.bears_on_order(id, step);
         if is_free { Vote::YesWithoutJobs(timestamp) } else { Vote::Yes(timestamp) }
     }
 

@@ -228,7 +228,7 @@ impl TimerClocks {
     }
 
     /// The format that was in use at the start of this turn.
-    pub(crate) fn format(&self) -> Format {
+    pub fn format(&self) -> Format {
         self.format
     }
 

@@ -1,7 +1,7 @@
 //! Reading the subgraph that a collection's suspects lead to.
 
 use tessel_wire::reclaim::{Examined, Questions};
-use tessel_wire::{Format, HostId, Timestamp};
+use tessel_wire::{HostId, Timestamp};
 
 use super::Collection;
 use crate::graph::Index;
@@ -126,12 +126,9 @@ impl Collection {
                 self.graph.add_edges(index, &description.refs);
                 self.next_pages.remove(&index);
             } else if self.graph[index].residence.is_none() {
-                // An override may have lost a part of any list, and only format 0.5 has news of that.
-                let is_unsure =
-                    self.map.formats.in_use < Format::V0_5 && rules::ListsWaitForFinalising.kept();
                 let is_unlisted =
                     description.born == Timestamp::NEVER && rules::UnlistedAsksEveryHost.kept();
-                let others = if is_unsure || is_unlisted { &self.all_hosts[..] } else { &[] };
+                let others = if is_unlisted { &self.all_hosts[..] } else { &[] };
                 self.graph.describe(index, description, others);
                 self.described.extend(self.graph[index].is_in_scope.then_some(index));
             } else {

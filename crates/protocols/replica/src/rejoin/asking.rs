@@ -548,11 +548,6 @@ impl Replica {
         }
     }
 
-    /// Whether this replica has been given an override, and has yet to catch up.
-    pub fn is_obeying_override(&self) -> bool {
-        self.rejoin.is_overridden && self.rejoin.phase != Phase::CaughtUp
-    }
-
     /// The next leader takes any such gap for an override, so nothing else may make one.
     fn skip_terms(&mut self) {
         if rules::OverridesSkipTerms.kept() {

@@ -27,7 +27,7 @@
 
 use std::collections::BTreeSet;
 
-use tessel_wire::{Format, NodeId, Term};
+use tessel_wire::{NodeId, Term};
 
 use super::verdict::Marks;
 use crate::Replica;
@@ -70,8 +70,7 @@ impl Replica {
 
     /// The stop mark to leave in the folder, if this replica now stops for good.
     pub fn stop_mark(&self) -> Option<Term> {
-        let may_mark =
-            self.has_joined() && !self.is_ahead_of_map() && self.format() >= Format::V0_5;
+        let may_mark = self.has_joined() && !self.is_ahead_of_map();
         match may_mark && self.may_become_pair() {
             true => Some(next(self.term().max(next(self.rejoin.stop_marks.skipped)))),
             false => self.rejoin.stop_marks.own.filter(|_| self.is_marked()),
@@ -95,7 +94,7 @@ impl Replica {
 
     /// Chooses the terms that rule 3 skips. Call this on joining.
     pub(crate) fn plan_skip(&mut self, is_in_pair: bool) {
-        let is_due = is_in_pair && self.format() >= Format::V0_5 && rules::PairsSkipATerm.kept();
+        let is_due = is_in_pair && rules::PairsSkipATerm.kept();
         let own = self.rejoin.stop_marks.own.filter(|_| self.is_marked());
         self.rejoin.stop_marks.skipped =
             own.max(is_due.then(|| next(self.term()))).unwrap_or_default();

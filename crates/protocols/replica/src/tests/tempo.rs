@@ -1,12 +1,10 @@
 //! How soon a busy host fails over, what must not make it, and what an idle one sends.
 
-use tessel_wire::Format;
 use tessel_wire::replica::Body;
 
-use super::group::{Group, HOST, node};
+use super::group::{Group, node};
 use super::leading::body;
 use super::{A, B, C};
-use crate::Assignment;
 
 /// A host that has had this `load` for five seconds.
 fn settled(seed: u64, load: f64) -> Group {
@@ -163,25 +161,4 @@ fn a_leader_notices_a_follower_that_stops_in_a_rest() {
         group.machines[A].replica.iter().any(|it| it.silent_replicas().eq([node(C)]))
     };
     assert!(group.run_until(is_missed) <= 2500);
-}
-
-#[test]
-fn a_cluster_of_format_0_4_keeps_the_usual_tempo() {
-    let mut group = Group::running(1);
-    for member in [A, B, C] {
-        group.machines[member].map.formats.in_use = Format::V0_4;
-        let assignment = Assignment::of(&group.machines[member].map, HOST, node(member));
-        group.replica(member).set_assignment(assignment, Default::default());
-        group.replica(member).set_measures(Default::default());
-    }
-    group.sent.clear();
-    for load in [0.2, 0.0] {
-        group.load = load;
-        group.run(5000);
-    }
-    let is_new = |it: &Body| matches!(it, Body::Tempo(_) | Body::Rouse | Body::Conditions(_));
-    assert!(!group.sent.iter().filter_map(body).any(is_new));
-    group.sent.clear();
-    group.run(10_000);
-    assert!((396..=404).contains(&group.sent.len()), "{}", group.sent.len());
 }

@@ -1,7 +1,7 @@
 //! What a call does for [copied variables](crate::copied) once its body has returned.
 
 use futures_util::future::BoxFuture;
-use tessel_wire::{Format, HostId};
+use tessel_wire::HostId;
 
 use super::Finish;
 use crate::{Copied, Error, Stop, Tx, Worker};
@@ -11,11 +11,6 @@ impl Tx {
     pub(super) async fn finish_copied(&self, succeeded: bool) -> Result<(), Error> {
         if let Err(Stop::Error(error)) = self.settle_assumptions(succeeded).await {
             return Err(error);
-        }
-        if let Some(guess) = self.inspect(|state| state.copy_chores.guesses_finalised)
-            && guess != self.worker().has_format(Format::V0_5).await?
-        {
-            let _ = self.rerun();
         }
         // A call that is about to park must not wait for anything else, or its wakeup could be late.
         if self.stopped().is_none()
@@ -32,10 +27,6 @@ impl Worker {
     /// Makes one attempt at each transaction that this takes. Only speed rests on them, so a failure is ignored.
     fn add_copy(self, var: Copied, host: HostId) -> BoxFuture<'static, ()> {
         Box::pin(async move {
-            // Until then, a host of release 0.4 might keep the copy through an override.
-            if self.has_format(Format::V0_5).await != Ok(true) {
-                return;
-            }
             // If the root cannot be reached, the session goes on using the copies that it knows.
             let mut next = Some(host);
             while let Some(host) = next {

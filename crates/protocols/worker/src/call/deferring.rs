@@ -19,7 +19,7 @@ use std::mem;
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
 use tessel_wire::worker::{Reason, Response};
-use tessel_wire::{Bounds, Format, Query, ReadCondition, Refusal, Value, VarId, Write};
+use tessel_wire::{Bounds, Query, ReadCondition, Refusal, Value, VarId, Write};
 
 use super::commit::{Parts, Sent};
 use super::{Call, Finish};
@@ -328,10 +328,7 @@ impl Worker {
                 held.entry(source).or_default().insert(var);
             }
         }
-        if !held.is_empty()
-            && rules::OwnResultsAreHeld.kept()
-            && self.has_format(Format::V0_5).await?
-        {
+        if !held.is_empty() && rules::OwnResultsAreHeld.kept() {
             for (source, vars) in held {
                 let hold = Write::Hold(source, Value::new(b"", Vec::from_iter(vars)));
                 parts.entry(source.host).or_default().writes.push(hold);

@@ -12,7 +12,7 @@ use std::pin::pin;
 use futures_util::future::{Either, select};
 use tessel_wire::jobs::{About, JobKey, Question, Report, Run};
 use tessel_wire::worker::Reason;
-use tessel_wire::{Answer, Ask, Format, Found, Key, Lock, Seen, Timestamp, Want};
+use tessel_wire::{Answer, Ask, Found, Key, Lock, Seen, Timestamp, Want};
 
 use super::{Call, Finish};
 use crate::attempt::Attempt;
@@ -112,9 +112,6 @@ impl Call {
 
     /// Returns whether any item was passed over, or `None` if a host is to be asked again.
     async fn reserve_if_passed_over(&mut self, choices: &[Choice]) -> Result<Option<bool>, Error> {
-        if !self.worker.has_format(Format::V0_4).await? {
-            return Ok(Some(false));
-        }
         let looks = Asks::confirmed(choices.iter().map(|it| it.ask(Lock::None)).collect());
         let Some(answers) = self.answers_to(looks).await? else { return Ok(None) };
         if !choices.iter().zip(&answers).any(|(choice, answer)| choice.has_passed_over(answer)) {

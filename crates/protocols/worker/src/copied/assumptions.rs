@@ -265,9 +265,9 @@ impl Tx {
         })
     }
 
-    /// Whether the attempt has read a copied variable, or has guessed how to make one.
+    /// Whether the attempt has read a copied variable.
     pub(crate) fn has_used_copied(&self) -> bool {
-        self.inspect(|it| !it.copied.is_empty() || it.copy_chores.guesses_finalised.is_some())
+        self.inspect(|it| !it.copied.is_empty())
     }
 
     /// Sees to the assumptions that no read has checked, once the body has returned.

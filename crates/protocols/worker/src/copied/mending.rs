@@ -1,6 +1,6 @@
 //! Adding the copies that readers lack, and replacing those that are missing or outdated.
 //!
-//! - An outdated copy's host is asked to drop it, so its readers of release 0.4 find it missing. One commit then
+//! - An outdated copy's host is asked to drop it, so that whoever still lists it finds it missing. One commit then
 //!   unlists it, and makes a disposable copy.
 //! - A missing disposable copy is unlisted by one commit, and made again by another. The second thus stores a new
 //!   reference, of which the copy's host is told.
@@ -17,8 +17,6 @@ use crate::{Error, Stop, Tx};
 pub(crate) struct Chores {
     /// A variable whose root lists a copy on this host that is missing or outdated.
     pub to_replace: Option<(Copied, HostId)>,
-    /// Whether the attempt has made copies as for a cluster in format 0.5, if it has made any without knowing.
-    pub guesses_finalised: Option<bool>,
 }
 
 impl Copied {
@@ -27,7 +25,7 @@ impl Copied {
         let mut copies = self.copies(tx).await?;
         while let Some(old) = copies.outdated(self).find(|it| it.stamp.host() == host) {
             tx.worker().ask(host, Query::DropCopy(old.stamp.var)).await?;
-            // A reader of release 0.4 may have made it again already.
+            // Another reader may have made it again already.
             let Err(stop) = tx.count(old.stamp).await else { return Ok(None) };
             self.unlist_if_missing(tx, &copies, stop)?;
             copies = self.copies(tx).await?;

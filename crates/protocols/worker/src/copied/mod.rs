@@ -25,7 +25,7 @@ mod mending;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessel_wire::{Content, Format, HostId, Key, Shape, Value, VarId, limits};
+use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
 
 pub(crate) use self::assumptions::{Reading, Stamps};
 pub(crate) use self::cache::Cache;
@@ -162,20 +162,8 @@ impl Copied {
         others.dedup();
         others.truncate(Self::MAX_COPIES - 1);
         check_total(value, others.len() + 1)?;
-        let (var, format) = {
-            let mut session = tx.worker().session();
-            (Self(session.names.variable(home)), session.format)
-        };
-        // A host of release 0.4 would not drop a disposable copy. The call checks this guess before it commits.
-        let is_finalised = format.is_none_or(|it| it >= Format::V0_5);
-        if format < Some(Format::V0_5) && !others.is_empty() {
-            tx.with(|state| {
-                state.copy_chores.guesses_finalised.get_or_insert(is_finalised);
-                Ok(())
-            })?;
-        }
-        let place = if is_finalised { HostCopy::disposable } else { HostCopy::ordinary };
-        let others = others.into_iter().map(|host| place(var, host));
+        let var = Self(tx.worker().session().names.variable(home));
+        let others = others.into_iter().map(|host| HostCopy::disposable(var, host));
         let mut refs = Vec::new();
         for copy in others.chain([HostCopy::ordinary(var, home)]) {
             refs.extend(new_copy(tx, copy.ids(), 0, value)?);

@@ -33,7 +33,7 @@ pub struct Tally {
     samples: Vec<Sample>,
     /// When the oldest of all that is unreported was noted.
     since: Option<Time>,
-    /// Whether the node knows of reports.
+    /// Whether the driver has a node to report to.
     is_wanted: bool,
     commits: u8,
     reports: u8,
@@ -45,11 +45,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn set_wanted(&mut self, is_wanted: bool) {
-        if !is_wanted {
-            *self = Self::default();
-        }
-        self.is_wanted = is_wanted;
+    pub fn start(&mut self) {
+        self.is_wanted = true;
     }
 
     pub fn note_end(&mut self, sample: Sample, now: Time) {
@@ -183,7 +180,7 @@ fn a_closure_is_named_after_its_function_and_no_name_is_too_long() {
 #[test]
 fn a_commit_that_could_wait_for_an_item_is_taken_to_need_as_long_as_the_last_one() {
     let mut tally = Tally::default();
-    tally.set_wanted(true);
+    tally.start();
     for (phase, us, may_have_stood) in
         [(Phase::Disks, 30, false), (Phase::Parked, 500, true), (Phase::Parked, 20, true)]
     {

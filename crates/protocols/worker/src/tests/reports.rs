@@ -6,7 +6,7 @@ use super::*;
 
 fn reporting<T>() -> Script<T> {
     let script = Script::new();
-    script.worker.expect_format(Format::V0_5);
+    script.worker.expect_format(Format::NEWEST);
     script
 }
 
@@ -89,22 +89,18 @@ fn time_parked_is_no_part_of_the_latency() {
 }
 
 #[test]
-fn many_calls_share_a_report_and_a_node_of_release_0_4_gets_none() {
-    for (format, expected) in [(Format::V0_5, (2, 100)), (Format::V0_4, (0, 0))] {
-        let (mut s, mut reports) = (reporting(), Vec::new());
-        s.worker.expect_format(format);
-        s.reconnect();
-        for _ in 0..100 {
-            start!(s, async |tx| tx.add(Z, 1));
-            let commit = s.sent.iter().rfind(|it| it.request.parts().count() > 0).unwrap().id;
-            s.deliver(commit, Response::Committed(Timestamp(20))).unwrap();
-            s.wait_ms(10);
-        }
-        s.worker.close();
-        s.poll();
-        for FromWorker { request, .. } in s.sent {
-            reports.extend(if let Request::Report(it) = request { it.0 } else { Vec::new() });
-        }
-        assert_eq!((reports.len(), reports.iter().map(|it| it.latencies_us.len()).sum()), expected);
+fn many_calls_share_a_report() {
+    let (mut s, mut reports) = (reporting(), Vec::new());
+    for _ in 0..100 {
+        start!(s, async |tx| tx.add(Z, 1));
+        let commit = s.sent.iter().rfind(|it| it.request.parts().count() > 0).unwrap().id;
+        s.deliver(commit, Response::Committed(Timestamp(20))).unwrap();
+        s.wait_ms(10);
     }
+    s.worker.close();
+    s.poll();
+    for FromWorker { request, .. } in s.sent {
+        reports.extend(if let Request::Report(it) = request { it.0 } else { Vec::new() });
+    }
+    assert_eq!((reports.len(), reports.iter().map(|it| it.latencies_us.len()).sum()), (2, 100));
 }

@@ -221,7 +221,7 @@ impl Attempt {
 
 impl Worker {
     /// Whether the cluster's format is at least `format`.
-    pub(crate) async fn has_format(&self, format: Format) -> Result<bool, Error> {
+    pub async fn has_format(&self, format: Format) -> Result<bool, Error> {
         let is_known = || self.session().format >= Some(format);
         if !is_known()
             && let Response::Map(map) = Box::pin(self.request(Request::Map)).await?

@@ -33,7 +33,7 @@ use std::panic;
 
 use futures_util::future::{Either, select, try_join_all};
 use serde::de::DeserializeOwned;
-use tessel_wire::{Format, Value, VarId};
+use tessel_wire::{Value, VarId};
 use tessel_worker::respread::{Freezer, Stage};
 use tokio::runtime;
 use tokio::sync::mpsc;
@@ -92,11 +92,6 @@ impl Tessel {
             return Err(Error::Invalid(
                 "to resume or cancel an alteration, give nothing else".into(),
             ));
-        }
-        if self.link().worker.format_in_use().await.map_err(Error::from_core)? < Format::V0_5 {
-            let why =
-                "a map can be altered only once the upgrade to release 0.5 has been finalised";
-            return Err(Error::Invalid(why.into()));
         }
         let (reports, mut reported) = mpsc::unbounded_channel();
         let (run, alteration) =
