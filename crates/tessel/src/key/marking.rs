@@ -393,6 +393,7 @@ macro_rules! mark_parts {
                 $($name: Name,)?
                 part: &T,
             ) -> Result<(), S::Error> {
+                $(self.1.note_field::<T>($name);)?
                 self.0.$method($($name,)? &Marked::<_, KEY>(part))
             })*
 

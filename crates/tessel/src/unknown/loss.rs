@@ -106,14 +106,11 @@ fn is_rewrapped(one: &Record, other: &Record) -> bool {
 
 /// Whether one of these may have the other in a flattened field, or both may have the same struct in one.
 fn share_a_struct(one: &Record, other: &Record) -> bool {
-    let is_within = |few: &[Vec<u8>], all: &[Vec<u8>]| {
-        !few.is_empty() && few.iter().all(|key| all.contains(key))
-    };
-    // A struct may leave out fields in one record that it has in another.
     let flattens = |outer: &Record, inner: &Record| {
-        !inner.name.is_empty()
-            && (is_within(&inner.keys, &outer.inner) || is_within(&outer.inner, &inner.keys))
-            || inner.is_flattened && is_within(&inner.declared, &outer.inner)
+        let fields = if inner.name.is_empty() { &inner.declared } else { &inner.keys };
+        let is_shared = |key| outer.inner.contains(key);
+        fields.iter().any(is_shared)
+            && fields.iter().all(|key| is_shared(key) || inner.optional.contains(key))
     };
     flattens(one, other)
         || flattens(other, one)

@@ -24,6 +24,8 @@ pub(crate) struct Record {
     pub(super) keys: Vec<Vec<u8>>,
     /// The fields that its type has, and has left out.
     pub(super) omitted: Vec<&'static str>,
+    /// The keys of the fields that another record of its type may leave out, such as an `Option` or a `Vec`.
+    pub(super) optional: Vec<Vec<u8>>,
     /// Whether it is a struct with a flattened field.
     pub(super) is_flattened: bool,
     /// If so, the keys that are fields of a struct, and not entries of a flattened map.
@@ -177,6 +179,15 @@ impl Started {
             let key = rmp_serde::to_vec(key).unwrap_or_default();
             record.inner.extend(is_inner.then(|| key.clone()));
             record.declared.push(key);
+        });
+    }
+
+    /// Notes a field of a struct, which holds a `T`.
+    pub(crate) fn note_field<T: ?Sized>(self, field: &str) {
+        self.change(|record| {
+            if type_name::<T>().ends_with('>') {
+                record.optional.extend(rmp_serde::to_vec(field).ok());
+            }
         });
     }
 

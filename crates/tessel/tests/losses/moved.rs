@@ -177,6 +177,30 @@ async fn so_does_one_that_goes_into_another_struct_that_flattens_it() {
 }
 
 #[tokio::test]
+async fn a_flattened_struct_is_known_by_the_fields_that_it_cannot_leave_out() {
+    #[derive(Serialize, Deserialize)]
+    struct Kinded<T> {
+        count: i64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        kind: Option<T>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Other {
+        count: i64,
+        kind: String,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Flat<T> {
+        #[serde(flatten)]
+        part: T,
+    }
+    let (t, _folder) = alone().await;
+    let without_kind = |it: Kinded<String>| Flat { part: Kinded { kind: None, ..it } };
+    assert!(cannot_move(&t, newer(1), without_kind).await, "the field was dropped");
+    assert!(!cannot_move(&t, newer(1), |it: Other| Flat { part: Pick { count: it.count } }).await);
+}
+
+#[tokio::test]
 async fn a_record_that_is_changed_and_moved_later_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let pick = get(&t, &typed::<Pick>(&t, newer(1)).await).await;
