@@ -1,5 +1,7 @@
 # Refusing every write of a type that has met a loss
 
+[Release 0.6](one-comparison.md) keeps this rule, and finds the losses in another way.
+
 ## The problem
 
 [Release 0.4](unknown-fields.md) remembered each *record* that a process had read without a field. That left three bugs.

@@ -188,8 +188,10 @@ class Client(Variables):
 
     _do = _make = _ask
 
-    def _prepare(self, place: object, value: Any, hint: Any) -> Any:
+    def _prepare(self, *_: Any) -> Any:
         raise Misuse("a write needs a transaction's `tx`; run it with `atomically`")
+
+    _checked = _prepare
 
     def _adopt(self, connection: _native.Connection) -> _native.Connection:
         """Readies a new connection for use."""
