@@ -39,7 +39,32 @@ gets back the types that may hold a loss. That replaced Rust's watch on its dese
 
 ## What it costs
 
-COSTS
+These are microseconds for one cached read, in two runs of each side on a machine with a load average near 190. Rust's are the least of 60 rounds of elapsed time,
+with the library in the tests' profile. A record has five fields. Writes cost up to a fifth more, since the encoder now notes more types.
+
+| Rust | 0.5 | now |
+| --- | --- | --- |
+| an integer | 0.38, 0.40 | 0.39, 0.44 |
+| a record | 0.79, 0.79 | 0.88, 0.95 |
+| a record with a place for unknown fields | 4.2, 4.4 | 4.5, 4.8 |
+| a record whose fields are stored in another order | 0.76, 0.72 | 2.3, 2.2 |
+| a record with a loss | 7.8, 8.0 | 12.4, 12.4 |
+| 1,000 records | 413, 404 | 479, 462 |
+| 1,000 with a place | 4,087, 4,356 | 4,291, 4,355 |
+| 1,000 in another order | 410, 421 | 2,006, 1,912 |
+| 1,000 with a loss | 6,219, 6,442 | 15,874, 15,159 |
+
+Equal bytes need no walk and no buffer: the encoder writes into a check against the stored bytes. Another order costs an outline of both values, which a comparison that streams could avoid.
+
+Python's are CPU time from `python/benchmarks/values.py`. Both sides used the same native module, in the tests' profile. Runs of one side differ by up to a half, and writes differ by no more than that.
+
+| Python | 0.5 | now |
+| --- | --- | --- |
+| a dataclass | 17, 22 | 22, 22 |
+| a dataclass with `__post_init__` | 44, 42 | 67, 67 |
+| a pydantic model | 68, 68 | 121, 98 |
+| a model with a serializer | 467, 524 | 496, 459 |
+| 100 models | 4,193, 3,828 | 5,832, 6,154 |
 
 ## Tests
 
