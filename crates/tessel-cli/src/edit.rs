@@ -4,13 +4,13 @@
 use anyhow::{Result, bail, ensure};
 use serde_json::Value;
 use tessel::{
-    Abort, AnyHandle, Attempt, Dynamic, Error, Id, Kind, TCopied, TCounter, TMVar, TMap,
-    TRecordMap, TSpreadMap, TVar, Tessel, Tx,
+    Abort, AnyHandle, Attempt, Dynamic, Error, Id, Kind, TCopied, TCounter, TMVar, TVar, Tessel,
+    Tx, binding,
 };
 use tessel_wire::{HostId, Shape, VarId};
 
 use crate::client::Client;
-use crate::identify::{Identity, find_by_name, identify, root_of_copy};
+use crate::identify::{Identity, find_by_name, identify, may_be_in_channel, root_of_copy};
 use crate::json::{from_json, to_json};
 use crate::path::{Path, Root, Step};
 use crate::place::{self, is_array, is_map, nothing_at, on_map};
@@ -80,8 +80,45 @@ impl Set {
             }
             (found, _) => found?,
         };
+        let (variable, steps) = match binding::unheld(&value) {
+            Some(_) if steps.is_empty() => self.place_for_reference(variable, tessel, tx).await?,
+            _ => (variable, steps),
+        };
         let edit = Edit::Set { value, may_add: self.create };
         self.subject.change(&variable, &steps, edit, tessel, tx).await.map(|_| variable.id())
+    }
+
+    /// Where a reference is to go, if the path leads to the whole of `last`. It replaces the handle that the last step
+    /// finds, unless `last` holds a reference itself.
+    async fn place_for_reference(
+        &self,
+        last: AnyHandle,
+        tessel: &Tessel,
+        tx: &Tx,
+    ) -> Attempt<(AnyHandle, Vec<Step>)> {
+        let mut start = self.subject.target.start(tessel, tx).await?;
+        let Some(step @ (Step::Key(_) | Step::Hash(_))) = start.steps.pop() else {
+            return Ok((last, Vec::new()));
+        };
+        let (holder, mut steps) = start.walk(tessel, tx).await?.1;
+        if is_array(holder.kind()) || holder.kind() == Kind::WorkQueue {
+            return Ok((last, Vec::new()));
+        }
+        if matches!(last.kind(), Kind::Var | Kind::Copied) {
+            match place::stored(tx, last.id()).await? {
+                Some(value) if binding::unheld(&value).is_some() => return Ok((last, Vec::new())),
+                Some(Dynamic::Nil) => {
+                    return Err(Abort::new(format!(
+                        "{step} refers to {}, which holds null, and a reference could replace either; \
+                         set that id, or else the whole value that holds {step}",
+                        last.id()
+                    )));
+                }
+                _ => {}
+            }
+        }
+        steps.push(step);
+        Ok((holder, steps))
     }
 }
 
@@ -119,6 +156,13 @@ impl Subject {
         self.target.complete(&self.client);
         let Some(typed) = self.target.typed_id() else { return Ok(()) };
         let var = typed.variable();
+        if matches!(typed.kind(), Kind::Var | Kind::MVar | Kind::VarArray) {
+            ensure!(
+                !may_be_in_channel(var, &self.client)?,
+                "{var} may be a part of a channel, and cannot be set alone; set it by a name or a \
+                 path that leads to it, or from a program"
+            );
+        }
         if matches!(typed.kind(), Kind::Map | Kind::RecordMap) {
             let is_whole =
                 find_by_name(var, &self.client)?.is_some_and(|it| it.kind == typed.kind());
@@ -234,22 +278,8 @@ async fn change_entry(
             (value, removed)
         }
     };
-    macro_rules! insert_keeping_expiry {
-        ($kind:ident) => {{
-            let map = map.cast::<$kind<Dynamic, Dynamic>>()?;
-            let expiry = map.expires(tx, key).await?;
-            map.insert(tx, key, value).await?;
-            if let Some(due) = expiry {
-                map.expire(tx, key, due).await?;
-            }
-        }};
-    }
-    match map.kind() {
-        Kind::Map => insert_keeping_expiry!(TMap),
-        Kind::SpreadMap => insert_keeping_expiry!(TSpreadMap),
-        Kind::RecordMap => insert_keeping_expiry!(TRecordMap),
-        _ => drop(on_map!(map, |map| map.insert(tx, key, value).await?)),
-    }
+    let insert = async || on_map!(map, |map| map.insert(tx, key, value).await.map(drop));
+    binding::keeping_expiry(tx, map, key, insert).await?;
     Ok(removed)
 }
 

@@ -6,7 +6,8 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use tessel::binding::{OrderedLayout, RecordLayout};
-use tessel::{Id, Kind, binding};
+use tessel::{Dynamic, Id, Kind, binding};
+use tessel_launch::Survey;
 use tessel_wire::forward::{FORWARD, Moved};
 use tessel_wire::inspect::Outline;
 use tessel_wire::{Found, Value, VarId};
@@ -82,23 +83,78 @@ pub fn root_of_copy(var: VarId, client: &Client) -> Result<Option<Id>> {
     if ![-1, 0].into_iter().any(|at| is(at, Outline::Counter) && is(at + 1, Outline::Var)) {
         return Ok(None);
     }
+    let lists_copies = |referrer: VarId| {
+        let found = inspector.read(referrer.head()).with_context(silent)?;
+        Ok(matches!(found, Found::Value(root) if Copies::listed_in(&root).is_some()))
+    };
+    let root = find_referrer(var, "one copy of a copied variable", &survey, client, lists_copies)?;
+    Ok(root.map(|it| id(Kind::Copied, it, 0)))
+}
+
+/// A variable that refers to `var` and passes `test`, which shows that `var` is `what`. It fails if the hosts' search gives up.
+fn find_referrer(
+    var: VarId,
+    what: &str,
+    survey: &Survey,
+    client: &Client,
+    mut test: impl FnMut(VarId) -> Result<bool>,
+) -> Result<Option<VarId>> {
+    let silent = || format!("a host did not say what refers to {var}; see `tessel status`");
     let answers = BTreeMap::from_iter(survey.why(var, client.timeout));
     for &(referrer, _) in answers.values().flatten().flat_map(|why| &why.referrers) {
-        if let Found::Value(root) = inspector.read(referrer.head()).with_context(silent)?
-            && Copies::listed_in(&root).is_some()
-        {
-            return Ok(Some(id(Kind::Copied, referrer, 0)));
+        if test(referrer)? {
+            return Ok(Some(referrer));
         }
     }
     for &host in survey.map.hosts.keys() {
         let why = survey.leader(host).and_then(|node| answers.get(&node)?.as_ref().ok());
         ensure!(
             !why.with_context(silent)?.partial,
-            "{var} may be one copy of a copied variable, and the hosts have too many variables to \
-             find out; set it by a name or a path that leads to it, or from a program"
+            "{var} may be {what}, and the hosts have too many variables to find out; set it by a \
+             name or a path that leads to it, or from a program"
         );
     }
     Ok(None)
+}
+
+/// Whether `var` has the form of a channel, its tail or one of its links, and no name shows it to be anything else.
+/// Hosts know those only as an array and as plain variables (`tessel/src/kinds/chan.rs`).
+pub fn may_be_in_channel(var: VarId, client: &Client) -> Result<bool> {
+    let survey = client.survey()?;
+    if var.is_inborn() || !survey.map.hosts.contains_key(&var.host) {
+        return Ok(false);
+    }
+    let silent = || format!("a host did not say what {var} is; see `tessel status`");
+    let mut inspector = Inspector::of(&survey, client.timeout).with_context(silent)?;
+    let Some(outline) = inspector.outline_waking(var) else {
+        ensure!(inspector.is_missing(var), silent());
+        return Ok(false);
+    };
+    let mut head_of = |var: VarId| match inspector.read(var.head()).with_context(silent)? {
+        Found::Value(value) | Found::SpeculativeValue { value, .. } => {
+            anyhow::Ok(binding::decode(&value))
+        }
+        _ => Ok(None),
+    };
+    let is_link = |it: &Dynamic| binding::unheld(it).is_some_and(|it| it.kind() == Kind::Var);
+    let needs_pointer = match (outline, head_of(var)?) {
+        (Outline::VarArray { len: 2 }, Some(tail)) if is_link(&tail) => false,
+        (Outline::Var, Some(Dynamic::Array(pair))) if matches!(&pair[..], [_, next] if is_link(next)) => {
+            false
+        }
+        // The last link holds nil, and its tail points at it. A channel's first element points at its tail.
+        (Outline::Var, Some(value)) if value.is_nil() || is_link(&value) => true,
+        _ => return Ok(false),
+    };
+    if let Some(named) = find_by_name(var, client)? {
+        return Ok(named.kind == Kind::Chan);
+    }
+    let points_at_it = |referrer| {
+        let first = head_of(referrer)?.as_ref().and_then(binding::unheld);
+        Ok(first.is_some_and(|it| it.id().variable() == var))
+    };
+    Ok(!needs_pointer
+        || find_referrer(var, "a part of a channel", &survey, client, points_at_it)?.is_some())
 }
 
 /// The path by which a name leads to `var`, or to the larger variable that it is a part of.

@@ -9,6 +9,7 @@ pub use tessel_process::LivenessLock;
 use tessel_wire::{Key, Value, VarId};
 use tessel_worker::{self as worker, Forking, Stop};
 
+pub use crate::cells::{keeping_expiry, version_of_name};
 use crate::handle::EXTENSION;
 use crate::handle::holding::Keeper;
 pub use crate::handle::holding::Opaque;

@@ -93,7 +93,7 @@ impl Tx {
         self.map_of(name)?.get(self, name).await
     }
 
-    fn map_of(&self, name: &str) -> Result<Names> {
+    pub(crate) fn map_of(&self, name: &str) -> Result<Names> {
         check(name)?;
         self.map_on(HostId::of_name(index_of(self.encode(&name)?), &self.welcome.name_hosts))
     }

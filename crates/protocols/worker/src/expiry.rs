@@ -1,6 +1,6 @@
 //! Giving a map's entry an [expiry](tessel_wire::expiry). That is an ordinary write of its cell.
 
-use tessel_wire::{Due, Key, Schedule, expiry};
+use tessel_wire::{Key, Schedule, expiry};
 
 use super::{Error, Stop, Tx};
 
@@ -15,7 +15,7 @@ impl Tx {
     }
 
     /// Has the entry in `cell`, which the attempt has read, removed when it is due.
-    pub fn expire(&self, cell: Key, due: Due) -> Result<(), Stop> {
+    pub fn expire(&self, cell: Key, due: impl Into<Schedule>) -> Result<(), Stop> {
         let is_shared = || Error::Invalid("a key that has another key's hash cannot expire".into());
         self.write(cell, expiry::with(&self.reread(cell)?, Some(due.into())).ok_or_else(is_shared)?)
     }

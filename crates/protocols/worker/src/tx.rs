@@ -286,6 +286,11 @@ impl Tx {
         })
     }
 
+    /// The version at which the attempt has read `key`, if it has.
+    pub fn version(&self, key: Key) -> Option<Timestamp> {
+        self.inspect(|state| state.attempt.view.known(key).map(|it| it.version))
+    }
+
     /// A plain variable's value as of this call, whatever the attempt writes before the result is awaited.
     pub fn read_as_of_now(&self, key: Key) -> impl Future<Output = Result<Value, Stop>> + use<> {
         let (tx, known) = (self.clone(), self.reread(key).ok());

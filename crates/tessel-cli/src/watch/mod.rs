@@ -3,22 +3,22 @@
 //! It prints every value, or stops with an error. With `--latest` it parks instead, and may skip some.
 
 mod members;
+mod mirror;
 
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use serde_json::Value;
-use tessel::feed::{Change, Feed, Op, Options};
-use tessel::{AnyHandle, Attempt, Dynamic, Error, Kind, Tessel, Tx, binding};
+use tessel::feed::{Feed, Options};
+use tessel::{AnyHandle, Attempt, Error, Kind, Tessel, Tx, binding};
+use tessel_wire::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::members::{Listing, Members, is_collection};
+use self::members::{Listing, Members};
+use self::mirror::Route;
 use crate::client::Client;
-use crate::json::from_json;
 use crate::output::note;
-use crate::path::Step;
-use crate::place::{self, Place};
+use crate::place::Place;
 use crate::variables::{Sight, Target};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -54,20 +54,6 @@ struct Printed {
     count: u64,
 }
 
-/// The stored value that the path ends in, as the feed has it so far. It is a variable's, or an entry's.
-struct Mirror {
-    variable: AnyHandle,
-    /// What identifies the entry's key.
-    key: Option<tessel_wire::Value>,
-    value: Option<Dynamic>,
-    /// The rest of the path, within the value.
-    steps: Vec<Step>,
-    /// If the path ends in a whole collection, these take the place of the value, once the feed is open.
-    members: Option<Members>,
-    /// The stored layout that the members are sorted by, if they are an ordered map's.
-    layout: Option<tessel_wire::Value>,
-}
-
 impl Watch {
     pub fn run(mut self) -> Result<()> {
         self.target.complete(&self.client);
@@ -75,14 +61,23 @@ impl Watch {
             let _held = self.target.typed_id().map(|id| binding::adopt(tessel, id));
             let look = async |tx: &Tx| {
                 let sight = self.target.look(tessel, tx, self.limit).await?;
-                Ok((sight, Mirror::of(&self.target, tessel, tx).await?))
+                let route = Route::of(&self.target, tessel, tx).await?;
+                Ok((sight, route, self.version_of_name(tessel, tx).await?))
             };
-            let (sight, mirror) = tessel.atomically_within(self.client.timeout, look).await?;
+            let (sight, route, named) = tessel.atomically_within(self.client.timeout, look).await?;
             match self.latest {
                 true => self.print_latest(tessel, sight).await,
-                false => self.print_every(tessel, mirror).await,
+                false => self.print_every(tessel, route, named).await,
             }
         })
+    }
+
+    /// The version of the name that the path starts with, if it does. The feed does not follow names.
+    async fn version_of_name(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Option<Timestamp>> {
+        match self.target.start(tessel, tx).await?.name {
+            Some(name) => binding::version_of_name(tx, &name).await,
+            None => Ok(None),
+        }
     }
 
     async fn print_latest(&self, tessel: &Tessel, first: Sight) -> Result<()> {
@@ -99,16 +94,20 @@ impl Watch {
         Ok(())
     }
 
-    async fn print_every(&self, tessel: &Tessel, mirror: Option<Mirror>) -> Result<()> {
-        let variable = mirror
-            .ok_or_else(|| refusal("the feed does not have what `get` shows of this"))?
-            .variable;
-        let open = tessel.feed_with(Options { of: vec![variable.clone()], ..Options::default() });
+    async fn print_every(
+        &self,
+        tessel: &Tessel,
+        route: Option<Route>,
+        named: Option<Timestamp>,
+    ) -> Result<()> {
+        let route =
+            route.ok_or_else(|| refusal("the feed does not have what `get` shows of this"))?;
+        let open = tessel.feed_with(Options { of: route.variables(), ..Options::default() });
         let feed = timeout(self.client.timeout, open)
             .await
             .map_err(|_| refusal(SILENT))?
             .map_err(refusal)?;
-        let followed = self.follow(tessel, &feed, variable).await;
+        let followed = self.follow(tessel, &feed, &route.variables(), named).await;
         _ = timeout(self.client.probe_timeout(), feed.close()).await;
         followed
     }
@@ -118,34 +117,43 @@ impl Watch {
         &self,
         tessel: &Tessel,
         feed: &Feed,
-        variable: &AnyHandle,
-    ) -> Result<(Sight, Mirror)> {
-        let (sight, mirror, listing, position) = tessel
+        followed: &[AnyHandle],
+    ) -> Result<(Sight, Route)> {
+        let (sight, route, listing, position) = tessel
             .snapshot(async |tx| {
                 let sight = self.target.look(tessel, tx, self.limit).await?;
-                let mirror = Mirror::of(&self.target, tessel, tx).await?;
-                let mirror = mirror.filter(|it| it.variable == *variable);
-                let listing = match mirror.as_ref().is_some_and(Mirror::is_of_collection) {
-                    true => Some(Listing::of(tx, variable, self.limit).await?),
-                    false => None,
+                let route = Route::of(&self.target, tessel, tx).await?;
+                let route = route.filter(|it| it.variables() == followed);
+                let listing = match route.as_ref().filter(|it| it.end.is_of_collection()) {
+                    Some(it) => Some(Listing::of(tx, &it.end.variable, self.limit).await?),
+                    None => None,
                 };
-                Ok((sight, mirror, listing, tx.position().await?))
+                Ok((sight, route, listing, tx.position().await?))
             })
             .await?;
         feed.seek(position).await?;
-        let members = listing.map(|it| Members::new(it, tessel)).transpose()?;
-        Ok((sight, Mirror { members, ..mirror.ok_or_else(|| anyhow!(MOVED))? }))
+        let mut route = route.ok_or_else(|| anyhow!(MOVED))?;
+        route.end.members = listing.map(|it| Members::new(it, tessel)).transpose()?;
+        Ok((sight, route))
     }
 
-    async fn follow(&self, tessel: &Tessel, feed: &Feed, variable: AnyHandle) -> Result<()> {
-        let copied = timeout(self.client.timeout, self.copy(tessel, feed, &variable)).await;
-        let (sight, mut mirror) = copied.map_err(|_| refusal(SILENT))?.map_err(refusal)?;
+    async fn follow(
+        &self,
+        tessel: &Tessel,
+        feed: &Feed,
+        followed: &[AnyHandle],
+        named: Option<Timestamp>,
+    ) -> Result<()> {
+        let copied = timeout(self.client.timeout, self.copy(tessel, feed, followed)).await;
+        let (sight, mut route) = copied.map_err(|_| refusal(SILENT))?.map_err(refusal)?;
         let mut printed = Printed::default();
         self.print(sight, &mut printed)?;
         let (stirring, mut stirred) = watch::channel(Instant::now());
-        let layout = mirror.layout.clone();
+        let (variable, layout) = (route.end.variable.clone(), route.end.layout.clone());
         let obstacle = async |tx: &Tx| {
-            if self.target.last_variable(tessel, tx).await?.0 != variable {
+            if self.target.last_variable(tessel, tx).await?.0 != variable
+                || self.version_of_name(tessel, tx).await? != named
+            {
                 return Ok(Some(MOVED));
             }
             let Some(layout) = &layout else { return Ok(None) };
@@ -153,7 +161,8 @@ impl Watch {
         };
         let mut stopped = std::pin::pin!(self.await_obstacle(tessel, &obstacle, &stirring));
         while !self.is_done(&printed) {
-            let rests = mirror.members.is_some() && stirred.borrow_and_update().elapsed() > ALERT;
+            let rests =
+                route.end.members.is_some() && stirred.borrow_and_update().elapsed() > ALERT;
             let poll = async {
                 if rests {
                     _ = timeout(REST, stirred.changed()).await;
@@ -176,8 +185,8 @@ impl Watch {
                 return Err(refusal(why));
             }
             for transaction in transactions {
-                transaction.changes.into_iter().try_for_each(|it| mirror.apply(it, tessel))?;
-                self.print(mirror.sight().ok_or_else(|| refusal(MOVED))?, &mut printed)?;
+                transaction.changes.iter().try_for_each(|it| route.apply(it, tessel))?;
+                self.print(route.sight().ok_or_else(|| refusal(MOVED))?, &mut printed)?;
             }
         }
         Ok(())
@@ -239,81 +248,4 @@ async fn through_outages<T>(call: impl AsyncFn() -> tessel::Result<T>) -> tessel
             done => return done,
         }
     }
-}
-
-impl Mirror {
-    /// Returns `None` if the target is of a kind whose summary the feed cannot give, such as a work queue.
-    async fn of(target: &Target, tessel: &Tessel, tx: &Tx) -> Attempt<Option<Self>> {
-        let (variable, mut steps) = target.last_variable(tessel, tx).await?;
-        let (key, value) = match (variable.kind(), steps.first()) {
-            (Kind::Var | Kind::MVar | Kind::Copied, _) if !variable.id().variable().is_inborn() => {
-                (None, place::stored(tx, variable.id()).await?)
-            }
-            (Kind::Counter | Kind::Sem, _) => {
-                let count = Place::Variable(variable.clone()).content(tx, None).await?;
-                (None, count.as_i64().map(Dynamic::from))
-            }
-            (
-                Kind::Map | Kind::SpreadMap | Kind::RecordMap | Kind::OrderedMap,
-                Some(Step::Key(key)),
-            ) => {
-                let key = identity_of(&from_json(tessel, key)?, tessel)?;
-                let entry =
-                    Place::Variable(variable.clone()).step(&steps.remove(0), tessel, tx).await?;
-                let Some(Place::Part(_, value)) = entry else { return Ok(None) };
-                (Some(key), Some(value))
-            }
-            (kind, None) if is_collection(kind) && !variable.id().variable().is_inborn() => {
-                (None, None)
-            }
-            _ => return Ok(None),
-        };
-        let layout = match (variable.kind(), &key) {
-            (Kind::OrderedMap, None) => Some(binding::read(tx, variable.id().key()).await?),
-            _ => None,
-        };
-        Ok(Some(Self { variable, key, value, steps, members: None, layout }))
-    }
-
-    fn is_of_collection(&self) -> bool {
-        self.key.is_none() && is_collection(self.variable.kind())
-    }
-
-    fn apply(&mut self, change: Change, tessel: &Tessel) -> tessel::Result<()> {
-        if let Some(members) = &mut self.members {
-            return members.apply(&change, tessel);
-        }
-        if self.key.is_some() && self.key != Some(identity_of(&change.key, tessel)?) {
-            return Ok(());
-        }
-        match (change.field, &mut self.value) {
-            (Some(name), Some(Dynamic::Map(fields))) => {
-                let field = fields.iter_mut().find(|it| it.0.as_str() == Some(&name));
-                field.into_iter().for_each(|it| it.1 = change.value.clone());
-            }
-            _ => self.value = (change.op == Op::Set).then_some(change.value),
-        }
-        Ok(())
-    }
-
-    /// What `get` would show, with null for what is missing. Returns `None` if the path now leads elsewhere.
-    fn sight(&self) -> Option<Sight> {
-        let id = self.variable.id();
-        if let Some(members) = &self.members {
-            return Some(Sight { id, value: members.summary() });
-        }
-        if self.key.is_none() && self.steps.is_empty() {
-            return Some(Sight { id, value: place::shown(id.kind(), self.value.as_ref()) });
-        }
-        match self.value.clone().and_then(|it| self.steps.iter().try_fold(it, place::part)) {
-            Some(part) if binding::unheld(&part).is_some() => None,
-            part => {
-                Some(Sight { id, value: part.as_ref().map_or(Value::Null, crate::json::to_json) })
-            }
-        }
-    }
-}
-
-fn identity_of(key: &Dynamic, tessel: &Tessel) -> tessel::Result<tessel_wire::Value> {
-    Ok(binding::Placing::of(tessel.cluster(), key)?.identity)
 }

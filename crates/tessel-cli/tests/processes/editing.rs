@@ -141,3 +141,87 @@ fn of_many_commands_that_expect_one_value_exactly_one_succeeds() {
     let ends = (1..).zip(all).filter_map(|(nth, it)| it.output().status.success().then_some(nth));
     assert_eq!(json!(Vec::from_iter(ends)), json!([get(&rig, "dock[owner]")]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reference_replaces_a_handle_and_leaves_its_variable_alone() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let (ann, bob) = (worker.var(100).await.unwrap(), worker.var(90).await.unwrap());
+    let owners = worker.tmap::<String, tessel::TVar<i64>>().await.unwrap();
+    let fill = async |tx: &Tx| {
+        owners.insert(tx, "van", &ann).await?;
+        tx.register("owners", &owners).await?;
+        tx.register("hall", &tx.var((ann.clone(), tx.var(ann.clone())?, tx.var(())?))?).await
+    };
+    worker.atomically(fill).await.unwrap();
+    let to_bob = json!({ "$ref": bob.id().to_string() });
+    for path in ["owners[van]", "hall[0]"] {
+        run(&rig, &["set", path, &to_bob.to_string()]).ok();
+        assert_eq!(get(&rig, path), 90);
+    }
+    // A variable that holds a reference takes the new one, and one that holds null could be meant either way.
+    let hall = get(&rig, "hall");
+    run(&rig, &["set", "hall[1]", &to_bob.to_string()]).ok();
+    run(&rig, &["set", "hall[2]", &to_bob.to_string()]).fails_with("could replace either");
+    assert_eq!((get(&rig, "hall"), get(&rig, "hall[1]")), (hall, to_bob));
+    assert_eq!(crate::rig::read(&worker, &ann).await, 100);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_part_of_a_channel_is_set_by_its_id() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let channels = [worker.chan::<u8>().await.unwrap(), worker.chan().await.unwrap()];
+    worker.register("news", &channels[0]).await.unwrap();
+    for (channel, message) in channels.iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        worker.atomically(async |tx| channel.write(tx, message).await).await.unwrap();
+    }
+    let dump = run(&rig, &["dump"]).ok();
+    let lines = dump.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    let parts = Vec::from_iter(lines.filter(|it| it["create"].is_string()));
+    assert_eq!(parts.len(), 12, "each has an array, a tail, three messages and a hole");
+    for part in parts {
+        let id = part["create"].as_str().unwrap();
+        let paths = match part["kind"] == "array" {
+            true => vec![format!("{id}[0]"), format!("var:{id}:1")],
+            false => vec![id.to_owned()],
+        };
+        paths.iter().for_each(|it| run(&rig, &["set", it, "9"]).fails_with("cannot be set alone"));
+    }
+    for (channel, message) in channels.iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        assert_eq!(worker.atomically(async |tx| channel.read(tx).await).await.unwrap(), message);
+    }
+    let reply = worker.var(None::<u8>).await.unwrap();
+    run(&rig, &["set", &reply.id().to_string(), "9"]).ok();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delay_stays_a_delay_and_goes_on_running() {
+    let rig = Rig::new(2);
+    let worker = rig.worker(0).await;
+    let day = Duration::from_secs(86_400);
+    macro_rules! check {
+        ($name:literal, $map:expr) => {
+            let map = $map.await.unwrap();
+            let fill = async |tx: &Tx| {
+                tx.register($name, &map).await?;
+                map.insert(tx, 1, json!({ "items": 0, "note": 0 })).await?;
+                map.expire(tx, 1, day).await
+            };
+            worker.atomically(fill).await.unwrap();
+            let due = async || worker.atomically(async |tx| map.expires(tx, 1).await).await.unwrap();
+            let before = due().await;
+            run(&rig, &["set", concat!($name, "[1][note]"), "2"]).ok();
+            assert_eq!(due().await, before);
+        };
+    }
+    check!("plain", worker.tmap::<u8, Value>());
+    check!("spread", worker.spread_map::<u8, Value>());
+    check!("records", worker.record_map::<u8, Value>(&["items"]));
+    let dump = run(&rig, &["dump"]).ok();
+    assert_eq!(
+        (dump.matches("delay_us").count(), dump.matches("due_us").count()),
+        (3, 0),
+        "{dump}"
+    );
+}

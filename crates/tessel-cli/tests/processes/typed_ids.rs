@@ -176,6 +176,49 @@ async fn watch_stops_if_it_loses_its_feed_or_its_path_leads_elsewhere() {
     assert_eq!(latest.line(), "2");
 }
 
+/// Each step of the path in turn leads elsewhere and back again, while the watches are paused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watch_prints_no_value_that_its_path_never_had() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let (blue, green) = (worker.var(1).await.unwrap(), worker.var(2).await.unwrap());
+    let current = worker.var(blue.clone()).await.unwrap();
+    let shelf = worker.var((0, blue.clone())).await.unwrap();
+    let owners = worker.tmap::<u8, tessel::TVar<i32>>().await.unwrap();
+    worker.register("current", &current).await.unwrap();
+    worker.register("shelf", &shelf).await.unwrap();
+    worker.register("owners", &owners).await.unwrap();
+    let point = async |to: &tessel::TVar<i32>, count: u8| {
+        let body = async |tx: &tessel::Tx| {
+            tx.replace("live", to).await?;
+            owners.insert(tx, count, &green).await?;
+            owners.insert(tx, 0, to).await?;
+            current.write(tx, to).and(shelf.write(tx, (count, to.clone())))
+        };
+        worker.atomically(body).await.unwrap()
+    };
+    let write =
+        async |value: i32| worker.atomically(async |tx| blue.write(tx, value)).await.unwrap();
+    point(&blue, 1).await;
+    let mut watchers = ["live", "current[]", "shelf[1]", "owners[0]"]
+        .map(|path| rig.tessel(&["watch", path, "-n", "3", "--timeout", "50"]));
+    watchers.iter_mut().for_each(|it| assert_eq!(it.line(), "1"));
+
+    // A change beside the path stops no watch.
+    point(&blue, 2).await;
+    write(3).await;
+    watchers.iter_mut().for_each(|it| assert_eq!(it.line(), "3"));
+
+    watchers.iter().for_each(|it| crate::rig::freeze(it.pid()));
+    point(&green, 2).await;
+    write(4).await;
+    point(&blue, 2).await;
+    for watcher in watchers {
+        crate::rig::signal(watcher.pid(), rustix::process::Signal::CONT);
+        watcher.fails_with("another variable");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn watch_stops_when_its_map_is_rebuilt() {
     let rig = Rig::new(1);

@@ -236,6 +236,12 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         })
     }
 
+    /// The cell that holds the entry of `key`, if there is one.
+    pub(crate) async fn cell_of(&self, tx: &Tx, key: &impl Serialize) -> Attempt<Option<Key>> {
+        let slot = self.slot(tx, key).await?;
+        Ok(slot.value.map(|_| slot.cell))
+    }
+
     pub(super) async fn has(&self, tx: &Tx, key: &impl Serialize) -> Attempt<bool> {
         Ok(self.slot(tx, key).await?.value.is_some())
     }

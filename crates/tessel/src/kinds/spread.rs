@@ -127,7 +127,7 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
         })
     }
 
-    async fn part_for(&self, tx: &Tx, key: &impl Serialize) -> Attempt<TMap<K, V>> {
+    pub(crate) async fn part_for(&self, tx: &Tx, key: &impl Serialize) -> Attempt<TMap<K, V>> {
         let places = Places::of(tx, key, self.id())?;
         let parts = tx.parts_of(&self.any).await?;
         let part = |index| self.any.part(parts[place_of(index, parts.len())]).cast::<TMap<K, V>>();

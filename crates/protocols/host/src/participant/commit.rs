@@ -238,7 +238,9 @@ impl Participant {
                 .effect(&Write::Set(key, self.timer_clocks.rewrite(old, cell)), timestamp)?,
             Write::Set(_, cell)
                 if variable.map().is_some()
-                    && let Some(started) = self.timer_clocks.start_expiry(cell) =>
+                    && let Some(started) = self
+                        .timer_clocks
+                        .start_expiry(cell, || variable.map()?.expiry_at(key.index)) =>
             {
                 variable.effect(&Write::Set(key, started), timestamp)?
             }

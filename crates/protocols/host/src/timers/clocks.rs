@@ -196,14 +196,20 @@ impl TimerClocks {
         }
     }
 
-    /// What to store when `cell` is written to a table, if its entry expires after a delay.
+    /// What to store when `cell` is written to a table, if its entry expires after a delay. A delay that
+    /// the cell already has, which `old` gives, goes on running.
     #[inline]
-    pub(crate) fn start_expiry(&mut self, cell: &Value) -> Option<Value> {
+    pub(crate) fn start_expiry(
+        &mut self,
+        cell: &Value,
+        old: impl FnOnce() -> Option<Schedule>,
+    ) -> Option<Value> {
         let schedule = match expiry::of(cell)? {
             Schedule::At(_) => return None,
             Schedule::Unstarted(_, length) | Schedule::ByWallClock { length, .. } => {
                 self.start_span(Span::Delay, length)
             }
+            running if old() == Some(running) => return None,
             // The entry has been copied from a host that has another clock, as its map is spread anew.
             Schedule::Running { expected, .. } => Schedule::At(expected),
         };

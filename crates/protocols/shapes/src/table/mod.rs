@@ -142,6 +142,11 @@ impl Table {
         self.written.iter_from(0).filter_map(|(_, cell)| value_of(cell))
     }
 
+    /// When the entry at `index` expires, if it does.
+    pub fn expiry_at(&self, index: u64) -> Option<tessel_wire::Schedule> {
+        expiry::of(value_of(self.get(index))?)
+    }
+
     fn get(&self, index: u64) -> &Cell {
         self.written.get(index).unwrap_or_else(|| self.unwritten(index))
     }

@@ -244,6 +244,15 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         })
     }
 
+    /// The cell that holds the record of `key`, if there is one.
+    pub(crate) async fn cell_of(
+        &self,
+        tx: &Tx,
+        key: &impl Serialize,
+    ) -> Attempt<Option<tessel_wire::Key>> {
+        Slot::of(tx, &self.any, key).await?.occupied_cell().await
+    }
+
     async fn replace(
         &self,
         tx: &Tx,
