@@ -5,11 +5,17 @@
 
 The rows and the feed's position change in one PostgreSQL transaction. So each change is applied
 exactly once, and this program, PostgreSQL or any node can be killed at any moment.
+
+What `jsonb` cannot hold becomes an object whose key begins with `$`, such as `{"$bytes": "HEX"}`.
 """
 
+import hashlib
+import json
+import math
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 
 import psycopg
@@ -31,12 +37,47 @@ PUT = """
     insert into orders (key, record) values (%s, %s) on conflict (key) do update
     set record = excluded.record, changes = orders.changes + 1, is_live = true
 """
+PUT_REMOVED = """
+    insert into orders (key, record, is_live) values (%s, %s, false) on conflict (key) do update
+    set record = excluded.record where not orders.is_live
+"""
+# PostgreSQL cannot index a key of much over this many bytes.
+KEY_BYTES = 1000
 
 Database = psycopg.Connection[tuple[Any, ...]]
 
 
+def as_json(value: Any) -> Any:
+    """Any value that Tessel can store, in a form that `jsonb` takes and no other value has."""
+    match value:
+        case str() if "\0" in value:
+            return {"$text": value.encode().hex()}
+        case float() if not math.isfinite(value):
+            return {"$f64": str(value)}
+        case None | bool() | int() | float() | str():
+            return value
+        case bytes():
+            return {"$bytes": value.hex()}
+        case list() | tuple():
+            return [as_json(item) for item in value]
+        case Mapping() if all(is_name(key) for key in value):
+            return {key: as_json(item) for key, item in value.items()}
+        case Mapping():
+            return {"$map": [as_json(entry) for entry in value.items()]}
+    return {"$ref": value.id}  # Only a handle is left.
+
+
+def is_name(key: Any) -> bool:
+    return isinstance(key, str) and not key.startswith("$") and "\0" not in key
+
+
+def key_of(key: Any) -> Jsonb:
+    text = json.dumps(plain := as_json(key), sort_keys=True).encode()
+    return Jsonb(plain if len(text) <= KEY_BYTES else {"$sha256": hashlib.sha256(text).hexdigest()})
+
+
 def apply(db: Database, change: tessel.Change) -> None:
-    key = Jsonb(change.key)
+    key = key_of(change.key)
     if change.op == "remove":
         db.execute("update orders set is_live = false where key = %s", (key,))
     elif change.field is not None:
@@ -44,7 +85,7 @@ def apply(db: Database, change: tessel.Change) -> None:
         update = "update orders set record = record || %s, changes = changes + 1 where key = %s"
         db.execute(update, (field, key))
     elif change.op == "set":
-        db.execute(PUT, (key, Jsonb(change.value)))
+        db.execute(PUT, (key, Jsonb(as_json(change.value))))
 
 
 def store(db: Database, transactions: Iterable[tessel.Transaction], position: str) -> None:
@@ -55,15 +96,37 @@ def store(db: Database, transactions: Iterable[tessel.Transaction], position: st
         db.execute("update orders_progress set position = %s", (position,))
 
 
-def load(t: tessel.Tessel, db: Database, orders: tessel.TMap[Any, Any]) -> str:
-    """Adds the orders of a snapshot to those in the table, and returns the snapshot's position."""
-    with db.transaction(), t.snapshot() as snapshot:
+def load(t: tessel.Tessel, db: Database, orders: tessel.TMap[Any, Any], feed: tessel.Feed) -> str:
+    """Adds all the orders up to a snapshot to those in the table, and returns its position."""
+    with db.transaction():
         db.execute("update orders set is_live = false where is_live")
-        rows = ((Jsonb(key), Jsonb(record)) for key, record in snapshot.scan(orders))
-        db.cursor().executemany(PUT, rows)
-        position = snapshot.position()
-        db.execute("insert into orders_progress values (%s)", (position,))
+        with t.snapshot() as snapshot:
+            rows = ((key_of(key), Jsonb(as_json(record))) for key, record in snapshot.scan(orders))
+            db.cursor().executemany(PUT, rows)
+            position = snapshot.position()
+        # Only the feed has the orders that went before the snapshot, as in an interrupted load.
+        while feed.position() < position:
+            earlier = (it for it in poll(feed) if it.position <= position)
+            for change in (it for each in earlier for it in each.changes if it.op == "remove"):
+                db.execute(PUT_REMOVED, (key_of(change.key), Jsonb(as_json(change.old))))
+        db.execute("update orders_progress set position = %s", (position,))
     return position
+
+
+def poll(feed: tessel.Feed) -> list[tessel.Transaction]:
+    with suppress(tessel.Timeout):
+        return feed.next(timeout=0.5)
+    return []
+
+
+def begin(t: tessel.Tessel, db: Database, orders: tessel.TMap[Any, Any]) -> None:
+    """Drops the consumer only if it has lapsed. The position stays empty until a load ends."""
+    try:
+        with t.feed(CONSUMER, orders) as feed:
+            poll(feed)
+    except tessel.FeedLost:
+        t.drop_feed(CONSUMER)
+    db.execute("insert into orders_progress values ('')")
 
 
 def follow(t: tessel.Tessel, db: Database) -> None:
@@ -73,11 +136,11 @@ def follow(t: tessel.Tessel, db: Database) -> None:
     orders = t.wait_for("orders")
     saved = db.execute("select position from orders_progress").fetchone()
     if not saved:
-        t.drop_feed(CONSUMER)
+        begin(t, db, orders)
     try:
         # The consumer must exist before the snapshot, so that the hosts keep all that follows that.
         with t.feed(CONSUMER, orders) as feed:
-            feed.seek(saved[0] if saved else load(t, db, orders))
+            feed.seek(saved[0] if saved and saved[0] else load(t, db, orders, feed))
             while True:
                 transactions = feed.next()
                 store(db, transactions, transactions[-1].position)

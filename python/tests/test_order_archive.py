@@ -1,14 +1,16 @@
 """The example that keeps orders in a real PostgreSQL."""
 
 import os
+import runpy
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import threading
+import uuid
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -66,6 +68,20 @@ def postgres() -> Iterator[Postgres]:
             server.crash()
 
 
+def start_archive(postgres: Postgres, address: str) -> subprocess.Popen[bytes]:
+    command = [sys.executable, ROOT / "examples/order_archive.py", postgres.url]
+    return subprocess.Popen(command, env=os.environ | {"TESSEL_ADDRESS": address})
+
+
+@contextmanager
+def archiving(postgres: Postgres, address: str) -> Iterator[None]:
+    with start_archive(postgres, address) as archive:
+        try:
+            yield
+        finally:
+            archive.kill()
+
+
 def test_each_order_is_kept_exactly_once_whatever_is_killed_and_outlasts_its_expiry(
     postgres: Postgres, tmp_path: Path
 ) -> None:
@@ -88,8 +104,7 @@ def test_each_order_is_kept_exactly_once_whatever_is_killed_and_outlasts_its_exp
                 return
 
     def start() -> subprocess.Popen[bytes]:
-        command = [sys.executable, ROOT / "examples/order_archive.py", postgres.url]
-        return subprocess.Popen(command, env=os.environ | {"TESSEL_ADDRESS": cluster.addresses[2]})
+        return start_archive(postgres, cluster.addresses[2])
 
     with cluster_of(3, tmp_path) as cluster, tessel.connect(cluster.addresses[2]) as t:
         t.register("orders", orders := t.spread_record_map(t.hosts(), ["paid"]))
@@ -119,3 +134,60 @@ def test_each_order_is_kept_exactly_once_whatever_is_killed_and_outlasts_its_exp
             stopped.set()
             archive.kill()
             archive.wait()
+
+
+def test_an_interrupted_first_load_leaves_no_order_out(postgres: Postgres, tmp_path: Path) -> None:
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.addresses[0]) as t:
+        t.register("orders", orders := t.record_map(["paid"]))
+        t.load(orders, {key: {"paid": key} for key in (1, 2)})
+        with psycopg.connect(postgres.url) as db, psycopg.connect(postgres.url) as onlooker:
+            # The load waits for this row, and is killed meanwhile.
+            db.execute(runpy.run_path(str(ROOT / "examples/order_archive.py"))["SCHEMA"])
+            db.commit()
+            db.execute("insert into orders values ('2', '0')")
+            with archiving(postgres, cluster.addresses[0]):
+                eventually(
+                    lambda: onlooker.execute("select from pg_locks where not granted").rowcount
+                )
+            db.rollback()
+        t.atomically(orders.add, 1, "paid", 10)
+        t.atomically(orders.insert, 3, {"paid": 3})
+        for key in 1, 2, 3:
+            t.atomically(orders.remove, key)
+        t.atomically(orders.insert, 2, {"paid": 20})
+        with archiving(postgres, cluster.addresses[0]):
+            eventually(postgres.orders)
+        assert postgres.orders() == {
+            1: ({"paid": 11}, 1, False),
+            2: ({"paid": 20}, 1, True),
+            3: ({"paid": 3}, 1, False),
+        }
+
+
+def test_every_value_and_key_is_archived(postgres: Postgres, tmp_path: Path) -> None:
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.addresses[0]) as t:
+        t.register("orders", orders := t.map())
+        forms = [
+            (uuid.UUID(int=1), {"$bytes": "00" * 15 + "01"}),
+            ("a\0", {"$text": "6100"}),
+            (float("-inf"), {"$f64": "-inf"}),
+            ({(1, 2): None, "$ref": 2**64 - 1}, {"$map": [[[1, 2], None], ["$ref", 2**64 - 1]]}),
+            (orders, {"$ref": orders.id}),
+        ]
+        keys = [uuid.UUID(int=2), "\0", os.urandom(5000).hex()]
+
+        def insert(tx: tessel.Tx, stage: int) -> None:
+            for key in keys:
+                orders.insert(tx, (stage, key), {"parts": [it for it, _ in forms]})
+
+        def records() -> list[Any]:
+            with suppress(psycopg.errors.UndefinedTable), psycopg.connect(postgres.url) as db:
+                return [record for (record,) in db.execute("select record from orders")]
+            return []
+
+        t.atomically(insert, 1)
+        with archiving(postgres, cluster.addresses[0]):
+            eventually(records)
+            t.atomically(insert, 2)
+            eventually(lambda: len(records()) == 6)
+        assert records() == [{"parts": [it for _, it in forms]}] * 6
