@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use anyhow::{Error, Result, anyhow};
-use tessel_store::changes::{ChangeFolder, ChangeReader, Chunk, Moment};
+use tessel_store::StoreError;
+use tessel_store::changes::{ChangeFolder, ChangeReader, Chunk, Head, Moment};
 use tessel_wire::feed::Transaction;
 use tessel_wire::{ClusterId, Timestamp, WallTime};
 
@@ -79,9 +80,10 @@ impl<'a> Chain<'a> {
         bound.filter(|it| !self.is_dated_by_hosts && is_belied(it)).unwrap_or(recorded)
     }
 
-    /// Fails if the folder should have more than the chain has given.
-    pub fn check_end(&mut self) -> Result<()> {
-        let is_short = match self.folder.head() {
+    /// Fails if the folder should have more than the chain has given. A follower may be running, so read its `head`
+    /// before listing the files.
+    pub fn check_end(&mut self, head: Result<Head, StoreError>) -> Result<()> {
+        let is_short = match head {
             Ok(head) => {
                 self.is_broken || head.end.is_some_and(|end| end.position > self.reached.position)
             }

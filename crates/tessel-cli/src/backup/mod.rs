@@ -185,6 +185,12 @@ impl Restore {
             report
         };
         if self.check {
+            if let Source::Replayed(replay::Replayed { damage: Some(why), .. }) = &source {
+                anyhow::bail!(
+                    "{why}; the folder can still be restored from an earlier base, so delete no \
+                     earlier file until there is a newer one"
+                );
+            }
             let mut ids = Ids::default();
             while let Some(mutations) = source.next_part()? {
                 // The file must fit a cluster of any size, and the smallest merges every host.

@@ -7,8 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail};
 use tessel_state::{Replayer, State};
+use tessel_store::StoreError;
 use tessel_store::archive::Archive;
-use tessel_store::changes::ChangeFolder;
+use tessel_store::changes::{ChangeFolder, Head};
 use tessel_wire::feed::Transaction;
 use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterId, Format, HostId, WallTime, frame};
@@ -38,6 +39,8 @@ pub struct Replayed {
     /// The state has every commit from before this time. None is known of a base that no checkpoint follows.
     pub time: Option<WallTime>,
     pub last_host: Option<HostId>,
+    /// What is wrong with a later base, if an earlier one has had to stand in for it.
+    pub damage: Option<anyhow::Error>,
     mutations: Box<dyn Iterator<Item = Mutation>>,
 }
 
@@ -56,6 +59,7 @@ impl Replayed {
     /// The state at a moment, or else the latest one.
     pub fn open(path: &Path, wanted: Option<Wanted>) -> Result<Self> {
         let (folder, at) = (ChangeFolder(path.into()), wanted.map(|it| it.at));
+        let (head, mut damage) = (folder.head(), None);
         let (numbers, mut problem, mut later_bases) = (folder.numbers()?, None, Vec::new());
         let first_of = |later: &[(usize, WallTime)]| {
             let is_whole = |it: &&(usize, _)| Replay::load(&folder, &numbers[it.0..], it.1).is_ok();
@@ -73,9 +77,17 @@ impl Replayed {
                     Err(why) => Err(why),
                 };
             match loaded {
-                Ok(replay) => return replay.advance(wanted, || first_of(&later_bases)),
+                Ok(replay) => {
+                    let replayed = replay.advance(wanted, head, || first_of(&later_bases))?;
+                    return Ok(Self { damage, ..replayed });
+                }
                 // An earlier base may lead to the same moment.
-                Err(why) => problem = Some(why),
+                Err(why) => {
+                    if folder.base(numbers[nth]).exists() {
+                        damage.get_or_insert_with(|| anyhow!("{why}"));
+                    }
+                    problem = Some(why);
+                }
             }
         }
         let next_base = first_of(&later_bases);
@@ -130,6 +142,7 @@ impl<'a> Replay<'a> {
     fn advance(
         mut self,
         wanted: Option<Wanted>,
+        head: Result<Head, StoreError>,
         next_base: impl Fn() -> Option<WallTime>,
     ) -> Result<Replayed> {
         let mut chain = chain_of(self.folder, self.numbers)?;
@@ -138,9 +151,9 @@ impl<'a> Replay<'a> {
         let reaches = match at {
             Some(at) if at <= reached => Ok(()),
             Some(at) => {
-                chain.check_end().and(Err(anyhow!("the backup does not reach {}", print(at))))
+                chain.check_end(head).and(Err(anyhow!("the backup does not reach {}", print(at))))
             }
-            None => chain.check_end(),
+            None => chain.check_end(head),
         };
         if let Err(why) = reaches {
             if reached < self.began {
@@ -169,7 +182,15 @@ impl<'a> Replay<'a> {
         let mutations = state.into_mutations().filter(Mutation::is_backed_up);
         let time = at.or(Some(reached).filter(|&it| it > WallTime(0)));
         let mutations = Box::new(reschedule(mutations, rest_of).fuse());
-        Ok(Replayed { cluster: chain.cluster, format, began, time, last_host, mutations })
+        Ok(Replayed {
+            cluster: chain.cluster,
+            format,
+            began,
+            time,
+            last_host,
+            damage: None,
+            mutations,
+        })
     }
 
     /// Reads the times in a chain, as far as they bear on the moment. Also returns that of any transaction

@@ -224,6 +224,81 @@ fn a_damaged_or_missing_file_is_refused_with_the_last_moment_that_can_be_restore
     Rig::new(1).tessel(&["backup", "--follow", text(&folder)]).fails_with("name a new folder");
 }
 
+/// The files that lead to the latest state are then all older than that base, and pruning would delete them.
+#[test]
+fn a_check_fails_at_a_damaged_base_that_an_earlier_one_stands_in_for() {
+    let rig = Rig::new(1);
+    let folder = tessel_store::changes::ChangeFolder(rig.dir.path().join("folder"));
+    let follower = follow(&rig, &folder.0, &["--base-every", "90KiB"]);
+    let bases = || {
+        Vec::from_iter(
+            folder
+                .numbers()
+                .unwrap()
+                .into_iter()
+                .map(|it| folder.base(it))
+                .filter(|it| it.exists()),
+        )
+    };
+    let large = format!("{:?}", "x".repeat(100_000));
+    rig.tessel(&["set", "--create", "large", &large, "--timeout", "50"]).ok();
+    eventually("it takes a new base", || (bases().len() == 2).then_some(()));
+    stop(follower);
+    let check = || tessel(&["restore", text(&folder.0), "--check"]);
+    check().ok();
+    let newest = bases().pop().unwrap();
+    let mut bytes = fs::read(&newest).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(newest, bytes).unwrap();
+    check().fails_with("delete no earlier file");
+    Up::with_flags(&rig.dir.path().join("new"), 1, &["--restore", text(&folder.0)]);
+}
+
+/// The head is a pipe, so the check waits there while the follower's next file appears.
+#[test]
+fn a_check_passes_though_the_follower_begins_a_file_meanwhile() {
+    let rig = Rig::new(1);
+    let folder = rig.dir.path().join("folder");
+    stop(follow(&rig, &folder, &[]));
+    rig.tessel(&["set", "--create", "price", "2", "--timeout", "50"]).ok();
+    let follower = rig.tessel(&["backup", "--follow", text(&folder), "--timeout", "50"]);
+    await_progress(&folder);
+    stop(follower);
+    let [head, newest, aside] = ["head", "00000002.changes", "../aside"].map(|it| folder.join(it));
+    let later_head = fs::read(&head).unwrap();
+    fs::rename(&newest, &aside).and(fs::remove_file(&head)).unwrap();
+    Process::start(std::process::Command::new("mkfifo").arg(&head)).ok();
+
+    let check = tessel(&["restore", text(&folder), "--check"]);
+    let mut pipe = fs::File::options().write(true).open(&head).unwrap();
+    fs::rename(aside, newest).unwrap();
+    std::io::Write::write_all(&mut pipe, &later_head).unwrap();
+    drop(pipe);
+    check.ok();
+}
+
+#[test]
+#[should_panic(expected = "the restore has lost hosts")]
+fn known_issue_a_dump_keeps_the_hosts_that_have_no_variable_yet() {
+    let rig = Rig::new(3);
+    let dump = rig.dir.path().join("dump.jsonl");
+    fs::write(&dump, rig.tessel(&["dump", "--timeout", "50"]).ok()).unwrap();
+    let up = Up::with_flags(&rig.dir.path().join("new"), 1, &["--restore", text(&dump)]);
+    let hosts = |address: &str| {
+        let status =
+            tessel(&["status", "--json", "--timeout", "50", "-a", address]).output().stdout;
+        serde_json::from_slice::<serde_json::Value>(&status).unwrap()["hosts"]
+            .as_array()
+            .unwrap()
+            .len()
+    };
+    assert_eq!(
+        hosts(&up.addresses()[0]),
+        hosts(rig.node(0).address()),
+        "the restore has lost hosts"
+    );
+}
+
 #[test]
 fn a_follower_that_has_fallen_behind_takes_a_new_base_and_the_gap_is_refused() {
     let rig = Rig::new(1);

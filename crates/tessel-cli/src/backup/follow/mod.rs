@@ -430,7 +430,7 @@ fn bytes_since_base(folder: &ChangeFolder, numbers: &[u32]) -> Option<u64> {
             let mut base = Archive::open(&folder.base(number)).ok()?;
             while base.next_part().ok()?.is_some() {}
             chain.by_ref().for_each(drop);
-            return chain.check_end().ok().map(|()| bytes);
+            return chain.check_end(folder.head()).ok().map(|()| bytes);
         }
     }
     None
