@@ -63,15 +63,16 @@ build_shipped() {
     export TESSEL_BUILD="${TESSEL_BUILD:-$target/debug}"
 }
 
-# The other side of an upgrade is not optimised, so that it is quick to make.
-build_unoptimised() {
-    CARGO_INCREMENTAL=0 CARGO_PROFILE_DEV_DEBUG=0 CARGO_PROFILE_DEV_OPT_LEVEL=0 \
+# The other side of an upgrade. An unoptimised node needs most of a core for that test's light load, so it
+# falls behind whenever it loses a part of one (journal/bugs/upgrade-test-starved-its-nodes.md).
+build_other_side() {
+    CARGO_INCREMENTAL=0 CARGO_PROFILE_DEV_DEBUG=0 CARGO_PROFILE_DEV_OPT_LEVEL=1 \
         cargo build --quiet --locked --target-dir "$@"
 }
 
 # These sources, with the format in crates/tessel-wire/src/next.rs switched on.
 build_next() {
-    RUSTFLAGS="${RUSTFLAGS:-} --cfg next_format -D warnings" build_unoptimised "$target/next"
+    RUSTFLAGS="${RUSTFLAGS:-} --cfg next_format -D warnings" build_other_side "$target/next"
 }
 
 build_released() {
@@ -82,7 +83,7 @@ build_released() {
     fi
     mkdir -p "$target/released/source"
     git archive "$RELEASED" | tar --extract --directory "$target/released/source"
-    TESSEL_COMMIT=$RELEASED build_unoptimised "$target/released" \
+    TESSEL_COMMIT=$RELEASED build_other_side "$target/released" \
         --manifest-path "$target/released/source/Cargo.toml"
 }
 

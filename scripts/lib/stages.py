@@ -26,6 +26,8 @@ LOGS = TARGET / "stages"
 CORES = len(os.sched_getaffinity(0))
 #: What is shown of a stage that passed: its test runner's closing lines, and what it left out.
 CLOSING = re.compile(r"^(test result: ok\. [1-9]|\d+ passed|ok\s+\S+\s+(\d|\(cached)|SKIPPED)")
+#: How many lines of a stage that failed are repeated at the very end.
+LAST_LINES = 12
 
 Stage = asyncio.Future[bool]
 
@@ -63,7 +65,7 @@ SPARE = Kind(Slots(max(2, CORES // 2)), "chrt --idle 0 ionice -c 3")
 WIDE = Kind(Slots(3), SPARE.prefix)
 #: Real processes, which have time limits.
 REAL = Kind(Slots(max(1, CORES // 6)))
-#: The same, for a stage that starts a cluster on each core. No other real processes run beside it.
+#: The same, for a stage that needs the machine's cores. No other real processes run beside it.
 ALONE = Kind(REAL.slots, width=REAL.slots.count)
 
 began, stages, rows = time.monotonic(), list[Stage](), list[tuple[str, str, str]]()
@@ -165,6 +167,14 @@ def after(need: Stage, add_stages: Callable[[], None], *others: Stage) -> None:
     stages.append(asyncio.create_task(run()))
 
 
+def last_lines(name: str) -> list[str]:
+    """The end of a stage's output, after its first panic if it has one."""
+    lines = list(filter(str.strip, log_of(name).read_text(errors="replace").splitlines()))
+    earlier, last = lines[:-LAST_LINES], lines[-LAST_LINES:]
+    panics = (earlier[at : at + 3] for at, line in enumerate(earlier) if "panicked at" in line)
+    return next(panics, []) + last
+
+
 def keep_table(total: str) -> Path:
     path = TARGET / "stage-times" / f"{time.strftime('%F-%H%M%S')}-{Path(sys.argv[0]).name}.txt"
     path.parent.mkdir(exist_ok=True)
@@ -191,7 +201,12 @@ def main(add_stages: Callable[[], None]) -> None:
     for _, name, _ in (row for row in bad if row[0] == "FAILED"):
         print(f"\n{'=' * 20} {name} failed: {log_of(name)} {'=' * 20}")
         print(log_of(name).read_text(errors="replace"))
-    print("", *(line_of(*row) for row in bad), sep="\n")
+    print()
+    # An excerpt from the end of this output then names the cause of each failure.
+    for verdict, name, times in bad:
+        print(line_of(verdict, name, times))
+        if verdict == "FAILED":
+            print(*(f"    {line[:300]}" for line in last_lines(name)), sep="\n")
     total = f"It took {time.monotonic() - began:.0f} s on {CORES} cores."
     print(f"{total} The logs are in {LOGS}, and the times in {keep_table(total)}.")
     print(f"stages: {len(rows) - len(bad)} passed, {len(bad)} failed")
