@@ -25,7 +25,7 @@ idle workers that defer. But only a woken pop asks for an item in its prefetch. 
 one place in the line (`host/src/claims/pops.rs`). When that place comes up the line stops until the item has been taken, or for 100 ms. If it is
 not taken, the pops get no place for a second, so one that never takes its item stops the line for a tenth of the time at most.
 
-This ends starvation, but it is not an equal share: a pop waits up to 590 ms for the wakeup that earns its place.
+This ends starvation for a plain pop, though [not for every consumer](consumer-starves-beside-deferred-takes.md). It is not an equal share: a pop waits up to 590 ms for the wakeup that earns its place.
 
 ## The model check
 

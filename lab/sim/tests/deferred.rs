@@ -701,6 +701,25 @@ fn a_parked_pop_gets_an_item_though_newer_claims_stand() {
     });
 }
 
+/// Only a pop on the last host that its body tries earns a place in the line.
+#[test]
+#[should_panic(expected = "the pop starved")]
+fn known_issue_so_does_one_that_would_otherwise_pop_on_another_host() {
+    holds(|world| {
+        let [rush, routine] = queues(world, [1, 2])?;
+        let pop = begin(world, 1, [OrElse(vec![Pop(rush)], vec![Pop(routine)])]);
+        for worker in [0, 2, 2] {
+            world.repeat(worker, [claim(&[rush])], ms(6000));
+        }
+        for _ in 0..200 {
+            transact(world, 0, [Put(rush)])?;
+            world.run_for(ms(15));
+        }
+        assert!(is_done(world, pop), "the pop starved");
+        Ok(())
+    });
+}
+
 /// The pop is woken for each item that is left for it, and then retries after all.
 #[test]
 fn a_pop_that_leaves_its_items_seldom_holds_up_the_claims() {
