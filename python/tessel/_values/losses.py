@@ -57,7 +57,9 @@ def losses_of(stored: Any, made: Any) -> tuple[Any, list[Any]]:
     except Exception as error:  # It cannot be written as it is, but its parts can.
         if is_from_signal(error):
             raise
-        return None, [[None, "replaced", None, stored, UNSTORABLE, f"lose what is stored ({error})"]]
+        return None, [
+            [None, "replaced", None, stored, UNSTORABLE, f"lose what is stored ({error})"]
+        ]
 
 
 def maps_in(again: Any, made: Any, around: tuple[Any, ...] = ()) -> abc.Iterator[tuple[Any, ...]]:
