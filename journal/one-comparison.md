@@ -36,6 +36,8 @@ gets back the types that may hold a loss. That replaced Rust's watch on its dese
   Now it needs every field of the barred struct, but for those of a generic type such as `Option` or `Vec`, which a record may leave out. A struct that leaves out another kind of field
   when it is flattened, and did not when it was read, still escapes.
 - Python first stood `None` in for a part that cannot be stored, such as a URL with no codec. That barred later writes of a real `None` there.
+- Python first refused a changed value anywhere in a write that had an instance of its class. After an enum's name had been read and stored as 2, every write with that enum and any 2 was refused.
+  Now the instance itself must be stored as that value.
 
 ## What it costs
 

@@ -302,3 +302,9 @@ def test_a_part_that_cannot_be_stored_bars_no_other_value(t):
     read = t.atomically(t.var({"url": "http://localhost/", "line": {"count": 1}}).of(page).read)
     stored = t.atomically(t.var(page(line=read.line)).of().read)
     assert stored == {"url": None, "line": {"count": 1}}
+
+
+def test_a_changed_value_bars_no_equal_one_of_another_class(t):
+    t.atomically(t.var("Refunded").of(Status).read)
+    stored = t.atomically(t.var((Status.PAID, "Unknown")).of().read)
+    assert stored == ["Paid", "Unknown"]

@@ -8,7 +8,7 @@ from __future__ import annotations
 from collections import Counter, abc
 
 from .. import _native
-from .._errors import BadValue, Misuse
+from .._errors import BadValue, Misuse, WrongType
 from .._typing import Any
 from .hints import is_model, is_plain_type, is_typed_dict, loaded, types_in
 from .losses import losses_of, maps_in
@@ -38,15 +38,38 @@ def check_losses(value: Any, hint: Any, stored: Any, old: Any = None) -> None:
         kinds |= {it for outer in (hint, *kinds) for it in types_in(outer) if is_typed_dict(it)}
     for kind in sorted(filter(marked_kinds.__contains__, kinds), key=is_typed_dict):
         raise Misuse(refusal(kind, marked_kinds[kind]))
-    if changed := [(it, changed_kinds[it]) for it in kinds if it in changed_kinds]:
-        for key, text in Counter(_leaves(_native.as_stored(stored))) - Counter(_leaves(old)):
-            for kind, changes in changed:
-                if harm := changes.get((key, text)) or changes.get((ANY_KEY, text)):
-                    raise Misuse(
-                        f"this process has read a {kind.__qualname__} with a loss, so this write "
-                        f"could {harm}; read that as a type which keeps it, or call "
-                        "`tx.drop_unknown_fields()` first"
-                    )
+    if not (changed := kinds & changed_kinds.keys()):
+        return
+    fresh = Counter(_leaves(_native.as_stored(stored))) - Counter(_leaves(old))
+    for kind in changed:
+        if harm := _change_among(fresh, kind, parts):
+            raise Misuse(
+                f"this process has read a {kind.__qualname__} with a loss, so this write could "
+                f"{harm}; read that as a type which keeps it, or call `tx.drop_unknown_fields()` "
+                "first"
+            )
+
+
+def _change_among(fresh: abc.Iterable[tuple[str, str]], kind: type, parts: list[Any]) -> str | None:
+    """What a write would do, if one of its `fresh` leaves is a value that a `kind` has changed."""
+    changes, own = changed_kinds[kind], None
+    for key, text in fresh:
+        if harm := changes.get((key, text)):
+            return harm
+        if harm := changes.get((ANY_KEY, text)):
+            # Under another key, an equal value may well be another part's.
+            own = own or _texts_in([it for it in parts if type(it) is kind])
+            if own is None or text in own:
+                return harm
+    return None
+
+
+def _texts_in(instances: list[Any]) -> set[str] | None:
+    """The text of each part that these are stored with, unless only a serializer can store them."""
+    try:
+        return {text for _, text in _leaves(_native.as_stored(instances))}
+    except (BadValue, WrongType):
+        return None
 
 
 def _leaves(stored: Any, key: Any = None) -> abc.Iterator[tuple[str, str]]:
