@@ -87,10 +87,7 @@ impl Tx {
                 self.parts_of(collection).await?.to_vec()
             }
             Kind::RecordMap => self.layout_of(collection).await?.parts.clone(),
-            Kind::OrderedMap => {
-                let records = collection.part(self.orders_of(collection).await?.records);
-                self.layout_of(&records).await?.parts.clone()
-            }
+            Kind::OrderedMap => self.whole_layout_of(collection).await?.tables.parts.clone(),
             _ => vec![self.admit(collection)?],
         })
     }

@@ -12,6 +12,15 @@ use crate::{Stop, Tx};
 impl Tx {
     /// Has a commit that changes this record table refused, unless the table is still at `epoch`.
     pub fn name_epoch(&self, table: VarId, epoch: i64) -> Result<(), Stop> {
+        self.name_epochs(table, Bounds::exactly(epoch))
+    }
+
+    /// Lets a commit change this record table whatever its epoch. Something else must keep an outdated writer out.
+    pub fn name_any_epoch(&self, table: VarId) -> Result<(), Stop> {
+        self.name_epochs(table, Bounds { min: 0, max: i64::MAX })
+    }
+
+    fn name_epochs(&self, table: VarId, epoch: Bounds) -> Result<(), Stop> {
         self.with(|state| {
             let Attempt { trees, changes, .. } = &mut state.attempt;
             let epochs = &mut trees.get_or_insert_default().epochs;
@@ -49,7 +58,7 @@ impl Attempt {
                 && part.writes.iter().any(|write| write.cell().var == table)
             {
                 let key = table.at(Shape::EPOCH);
-                part.conditions.push(ReadCondition::Within(key, Bounds::exactly(epoch)));
+                part.conditions.push(ReadCondition::Within(key, epoch));
             }
         }
     }

@@ -234,7 +234,7 @@ impl<'de> Deserialize<'de> for AnyHandle {
 /// Implements what all handles have in common, for a struct with the fields `any: AnyHandle` and
 /// `holds: PhantomData`. Deriving the traits would put needless bounds on the type of the content.
 macro_rules! typed_handle {
-    ([$($generics:tt)*] $type:ty, $kind:expr) => {
+    ([$($generics:tt)*] $type:ty, $kind:expr $(, $field:ident)*) => {
         const _: () = {
             use std::{fmt, hash};
 
@@ -264,7 +264,7 @@ macro_rules! typed_handle {
                 const KIND: Option<Kind> = Some($kind);
 
                 fn wrap(any: AnyHandle) -> Self {
-                    Self { any, holds: Default::default() }
+                    Self { any, holds: Default::default(), $($field: Default::default()),* }
                 }
 
                 fn any(&self) -> &AnyHandle {

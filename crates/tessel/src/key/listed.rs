@@ -65,12 +65,12 @@ pub async fn check(
     expected: &'static str,
 ) -> Attempt<()> {
     let (cluster, id) = (tx.welcome.cluster, tx.admit(map)?);
-    let (records, collation) = match id.kind {
+    let (tables, collation) = match id.kind {
         Kind::OrderedMap => {
-            let layout = tx.orders_of(map).await?;
-            (map.part(layout.records), Some(layout.orders[0].collation))
+            let layout = tx.whole_layout_of(map).await?;
+            (Some((layout.records, layout.tables.clone())), Some(layout.orders[0].collation))
         }
-        _ => (map.clone(), None),
+        _ => (None, None),
     };
     let (mut doubted, mut keys) = (Vec::new(), Vec::new());
     for (stored, key) in &listed {
@@ -98,7 +98,11 @@ pub async fn check(
         (_, Kind::Map) => stored_keys_in(tx, &[id], &keys).await?,
         (_, Kind::SpreadMap) => stored_keys_in(tx, &tx.parts_of(map).await?, &keys).await?,
         _ => {
-            let slots = Slot::all(tx, &records, &keys).await?;
+            let tables = match tables {
+                Some(tables) => tables,
+                None => (id, tx.layout_of(map).await?),
+            };
+            let slots = Slot::all(tx, tables, &keys).await?;
             slots.iter().map(|slot| Some(slot.key().place.key.clone())).collect()
         }
     };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tessel_wire::{Value, VarId};
 
-use super::ordered_map::layout::OrderedLayout;
 use super::ordered_map::old_order::Undoubted;
+use super::ordered_map::whole::WholeLayout;
 use super::record_map::layout::RecordLayout;
 use super::spread::Directory;
 use crate::{Attempt, Result, Tx};
@@ -20,27 +20,27 @@ const MAX_DIRECTORIES: usize = 4096;
 pub(crate) struct Directories {
     pub(super) parts: Remembered<Directory>,
     pub(super) layouts: Remembered<RecordLayout>,
-    pub(super) orders: Remembered<OrderedLayout>,
+    pub(super) orders: Remembered<WholeLayout, [Value; 2]>,
     pub(super) undoubted: Mutex<Undoubted>,
 }
 
-/// The contents of some variables that change only when their collections are spread anew or altered.
-pub(super) struct Remembered<T: ?Sized>(Mutex<HashMap<VarId, Memory<T>>>);
+/// The contents of some variables that change only when their collections are spread anew or altered. Each is stored as an `S`.
+pub(super) struct Remembered<T, S = Value>(Mutex<HashMap<VarId, Memory<T, S>>>);
 
-struct Memory<T: ?Sized> {
+struct Memory<T, S> {
     /// See [`tessel_worker::Tx::layout_generation`].
     generation: Option<u64>,
-    stored: Value,
+    stored: S,
     content: Arc<T>,
 }
 
-impl<T: ?Sized> Default for Remembered<T> {
+impl<T, S> Default for Remembered<T, S> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<T: ?Sized> Remembered<T> {
+impl<T> Remembered<T> {
     /// What `var` holds. It is read only if it is not remembered, or may have changed.
     pub async fn get(
         &self,
@@ -49,12 +49,34 @@ impl<T: ?Sized> Remembered<T> {
         decode: impl FnOnce(&Value) -> Result<Arc<T>>,
     ) -> Attempt<Arc<T>> {
         let generation = tx.core.layout_generation()?;
-        if let Some(known) =
-            self.find(var, |it| generation.is_some() && it.generation == generation)
-        {
+        if let Some(known) = self.recall(var, generation) {
             return Ok(known);
         }
         let stored = Box::pin(tx.core.read_layout(var)).await?;
+        Ok(self.remember(tx, var, generation, stored, decode)?)
+    }
+}
+
+impl<T, S: PartialEq> Remembered<T, S> {
+    /// What an attempt that has this generation may use without reading it.
+    pub fn recall(&self, var: VarId, generation: Option<u64>) -> Option<Arc<T>> {
+        self.find(var, |it| generation.is_some() && it.generation == generation)
+    }
+
+    /// What is remembered, however old it is.
+    pub fn latest(&self, var: VarId) -> Option<Arc<T>> {
+        self.find(var, |_| true)
+    }
+
+    /// Takes in what an attempt that has this generation has read, and returns what it must go by.
+    pub fn remember(
+        &self,
+        tx: &Tx,
+        var: VarId,
+        generation: Option<u64>,
+        stored: S,
+        decode: impl FnOnce(&S) -> Result<Arc<T>>,
+    ) -> Result<Arc<T>> {
         let content =
             self.find(var, |it| it.stored == stored).map_or_else(|| decode(&stored), Ok)?;
         let mut known = self.0.lock();
@@ -77,7 +99,7 @@ impl<T: ?Sized> Remembered<T> {
         Ok(content)
     }
 
-    fn find(&self, var: VarId, suits: impl FnOnce(&&Memory<T>) -> bool) -> Option<Arc<T>> {
+    fn find(&self, var: VarId, suits: impl FnOnce(&&Memory<T, S>) -> bool) -> Option<Arc<T>> {
         self.0.lock().get(&var).filter(suits).map(|it| it.content.clone())
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! Besides bytes it counts **data**, which is what programs have stored. A job is the same data as an item, a
 //! timer, a record or a dead letter. All small values count the same. Lowering a count adds no data, and nor does
-//! giving an entry an expiry. The host's one [`Freeze`] counts for nothing, since an index is dropped by writing that.
+//! giving an entry an expiry. The host's one [`Freeze`] and a record table's one epoch count for nothing, since an index is
+//! dropped by writing those.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,7 @@ use tessel_wire::deferred::{RESULT_BYTES, Returned};
 use tessel_wire::host::Proposal;
 use tessel_wire::jobs::{Job, Listed, Stage, TRIES_BYTES, bag_of};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, Freeze, Key, Value, VarId, Write, expiry, frame};
+use tessel_wire::{Content, Delivery, Freeze, Key, Shape, Value, VarId, Write, expiry, frame};
 
 use crate::Step;
 use crate::jobs::writes::is_work_queue;
@@ -72,6 +73,7 @@ impl Participant {
             }
         }
         keys.remove(&Freeze::key(self.host));
+        keys.retain(|key| key.index != Shape::EPOCH || !before.table(key.var).is_some_and(|it| it.has_records()));
         for key in keys {
             let data = growth.data;
             growth.add(-1, key, before);

@@ -46,7 +46,7 @@ pub(crate) struct Notes {
     pub edited: FxHashSet<Entry>,
     pub has_removed: bool,
     /// The [epochs](crate::epochs) that it has named, by their record tables.
-    pub epochs: SmallMap<VarId, i64>,
+    pub epochs: SmallMap<VarId, tessel_wire::Bounds>,
     /// The pages that it has fetched without relying on them.
     pub glimpsed: FxHashMap<Key, Value>,
     /// The value that each page was last decoded from or encoded to, with that page.

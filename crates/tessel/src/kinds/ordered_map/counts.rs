@@ -6,7 +6,7 @@ use tessel_worker::FieldChange;
 
 use super::TOrderedMap;
 use crate::kinds::record_map::slot::Slot;
-use crate::{AsKey, Attempt, Dynamic, Tx};
+use crate::{AsKey, Attempt, Tx};
 
 impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
     /// See [`TRecordMap::add`](crate::TRecordMap::add).
@@ -76,17 +76,21 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         change: FieldChange,
         most: Option<i64>,
     ) -> Attempt<()> {
-        let (layout, records) = self.open::<Dynamic>(tx).await?;
-        let slot = Slot::of(tx, &records.erase(), &layout.key(&key)?).await?;
-        let most = match most {
-            Some(most) => most,
-            None => tx.unless_outdated(&self.any, &layout, slot.most_in::<V>(field).await).await?,
+        let layout = tx.whole_layout_of(&self.any).await?;
+        let changed = async {
+            let slot = Slot::of(tx, (layout.records, layout.tables.clone()), &layout.key(&key)?).await?;
+            let most = match most {
+                Some(most) => most,
+                None => slot.most_in::<V>(field).await?,
+            };
+            layout.name_epoch(tx, &slot)?;
+            slot.change(field, change, most).await?;
+            match &layout.twins {
+                Some(twins) => Box::pin(twins.follow(tx, &[slot])).await,
+                None => Ok(()),
+            }
         };
-        layout.name_epoch(tx, &slot)?;
-        tx.unless_outdated(&self.any, &layout, slot.change(field, change, most).await).await?;
-        match &layout.twins {
-            Some(twins) => Box::pin(twins.follow(tx, &[slot])).await,
-            None => Ok(()),
-        }
+        let changed = changed.await;
+        tx.unless_outdated(&self.any, &layout, changed).await
     }
 }

@@ -11,6 +11,7 @@ mod spans;
 mod stored;
 mod twin;
 mod uuids;
+pub(crate) mod whole;
 mod writing;
 
 use std::borrow::Borrow;
@@ -21,13 +22,14 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Content, HostId, Shape, Value};
+use tessel_wire::{Content, HostId, Shape};
 
 pub use self::alter::{Alteration, Progress, Step};
 use self::layout::OrderedLayout;
 pub use self::only::Only;
 pub use self::range::{Bookmark, Range};
 use self::search::{Search, cells_of};
+use self::whole::WholeLayout;
 use super::map::{Cursor, Page};
 use super::record_map::fields::check_fields_of;
 use crate::handle::typed_handle;
@@ -35,7 +37,7 @@ use crate::key::listed::Extent;
 use crate::key::marking::marked;
 use crate::key::sorting::{Collation, SORTED_BYTES};
 use crate::{
-    Abort, AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result,
+    AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result,
     TRecordMap, Tessel, Tx,
 };
 
@@ -177,7 +179,8 @@ macro_rules! as_in_a_record_map {
             tx.operation(concat!("`TOrderedMap::", stringify!($name), "`"), async move {
                 let (layout, records) = self.open::<Dynamic>(tx).await?;
                 let $key = layout.$spell(&$key)?;
-                records.$name(tx, &$key, $($arg),*).await
+                let result = records.$name(tx, &$key, $($arg),*).await;
+                tx.unless_outdated(&self.any, &layout, result).await
             })
         }
     )*};
@@ -240,10 +243,14 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         })
     }
 
-    async fn open<Q>(&self, tx: &Tx) -> Attempt<(Arc<OrderedLayout>, TRecordMap<Q, V>)> {
-        let layout = tx.orders_of(&self.any).await?;
-        let records = self.any.part(layout.records).cast()?;
+    async fn open<Q>(&self, tx: &Tx) -> Attempt<(Arc<WholeLayout>, TRecordMap<Q, V>)> {
+        let layout = tx.whole_layout_of(&self.any).await?;
+        let records = self.records(&layout);
         Ok((layout, records))
+    }
+
+    fn records<Q, T>(&self, layout: &WholeLayout) -> TRecordMap<Q, T> {
+        TRecordMap::with_tables(self.any.part(layout.records), layout.tables.clone())
     }
 }
 
@@ -298,8 +305,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
 
     /// The same range, with the limit of a page.
     async fn one_page(&self, tx: &Tx, range: Range) -> Attempt<Range> {
-        let tables = tx.layout_of(&self.open::<K>(tx).await?.1.erase()).await?;
-        match range.limit.unwrap_or(PAGE_ENTRIES.min(tables.page_len())) {
+        let layout = tx.whole_layout_of(&self.any).await?;
+        match range.limit.unwrap_or(PAGE_ENTRIES.min(layout.tables.page_len())) {
             // It would have no bookmark, and so would pass for the end of the range.
             0 => Err(Error::Invalid("a page's limit must be at least 1".into()).into()),
             most => Ok(range.limit(most)),
@@ -314,27 +321,19 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
         only: Option<&[&str]>,
     ) -> Attempt<RangePage<K, T>> {
         let (layout, records) = self.open::<K>(tx).await?;
-        let most = range.limit.unwrap_or(usize::MAX);
-        let tables = tx.layout_of(&records.erase()).await?;
-        // The two layouts are remembered apart, and an outdated placing would lead to the wrong tree.
-        if ![0, tables.placing()].contains(&layout.orders[0].placing) {
-            let generation =
-                tx.core.layout_generation()?.ok_or(Error::Mislabelled(self.id().key()))?;
-            tx.core.end_layout_generation(generation);
-            return Err(tx.core.rerun().into());
-        }
+        let (most, tables) = (range.limit.unwrap_or(usize::MAX), &*layout.tables);
         let read = || async {
             let found = match layout.orders[0].collation {
                 Collation::V0_3 => {
-                    let map = (self.id(), &*layout, &*tables);
+                    let map = (&self.any, &layout.ordered, tables);
                     Box::pin(old_order::search(tx, map, &records, range, most)).await?
                 }
-                Collation::V0_4 => Search::new(range, &layout)?.run(tx, &tables, most).await?,
+                Collation::V0_4 => Search::new(range, &layout)?.run(tx, tables, most).await?,
             };
-            let cells = cells_of(&tables, &found);
+            let cells = cells_of(tables, &found);
             let last = found.last().filter(|_| found.len() == most);
             let entries =
-                records.erase().cast::<TRecordMap<K, T>>()?.entries_at(tx, &cells, only).await?;
+                self.records::<K, T>(&layout).entries_at(tx, &cells, only).await?;
             let entries = tx.typed_keys(&self.any, entries, Extent::Part).await?;
             let order = range.order(&layout)?;
             Ok((entries, last.map(|it| range.bookmark_at(it, order))))
@@ -382,34 +381,6 @@ impl Tx {
         let orders = orders.collect::<Attempt<Vec<_>>>()?;
         let layout = self.encode(&(records, orders, schema.indexed_numbers()))?;
         self.create(Kind::OrderedMap, 0, Shape::One(Content::Value(layout)))
-    }
-
-    pub(crate) async fn orders_of(&self, map: &AnyHandle) -> Attempt<Arc<OrderedLayout>> {
-        let var = self.admit(map)?.var;
-        let decode = |stored: &Value| {
-            OrderedLayout::stored_in(stored).map(Arc::new).ok_or(Error::Mislabelled(var.head()))
-        };
-        self.directories.orders.get(self, var, decode).await
-    }
-
-    /// Gives `result`, unless that is an error which may come of remembering an old layout. The attempt then runs again.
-    async fn unless_outdated<T>(
-        &self,
-        map: &AnyHandle,
-        layout: &OrderedLayout,
-        result: Attempt<T>,
-    ) -> Attempt<T> {
-        if result.as_ref().is_err_and(Abort::is_invalid)
-            && self.core.stopped().is_none()
-            && let Some(generation) = self.core.layout_generation()?
-            && OrderedLayout::stored_in(&Box::pin(self.core.read_layout(map.id().var)).await?)
-                .as_ref()
-                != Some(layout)
-        {
-            self.core.end_layout_generation(generation);
-            return Err(self.core.rerun().into());
-        }
-        result
     }
 }
 

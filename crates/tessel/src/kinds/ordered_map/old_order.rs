@@ -27,7 +27,7 @@ use crate::key::marking::marked;
 use crate::key::sorting::{Collation, is_number, read_form};
 use crate::key::{spellings, wide};
 use crate::kinds::record_map::layout::RecordLayout;
-use crate::{Attempt, Dynamic, Error, Id, Result, TRecordMap, Tx, exact};
+use crate::{AnyHandle, Attempt, Dynamic, Error, Result, TRecordMap, Tx, exact};
 
 const REMEDY: &str = "run `tessel rebuild` with its name or id";
 
@@ -48,7 +48,7 @@ impl Sixteens {
     async fn learn<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
         &mut self,
         tx: &Tx,
-        (order, tables, records): (&Order, &RecordLayout, &TRecordMap<K, V>),
+        (map, order, tables, records): (&AnyHandle, &Order, &RecordLayout, &TRecordMap<K, V>),
         entries: &[Entry],
     ) -> Attempt<()> {
         if exact::is_untyped::<K>() && exact::is_untyped::<V>() {
@@ -65,7 +65,7 @@ impl Sixteens {
             return Ok(());
         }
         let samples = records.entries_at(tx, &cells_of(tables, &samples), None).await?;
-        for (key, record) in tx.typed_keys::<K, V>(&records.erase(), samples, Extent::Part).await? {
+        for (key, record) in tx.typed_keys::<K, V>(map, samples, Extent::Part).await? {
             let record = if order.fields.is_empty() { Dynamic::Nil } else { marked(&record)? };
             let fields = order.fields.iter().map(|name| record[&name[..]].clone());
             let values = fields.chain([marked(&key)?]).collect();
@@ -76,15 +76,15 @@ impl Sixteens {
     }
 }
 
-/// The first `most` entries of a range of the map `id`.
+/// The first `most` entries of a range of `map`.
 pub(super) async fn search<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
     tx: &Tx,
-    (id, layout, tables): (Id, &OrderedLayout, &RecordLayout),
+    (map, layout, tables): (&AnyHandle, &OrderedLayout, &RecordLayout),
     records: &TRecordMap<K, V>,
     range: &Range,
     most: usize,
 ) -> Attempt<Vec<Entry>> {
-    let order = range.order(layout)?;
+    let (id, order) = (map.id(), range.order(layout)?);
     let refusal = |why: &str| {
         let what = match &order.name[..] {
             "" => "its keys do".into(),
@@ -123,7 +123,7 @@ pub(super) async fn search<K: Serialize + DeserializeOwned, V: Serialize + Deser
     let remembered = known.lock().get(&reader).filter(|_| is_unmarked).cloned();
     if let Some(mut sixteens) = remembered {
         let (found, seen) = (find(&sixteens).await?, sixteens.seen.len());
-        sixteens.learn(tx, (order, tables, records), &found).await?;
+        sixteens.learn(tx, (map, order, tables, records), &found).await?;
         if sixteens.seen.len() == seen && !found.iter().any(|entry| order.is_doubtful(entry)) {
             return Ok(found);
         }
@@ -131,7 +131,7 @@ pub(super) async fn search<K: Serialize + DeserializeOwned, V: Serialize + Deser
     known.lock().remove(&reader);
     let all = tx.core.range(&order.trees, Span::all(), false, usize::MAX).await?;
     let mut sixteens = Sixteens::default();
-    sixteens.learn(tx, (order, tables, records), &all).await?;
+    sixteens.learn(tx, (map, order, tables, records), &all).await?;
     if sixteens.has_negative {
         return Err(refusal(super::alter::COPY_INTEGERS).into());
     }

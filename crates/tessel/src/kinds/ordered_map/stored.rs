@@ -86,13 +86,11 @@ impl OrderedLayout {
         is_sound.then(|| Self::new(records, orders, epoch, pending))
     }
 
-    /// What the variable of `map` holds if it has this layout. Release 0.4 reads that only if the map has no epoch, and
-    /// no new orders. It remembers a layout that is not yet durable, so it could leave out an index whose drop a crash has undone.
+    /// What the variable of `map` holds if it has this layout.
     pub(super) fn to_value(
         &self,
         map: &AnyHandle,
         cluster: ClusterId,
-        has_new_orders: bool,
     ) -> Result<Value> {
         let keys = &self.orders[0];
         let numbers = (keys.collation != Collation::V0_3).then_some(&keys.numbers);
@@ -115,8 +113,8 @@ impl OrderedLayout {
                 bytes: choices.has_bytes,
             });
         match (numbers, self.epoch, pending) {
-            (None, 0, None) if !has_new_orders => value::encode(&(records, orders), cluster),
-            (_, 0, None) if !has_new_orders => value::encode(&(records, orders, numbers), cluster),
+            (None, 0, None) => value::encode(&(records, orders), cluster),
+            (_, 0, None) => value::encode(&(records, orders, numbers), cluster),
             (_, epoch, pending) => {
                 value::encode(&(records, orders, numbers, epoch, pending), cluster)
             }

@@ -2,6 +2,9 @@
 //!
 //! Each record has a *twin* there. Whoever changes a record then makes its twin equal, in the same commit. The
 //! twins' trees and lengths follow the twins, and so are exact at all times.
+//!
+//! Whoever writes a twin has read its record, and so can commit only while both tables exist. It therefore names any
+//! epoch for the twin's table. That changes once the alteration is about to end, to turn away all other writers.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -69,6 +72,7 @@ impl Twins {
         });
         let (plan, writes, misfit) = plan.await?;
         for (twin, record) in writes {
+            tx.core.name_any_epoch(twin.table())?;
             twin.replace(twin.reload()?, record)?;
         }
         Ok(tx.core.apply_plan(plan).map(|()| misfit)?)

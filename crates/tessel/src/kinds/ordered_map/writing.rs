@@ -14,12 +14,13 @@ use tessel_worker::tree::{Edit, Entry};
 
 use super::TOrderedMap;
 use super::layout::OrderedLayout;
+use super::whole::WholeLayout;
 use crate::key::marking::marked;
 use crate::key::sorting::Collation;
 use crate::key::wide;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::record_map::slot::Slot;
-use crate::{Abort, AnyMap, Attempt, Dynamic, Error, Result, Tx, exact, value};
+use crate::{AnyMap, Attempt, Dynamic, Error, Result, Tx, exact, value};
 
 /// A key, and what is to become of its record.
 struct Change {
@@ -122,13 +123,23 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
         tx: &Tx,
         entries: &[(&impl Serialize, Option<&V>)],
     ) -> Attempt<Vec<Option<V>>> {
-        let (layout, records) = self.open::<Dynamic>(tx).await?;
+        let layout = tx.whole_layout_of(&self.any).await?;
+        let old = self.replace_by(tx, &layout, entries).await;
+        tx.unless_outdated(&self.any, &layout, old).await
+    }
+
+    async fn replace_by(
+        &self,
+        tx: &Tx,
+        layout: &WholeLayout,
+        entries: &[(&impl Serialize, Option<&V>)],
+    ) -> Attempt<Vec<Option<V>>> {
+        let records = self.records::<Dynamic, V>(layout);
         let keys = layout.keys(&Vec::from_iter(entries.iter().map(|it| it.0)))?;
-        let slots = Slot::all_to_write(tx, &records.erase(), &keys).await?;
+        let slots = Slot::all_to_write(tx, records.tables(tx).await?, &keys).await?;
         let changes =
-            slots.iter().zip(entries).map(|(slot, it)| Change::new(tx, &layout, slot, it.1));
-        let changes = changes.collect::<Result<Vec<_>>>().map_err(Abort::from);
-        let changes = tx.unless_outdated(&self.any, &layout, changes).await?;
+            slots.iter().zip(entries).map(|(slot, it)| Change::new(tx, layout, slot, it.1));
+        let changes = changes.collect::<Result<Vec<_>>>()?;
         let mut negatives = HashSet::new();
         if layout.orders[0].collation == Collation::V0_3 {
             for (change, (key, _)) in changes.iter().zip(entries) {
@@ -139,7 +150,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
             }
         }
         if let ([slot], [change]) = (&slots[..], &changes[..]) {
-            tx.core.look_ahead(&slot.cells()?, &change.likely_edits(&layout)?).await?;
+            tx.core.look_ahead(&slot.cells()?, &change.likely_edits(layout)?).await?;
         }
         Slot::read_all(tx, &slots).await?;
         let plan = tx.listing("`TOrderedMap::insert`", || async {
@@ -148,7 +159,7 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
             for (change, slot) in
                 changes.iter().zip(&slots).rev().filter(|it| hashes.insert(it.0.hash))
             {
-                edits.append(&mut change.edits(&layout, slot.reload()?.record()?.as_ref())?);
+                edits.append(&mut change.edits(layout, slot.reload()?.record()?.as_ref())?);
             }
             let doubted = layout.doubted_by(&edits, &negatives);
             Ok((tx.core.plan_edits(edits, |tree| layout.is_building(tree)).await?, doubted))
@@ -199,11 +210,11 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TOrderedMap<K, V> {
     }
 
     async fn part_count(&self, tx: &Tx) -> Attempt<usize> {
-        self.open::<K>(tx).await?.1.part_count(tx).await
+        Ok(tx.whole_layout_of(&self.any).await?.tables.parts.len())
     }
 
     async fn partitions(&self, tx: &Tx) -> Attempt<Option<Arc<RecordLayout>>> {
-        let tables = tx.layout_of(&self.open::<K>(tx).await?.1.erase()).await?;
+        let tables = tx.whole_layout_of(&self.any).await?.tables.clone();
         Ok(Some(tables).filter(|it| it.prefix_len > 0))
     }
 }

@@ -26,7 +26,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         keys: &[impl AsKey<K>],
     ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
         tx.operation("`TRecordMap::get_many`", async move {
-            let slots = Slot::all(tx, &self.any, keys).await?;
+            let slots = Slot::all(tx, self.tables(tx).await?, keys).await?;
             Slot::read_all(tx, &slots).await?;
             slots.iter().map(|slot| Ok(self.record_of(tx, &slot.reload()?)?)).collect()
         })
@@ -44,7 +44,7 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TRecordMap<K, V> {
     ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
         tx.operation("`TRecordMap::insert_many`", async move {
             let keys = Vec::from_iter(entries.iter().map(|(key, _)| key));
-            let slots = Slot::all_to_write(tx, &self.any, &keys).await?;
+            let slots = Slot::all_to_write(tx, self.tables(tx).await?, &keys).await?;
             Slot::read_all(tx, &slots).await?;
             for slot in &slots {
                 slot.drop_stray_counts().await?;
@@ -56,6 +56,6 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TRecordMap<K, V> {
     }
 
     async fn part_count(&self, tx: &Tx) -> Attempt<usize> {
-        Ok(tx.layout_of(&self.any).await?.parts.len())
+        Ok(self.tables(tx).await?.1.parts.len())
     }
 }

@@ -24,7 +24,7 @@ use tessel_wire::{Content, Due, HostId, Key, Shape, Value};
 use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
-use self::slot::{Loaded, Slot, entries_in, fill_counts, read_fields};
+use self::slot::{Loaded, Slot, Tables, entries_in, fill_counts, read_fields};
 use super::map::{AsKey, Cursor, Page, all_pages, decode_cell, expiry_at, len_of};
 use super::spread::place_of;
 use crate::handle::typed_handle;
@@ -63,9 +63,25 @@ use crate::{AnyHandle, Attempt, Collection, Dynamic, Error, Kind, Result, Tessel
 pub struct TRecordMap<K, V> {
     any: AnyHandle,
     holds: PhantomData<fn(&mut (K, V))>,
+    /// The layout, if this is the record map that one of an ordered map's operations uses.
+    given: Option<Arc<RecordLayout>>,
 }
 
-typed_handle!([K, V] TRecordMap<K, V>, Kind::RecordMap);
+typed_handle!([K, V] TRecordMap<K, V>, Kind::RecordMap, given);
+
+impl<K, V> TRecordMap<K, V> {
+    /// The record map of an ordered map that has these `tables`.
+    pub(super) fn with_tables(any: AnyHandle, tables: Arc<RecordLayout>) -> Self {
+        Self { any, holds: PhantomData, given: Some(tables) }
+    }
+
+    pub(super) async fn tables(&self, tx: &Tx) -> Attempt<Tables> {
+        match &self.given {
+            Some(layout) => Ok((self.id(), layout.clone())),
+            None => Ok((self.id(), tx.layout_of(&self.any).await?)),
+        }
+    }
+}
 
 /// Each of these fails with [`Error::Invalid`] if there is no such record or field.
 impl<K, V> TRecordMap<K, V> {
@@ -85,7 +101,7 @@ impl<K, V> TRecordMap<K, V> {
         V: DeserializeOwned,
     {
         tx.operation("`TRecordMap::add`", async move {
-            let slot = Slot::of(tx, &self.any, &key).await?;
+            let slot = Slot::of(tx, self.tables(tx).await?, &key).await?;
             slot.change(field, FieldChange::Add(amount), slot.most_in::<V>(field).await?).await
         })
     }
@@ -101,7 +117,7 @@ impl<K, V> TRecordMap<K, V> {
         most: i64,
     ) -> impl Future<Output = Attempt<()>> {
         tx.operation("`TRecordMap::add`", async move {
-            Slot::of(tx, &self.any, &key).await?.change(field, FieldChange::Add(amount), most).await
+            Slot::of(tx, self.tables(tx).await?, &key).await?.change(field, FieldChange::Add(amount), most).await
         })
     }
 
@@ -141,7 +157,7 @@ impl<K, V> TRecordMap<K, V> {
     ) -> impl Future<Output = Attempt<()>> {
         let bounds = later::bounds(&range);
         tx.operation("`TRecordMap::check_field`", async move {
-            Slot::of(tx, &self.any, &key).await?.check(field, bounds).await
+            Slot::of(tx, self.tables(tx).await?, &key).await?.check(field, bounds).await
         })
     }
 
@@ -153,7 +169,7 @@ impl<K, V> TRecordMap<K, V> {
         field: &str,
     ) -> impl Future<Output = Attempt<T>> {
         tx.operation("`TRecordMap::field`", async move {
-            let slot = [Slot::of(tx, &self.any, &key).await?];
+            let slot = [Slot::of(tx, self.tables(tx).await?, &key).await?];
             Ok(self.typed(tx, &read_fields(tx, &slot, field).await?[0])?)
         })
     }
@@ -167,7 +183,7 @@ impl<K, V> TRecordMap<K, V> {
         field: &str,
     ) -> impl Future<Output = Attempt<Vec<T>>> {
         tx.operation("`TRecordMap::field_many`", async move {
-            let slots = Slot::all(tx, &self.any, keys).await?;
+            let slots = Slot::all(tx, self.tables(tx).await?, keys).await?;
             let fields = read_fields(tx, &slots, field).await?;
             fields.iter().map(|field| Ok(self.typed(tx, field)?)).collect()
         })
@@ -180,7 +196,7 @@ impl<K, V> TRecordMap<K, V> {
         field: &str,
         change: FieldChange,
     ) -> Attempt<()> {
-        Slot::of(tx, &self.any, &key).await?.change(field, change, i64::MAX).await
+        Slot::of(tx, self.tables(tx).await?, &key).await?.change(field, change, i64::MAX).await
     }
 
     fn typed<T: Serialize + DeserializeOwned>(&self, tx: &Tx, value: &Dynamic) -> Result<T> {
@@ -192,7 +208,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     /// The record for `key`, with its exact counts, if there is one.
     pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TRecordMap::get`", async move {
-            Ok(self.record_of(tx, &Slot::of(tx, &self.any, &key).await?.load().await?)?)
+            Ok(self.record_of(tx, &Slot::of(tx, self.tables(tx).await?, &key).await?.load().await?)?)
         })
     }
 
@@ -227,7 +243,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     ) -> impl Future<Output = Attempt<bool>> {
         let due = due.into();
         tx.operation("`TRecordMap::expire`", async move {
-            let cell = Slot::of(tx, &self.any, &key).await?.occupied_cell().await?;
+            let cell = Slot::of(tx, self.tables(tx).await?, &key).await?.occupied_cell().await?;
             Ok(cell.map(|cell| tx.core.expire(cell, due)).transpose()?.is_some())
         })
     }
@@ -239,7 +255,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         key: impl AsKey<K>,
     ) -> impl Future<Output = Attempt<Option<SystemTime>>> {
         tx.operation("`TRecordMap::expires`", async move {
-            let cell = Slot::of(tx, &self.any, &key).await?.occupied_cell().await?;
+            let cell = Slot::of(tx, self.tables(tx).await?, &key).await?.occupied_cell().await?;
             cell.map_or(Ok(None), |cell| expiry_at(tx, cell))
         })
     }
@@ -250,7 +266,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         key: impl Serialize,
         new: Option<impl Borrow<V>>,
     ) -> Attempt<Option<V>> {
-        let slot = Slot::of(tx, &self.any, &key).await?;
+        let slot = Slot::of(tx, self.tables(tx).await?, &key).await?;
         let mut loaded = slot.load().await?;
         if loaded.has_only_counts() {
             slot.drop_stray_counts().await?;
@@ -284,7 +300,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     /// See [`TMap::len`](crate::TMap::len). It involves every host of the map.
     pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
         tx.listing("`TRecordMap::len`", move || async move {
-            let layout = tx.layout_of(&self.any).await?;
+            let layout = self.tables(tx).await?.1;
             let lens = try_join_all(layout.parts.iter().map(|part| len_of(tx, part.var)));
             Ok(lens.await?.iter().sum())
         })
@@ -316,7 +332,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
         from: Cursor,
     ) -> impl Future<Output = Attempt<Page<Dynamic, V>>> {
         tx.listing("`TRecordMap::page`", move || async move {
-            let layout = tx.layout_of(&self.any).await?;
+            let layout = self.tables(tx).await?.1;
             let (from, most) = (layout.hash_at(from)?, layout.page_len());
             let (place, table) = (place_of(from, layout.parts.len()), layout.table_for(from));
             let listing = tx.core.list(table, RecordLayout::record_index(from)).await?;
@@ -344,7 +360,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
         cells: &[Key],
         only: Option<&[&str]>,
     ) -> Attempt<Vec<(Dynamic, V)>> {
-        let (layout, values) = (tx.layout_of(&self.any).await?, tx.core.read_many(cells).await?);
+        let (layout, values) = (self.tables(tx).await?.1, tx.core.read_many(cells).await?);
         if layout.counters.is_empty() && only.is_none() {
             // With no counts to fill in, each record is decoded only once.
             let mut entries = Vec::new();

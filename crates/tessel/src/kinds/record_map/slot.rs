@@ -12,13 +12,16 @@ use super::layout::{RecordLayout, field_of};
 use super::width;
 use crate::key::Canonical;
 
-use crate::{AnyHandle, Attempt, Dynamic, Error, Id, Result, Tx, value};
+use crate::{Attempt, Dynamic, Error, Id, Result, Tx, value};
 
 /// How a cell begins: with a list of one entry, which is a pair.
 const ONE_ENTRY: &[u8] = &[0x91, 0x92];
 
 /// The keys and stored records in one cell. A key whose hash is taken is refused, so there is at most one.
 pub(super) type Entries = Vec<(Dynamic, Dynamic)>;
+
+/// A record map, with the layout that an operation goes by.
+pub(crate) type Tables = (Id, Arc<RecordLayout>);
 
 /// Where the record for one key is, or would be.
 pub(crate) struct Slot<'a> {
@@ -64,8 +67,8 @@ impl Loaded {
 }
 
 impl<'a> Slot<'a> {
-    pub async fn of(tx: &'a Tx, map: &AnyHandle, key: &impl Serialize) -> Attempt<Self> {
-        let mut slot = [Self::new(tx, map.id(), tx.layout_of(map).await?, key)?];
+    pub async fn of(tx: &'a Tx, (map, layout): Tables, key: &impl Serialize) -> Attempt<Self> {
+        let mut slot = [Self::new(tx, map, layout, key)?];
         if !slot[0].key.others.is_empty() {
             Box::pin(Self::respell(tx, &mut slot, false)).await?;
         }
@@ -74,14 +77,14 @@ impl<'a> Slot<'a> {
     }
 
     /// As [`Self::of`], for many keys.
-    pub async fn all(tx: &'a Tx, map: &AnyHandle, keys: &[impl Serialize]) -> Attempt<Vec<Self>> {
+    pub async fn all(tx: &'a Tx, map: Tables, keys: &[impl Serialize]) -> Attempt<Vec<Self>> {
         Self::find(tx, map, keys, false).await
     }
 
     /// As [`Self::all`], for keys that are to be written in this order. Each finds the records of those before it.
     pub async fn all_to_write(
         tx: &'a Tx,
-        map: &AnyHandle,
+        map: Tables,
         keys: &[impl Serialize],
     ) -> Attempt<Vec<Self>> {
         Self::find(tx, map, keys, true).await
@@ -89,12 +92,11 @@ impl<'a> Slot<'a> {
 
     async fn find(
         tx: &'a Tx,
-        map: &AnyHandle,
+        (map, layout): Tables,
         keys: &[impl Serialize],
         are_written: bool,
     ) -> Attempt<Vec<Self>> {
-        let layout = tx.layout_of(map).await?;
-        let slots = keys.iter().map(|key| Self::new(tx, map.id(), layout.clone(), key));
+        let slots = keys.iter().map(|key| Self::new(tx, map, layout.clone(), key));
         let mut slots = slots.collect::<Result<Vec<_>>>()?;
         Box::pin(Self::respell(tx, &mut slots, are_written)).await.map(|()| slots)
     }

@@ -27,9 +27,9 @@ async fn spoilt_records_stop_no_scan_and_can_be_replaced_or_removed() {
             for key in [WHOLE, WITHOUT_COUNT, WITHOUT_RECORD] {
                 map.insert(tx, key, record(5)).await?;
             }
-            let count = Slot::of(tx, &map.any, &WITHOUT_COUNT).await?.cells()?[0];
+            let count = Slot::of(tx, map.tables(tx).await?, &WITHOUT_COUNT).await?.cells()?[0];
             tx.core.take(count, tx.core.count(count).await?).await?;
-            let cell = Slot::of(tx, &map.any, &WITHOUT_RECORD).await?.cells()?[1];
+            let cell = Slot::of(tx, map.tables(tx).await?, &WITHOUT_RECORD).await?.cells()?[1];
             tx.core.write(cell, Value::default())?;
             Ok(tx.core.note_turnover(cell, true)?)
         };

@@ -8,7 +8,7 @@
 //! 3. **Publish.** One commit lists it, and gives the record tables a new [epoch](tessel_wire::Shape::EPOCH). From
 //!    then on every writer keeps it too. More commits wait until the last earlier writer has been decided.
 //! 4. **Check.** It is [compared](check) with the records, and a transaction mends each difference.
-//! 5. **Switch.** One commit lets readers use it, and [deletes](Freezer) the tables that are no longer listed. A
+//! 5. **Switch.** One commit lets readers use it, and [deletes](switch) the tables that are no longer listed. A
 //!    worker that remembers those finds them missing, and reads the layout again.
 //!
 //! Call an entry *wrong* if a tree has it and no record should, or the reverse. Call a twin wrong if it differs from
@@ -24,17 +24,19 @@
 
 mod build;
 mod check;
+#[cfg(test)]
+mod fault_tests;
 mod findings;
 mod indexer;
 mod request;
 mod run;
+mod switch;
 
 use std::panic;
 
 use futures_util::future::{Either, select, try_join_all};
 use serde::de::DeserializeOwned;
 use tessel_wire::{Format, Value, VarId};
-use tessel_worker::respread::{Freezer, Stage};
 use tokio::runtime;
 use tokio::sync::mpsc;
 
@@ -42,7 +44,8 @@ pub(super) use self::findings::COPY_INTEGERS;
 pub use self::findings::{Choices, Findings};
 pub use self::request::Alteration;
 use self::request::check_hosts;
-use self::run::{Patience, Run};
+use self::run::Run;
+use self::switch::Switch;
 pub use self::run::{Progress, Step};
 use super::TOrderedMap;
 use super::layout::{Order, OrderedLayout, Pending};
@@ -50,8 +53,7 @@ use crate::blocking::in_runtime;
 use crate::kinds::record_map::fields::check_fields_of;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::respread::read_layout;
-use crate::link::random;
-use crate::{Attempt, Error, Id, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Error, Id, Result, Tessel, Tx};
 
 impl Tessel {
     /// Changes an ordered map's indexes, counter fields, hosts or partitioning while programs go on using it. Returns
@@ -202,12 +204,7 @@ impl Run {
                         "another alteration of the map is under way; resume or cancel that first";
                     return Err(Error::Invalid(why.into()));
                 }
-                None if plan.is_published() => {
-                    self.switch(&found, layout.with_orders(&plan.orders), tables).await?
-                }
-                None => {
-                    self.switch(&found, layout.with_pending(Some(plan.clone())), tables).await?
-                }
+                None => self.switch(&Switch::beginning(&found, &plan)).await?,
             };
             if is_recorded {
                 return Ok(Some((before, plan)));
@@ -216,21 +213,28 @@ impl Run {
     }
 
     async fn advance(&self, found: &Found, pending: &Pending) -> Result<(), Setback> {
+        let (_held, next) = self.prepare_next(found, pending).await?;
+        Ok(self.switch(&next).await.map(drop)?)
+    }
+
+    /// Does all that must come before the map's next layout. Returns the handles that keep any new tables, too.
+    async fn prepare_next<'a>(
+        &self,
+        found: &'a Found,
+        pending: &Pending,
+    ) -> Result<(Vec<AnyHandle>, Switch<'a>), Setback> {
         let Found { layout, tables, .. } = found;
         if !pending.is_published() {
-            let (_held, built) = self.build(found, pending).await?;
-            let published =
-                OrderedLayout { epoch: new_epoch(), ..layout.with_pending(Some(built)) };
-            return Ok(self.switch(found, published, tables).await.map(drop)?);
+            let (held, built) = self.build(found, pending).await?;
+            return Ok((held, Switch::new(found, layout.with_pending(Some(built)), tables)));
         }
         let drain = |&Id { var, .. }| {
             self.commit(async move |tx| Ok(tx.core.drain_writers(var, layout.epoch)?))
         };
         try_join_all(tables.parts.iter().map(drain)).await?;
         self.check(found, pending).await?;
-        let complete = OrderedLayout { epoch: new_epoch(), ..layout.with_orders(&pending.orders) };
         let tables = pending.records.as_ref().map_or(tables, |it| &it.tables);
-        Ok(self.switch(found, complete, tables).await.map(drop)?)
+        Ok((Vec::new(), Switch::new(found, layout.with_orders(&pending.orders), tables)))
     }
 
     /// Calls off the alteration that has this id, or else any. Returns whether there was one.
@@ -240,70 +244,8 @@ impl Run {
             if found.layout.pending.as_ref().is_none_or(|it| id.is_some_and(|id| id != it.id)) {
                 return Ok(false);
             }
-            let epoch =
-                if found.layout.published().is_some() { new_epoch() } else { found.layout.epoch };
-            if self
-                .switch(
-                    &found,
-                    OrderedLayout { epoch, ..found.layout.with_pending(None) },
-                    &found.tables,
-                )
-                .await?
-            {
+            if self.switch(&Switch::cancelling(&found)).await? {
                 return Ok(true);
-            }
-        }
-    }
-
-    /// Stores a new layout, and deletes what only the old one lists. Returns false if the map is no longer as found.
-    async fn switch(
-        &self,
-        found: &Found,
-        new: OrderedLayout,
-        tables: &RecordLayout,
-    ) -> Result<bool> {
-        let (cluster, has_new_orders) = (self.tessel.cluster(), new.orders != found.layout.orders);
-        let mut writes = vec![(self.root(), new.to_value(&self.map, cluster, has_new_orders)?)];
-        if *tables != found.tables {
-            writes.push((new.records.var, tables.to_value(&self.map, cluster)?));
-        }
-        let kept = new.all_tables(tables);
-        let freezer = Freezer {
-            vars: Vec::from_iter(&found.layout.all_tables(&found.tables) - &kept),
-            new_hosts: kept.iter().filter(|_| has_new_orders).map(|table| table.host).collect(),
-            token: random(),
-            forward: None,
-        };
-        let write = async |tx: &Tx, stage| {
-            if self.stored(tx).await? != found.stored {
-                return Ok(Ok(false));
-            }
-            if let Err(why) = freezer.write(&tx.core, stage).await? {
-                return Ok(Err(why));
-            }
-            if stage == Stage::Delete {
-                let tables = tables.parts.iter().filter(|_| new.epoch != found.layout.epoch);
-                let set = tables.map(|part| tx.core.set_epoch(part.var, new.epoch));
-                try_join_all(set).await?;
-                writes
-                    .iter()
-                    .try_for_each(|(var, value)| tx.core.write(var.head(), value.clone()))?;
-            }
-            Ok(Ok(true))
-        };
-        let mut patience = Patience::new();
-        loop {
-            let frozen = match freezer.vars.is_empty() {
-                true => Ok(true),
-                false => self.commit(async |tx| write(tx, Stage::Freeze).await).await?,
-            };
-            let deleted = match frozen {
-                Ok(true) => self.commit(async |tx| write(tx, Stage::Delete).await).await?,
-                other => other,
-            };
-            match deleted {
-                Ok(is_switched) => return Ok(is_switched),
-                Err(why) => patience.wait(Error::from_core(why)).await?,
             }
         }
     }
@@ -362,11 +304,6 @@ fn are_as_planned(orders: &[Order], planned: &[Order], before: &[Order]) -> bool
         Order { trees, ..order.clone() } == *planned
     };
     orders.len() == planned.len() && orders.iter().zip(planned).all(as_planned)
-}
-
-/// Epochs are drawn at random, since a worker may remember one from a commit that a failover has lost.
-fn new_epoch() -> i64 {
-    (random() >> 2) as i64 + 1
 }
 
 #[cfg(test)]
