@@ -410,9 +410,12 @@ async def run(id, expression):
     except tessel.InDoubt as doubt:
         reply = {"error": "InDoubt", "message": doubt.id}
     except tessel.PartlyLoaded as failure:
-        reply = {"error": f"PartlyLoaded by {type(failure.cause).__name__}", "message": ""}
-    except asyncio.CancelledError:
-        reply = {"error": "Cancelled", "message": ""}
+        kind = f"PartlyLoaded by {type(failure.cause).__name__}"
+        reply = {"error": kind, "message": " ".join(failure.in_doubt)}
+    except tessel.PartlyAltered as failure:
+        reply = {"error": "PartlyAltered", "message": " ".join(failure.in_doubt)}
+    except asyncio.CancelledError as stop:
+        reply = {"error": "Cancelled", "message": " ".join(getattr(stop, "in_doubt", []))}
     except Exception as error:
         kind = "Misuse" if isinstance(error, IndexError) else type(error).__name__
         reply = {"error": kind, "message": str(error)}

@@ -84,7 +84,7 @@ def exact(value):
 
 def applies_nothing(failure):
     """Whether a step that fails in this way is promised to have changed nothing."""
-    others = ("InDoubt", "Forgotten", "Undecodable", "PartlyLoaded")
+    others = ("InDoubt", "Forgotten", "Undecodable", "Partly")
     return failure is not None and not failure.startswith(others)
 
 

@@ -23,8 +23,8 @@ type Alteration struct {
 
 // Alter changes the map while it is in use, and reports whether there was anything to do.
 //
-// If a record does not fit, [ErrMisuse] names it, and the map stays as it was. After any other error
-// the alteration may still be under way. Then make the same call again, or resume or cancel it.
+// If a record does not fit, [ErrMisuse] names it, and the map stays as it was. After a [*PartlyAlteredError]
+// the alteration may be under way. Then make the same call again, or resume or cancel it.
 func (m OrderedMap[K, V]) Alter(ctx context.Context, c *Client, a Alteration) (changed bool, err error) {
 	if err := refuseNesting(ctx); err != nil {
 		return false, err
@@ -41,5 +41,8 @@ func (m OrderedMap[K, V]) Alter(ctx context.Context, c *Client, a Alteration) (c
 		options["partition_by"] = a.PartitionBy
 	}
 	err = c.ask(ctx, &changed, "alter", m.Handle, options, numbersOf[V](Schema{}), namesOf[V]())
+	if partly, ok := err.(*PartlyAlteredError); ok {
+		partly.Cause = contextError(ctx, partly.Cause)
+	}
 	return changed, err
 }

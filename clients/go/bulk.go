@@ -46,8 +46,10 @@ func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
 // Its error is a [*PartlyLoadedError], unless it is an [*InDoubtError].
 func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V], progress func(loaded int)) (loaded int, err error) {
 	defer func() {
-		if err != nil && !errors.As(err, new(*InDoubtError)) {
-			err = &PartlyLoadedError{loaded, err}
+		if chunk, ok := err.(*PartlyLoadedError); ok {
+			err = &PartlyLoadedError{loaded, contextError(ctx, chunk.Cause), chunk.InDoubt}
+		} else if err != nil && !errors.As(err, new(*InDoubtError)) {
+			err = &PartlyLoadedError{Loaded: loaded, Cause: err}
 		}
 	}()
 	if err := refuseNesting(ctx); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"strings"
 )
 
 // The kinds of error, for use with [errors.Is]. Each means that the transaction applied nothing.
@@ -74,10 +75,31 @@ type PartlyLoadedError struct {
 	// Loaded is how many of the first entries are on disk.
 	Loaded int
 	Cause  error
+	// InDoubt has the commits that were on their way. Once each has been resolved, nothing more is stored.
+	InDoubt []string
 }
 
 func (e *PartlyLoadedError) Error() string {
 	return fmt.Sprintf("tessel: the load has stored its first %d entries, and maybe more: %v", e.Loaded, e.Cause)
+}
+
+// PartlyAlteredError reports that [OrderedMap.Alter] has failed. The alteration may be under way, so this
+// matches none of the kinds of error. Its Cause does.
+type PartlyAlteredError struct {
+	Cause error
+	// InDoubt has the commits that were on their way. Resolve each before you cancel the alteration.
+	InDoubt []string
+}
+
+func (e *PartlyAlteredError) Error() string {
+	return fmt.Sprintf("tessel: the alteration may be under way, so repeat, resume or cancel it: %v", e.Cause)
+}
+
+// partly reads the message of a request that has ended among its commits.
+func partly(message string) (inDoubt []string, cause error) {
+	first, reason, _ := strings.Cut(message, "\n")
+	words := strings.Split(first, " ")
+	return words[1:], replyError(words[0], reason)
 }
 
 // stillInDoubt corrects the error of a resolve that was cut short, which would say that nothing was applied.
@@ -103,6 +125,12 @@ func replyError(kind, message string) error {
 		return ErrRetry
 	case kind == "InDoubt":
 		return &InDoubtError{message}
+	case kind == "PartlyLoaded":
+		inDoubt, cause := partly(message)
+		return &PartlyLoadedError{Cause: cause, InDoubt: inDoubt}
+	case kind == "PartlyAltered":
+		inDoubt, cause := partly(message)
+		return &PartlyAlteredError{cause, inDoubt}
 	case errorKinds[kind] == nil:
 		return fmt.Errorf("%w: %s", ErrInternal, message)
 	}

@@ -11,4 +11,6 @@ still there, and still answered.
 To draw an epoch for each drop would have made a full host grow. Clients of 0.4 could still have remembered a lost drop, so a drop now stores its layout in the
 form that they refuse, as every other alteration does. `python/tests/mixed_releases.py` checks that.
 
+That left workers of 0.5 exposed, so [a drop now draws an epoch too](alteration-loses-writes.md), and a full host allows that.
+
 **The test** is `no_worker_is_given_a_layout_that_a_crash_then_loses`, which fails without the rule `LayoutsAreDurable`.

@@ -209,8 +209,8 @@ impl Connection {
         let keys = keys.iter().map(values::key_from_python).collect::<PyResult<_>>()?;
         let items = items.iter().map(values::from_python).collect::<PyResult<_>>()?;
         let args = vec![map.handle.to_dynamic(), keys, items].into();
-        self.ask(timeout, |tessel| async move {
-            Ok(Reply::Value(tessel_ffi::bulk::load(tessel, args, may_replace).await?))
+        self.carry_out(timeout, |tessel, limit| {
+            tessel_ffi::bulk::load(tessel, args, may_replace, limit)
         })
     }
 
@@ -223,9 +223,7 @@ impl Connection {
     ) -> PyResult<Task> {
         let more = more.iter().map(values::from_python).collect::<PyResult<_>>()?;
         let args = [vec![map.handle.to_dynamic()], more].concat().into();
-        self.ask(timeout, |tessel| async move {
-            Ok(Reply::Value(tessel_ffi::alter::alter(tessel, args).await?))
-        })
+        self.carry_out(timeout, |tessel, limit| tessel_ffi::alter::alter(tessel, args, limit))
     }
 
     fn import_(&self, text: String) -> PyResult<Task> {
@@ -268,6 +266,20 @@ impl Connection {
         let caller = Caller::new(session, timeout)?;
         let work = caller.limit.clone().run_resolving(id, asking);
         Ok(Task::new(caller, Box::pin(work)))
+    }
+
+    fn carry_out<F>(
+        &self,
+        timeout: Option<f64>,
+        work: impl FnOnce(tessel::Tessel, tessel_ffi::Limit) -> F,
+    ) -> PyResult<Task>
+    where
+        F: Future<Output = Result<Dynamic, Fault>> + Send + 'static,
+    {
+        let session = self.session()?;
+        let caller = Caller::new(session, timeout)?;
+        let work = work(session.tessel()?.as_async().clone(), caller.limit.clone());
+        Ok(Task::new(caller, Box::pin(async { work.await.map(Reply::Value) })).with_threads())
     }
 
     fn ask<F>(&self, timeout: Option<f64>, ask: impl FnOnce(tessel::Tessel) -> F) -> PyResult<Task>

@@ -10,6 +10,11 @@ use tessel_ffi::{ErrorKind, Fault};
 pub fn exception(fault: impl Into<Fault>) -> PyErr {
     let Fault { kind, message } = fault.into();
     match kind {
+        ErrorKind::PartlyLoaded | ErrorKind::PartlyAltered => Python::attach(|py| {
+            let make =
+                || classes(py)?.bind(py).as_any().get_item("partly")?.call1((kind.name(), message));
+            make().map_or_else(|failure| failure, PyErr::from_value)
+        }),
         ErrorKind::Folder | ErrorKind::Internal => raise("Error", message),
         // A call that was given up has raised already. Only a task that outlived it can see this.
         ErrorKind::Cancelled => exception(Error::Closed),

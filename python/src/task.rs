@@ -57,6 +57,7 @@ type Work = BoxFuture<'static, Result<Reply, Fault>>;
 pub struct Task {
     state: Local<(Caller, Mutex<Option<Work>>)>,
     seldom_waits: bool,
+    has_threads: bool,
 }
 
 #[pymethods]
@@ -86,7 +87,12 @@ impl Task {
             };
             match py.detach(|| with_thread_locals(|| tessel.block_on(slice))) {
                 Some(result) => return self.deliver(py, result),
-                None => py.check_signals()?,
+                None => {
+                    if let Err(interruption) = py.check_signals() {
+                        self.abandon(py, work, interruption.value(py));
+                        return Err(interruption);
+                    }
+                }
             }
         }
     }
@@ -95,7 +101,13 @@ impl Task {
     /// worth polling again.
     fn poll(&self, py: Python, bell: &Bell, number: u64) -> PyResult<Option<(Py<PyAny>,)>> {
         let session = &self.caller()?.session;
-        let (tessel, mut work, waker) = (session.tessel()?, self.take()?, bell.waker(number)?);
+        let tessel = match session.tessel() {
+            Err(_closed) if self.has_threads => {
+                return Ok(Some((self.deliver(py, self.finish(py, self.take()?)?)?,)));
+            }
+            tessel => tessel?,
+        };
+        let (mut work, waker) = (self.take()?, bell.waker(number)?);
         match poll_once(session, &tessel, &mut work, &waker) {
             Poll::Ready(result) => Ok(Some((self.deliver(py, result)?,))),
             Poll::Pending => {
@@ -110,21 +122,51 @@ impl Task {
         self.caller().map(|caller| caller.limit.cancel())
     }
 
-    /// Drops whatever is left of it.
-    fn cancel(&self) {
-        _ = self.state.get().map(|(_, work)| lock(work).take());
+    /// Drops whatever is left of it, because of the exception that is being handled.
+    fn cancel(&self, py: Python) -> PyResult<()> {
+        let work = self.state.get().ok().and_then(|(_, work)| lock(work).take());
+        if let Some(work) = work.filter(|_| self.has_threads) {
+            self.abandon(py, work, &py.import("sys")?.call_method0("exc_info")?.get_item(1)?);
+        }
+        Ok(())
     }
 }
 
 impl Task {
     /// A task for work that enforces the call's limit itself.
     pub fn new(caller: Caller, work: Work) -> Self {
-        Self { state: Local::new((caller, Mutex::new(Some(work)))), seldom_waits: false }
+        Self {
+            state: Local::new((caller, Mutex::new(Some(work)))),
+            seldom_waits: false,
+            has_threads: false,
+        }
     }
 
     /// Has [`Self::wait`] try it once with the GIL. Among many threads, to get that back costs far more.
     pub fn seldom_waiting(self) -> Self {
         Self { seldom_waits: true, ..self }
+    }
+
+    /// Says that its work makes commits on other threads. Only those can say how it has ended.
+    pub fn with_threads(self) -> Self {
+        Self { has_threads: true, ..self }
+    }
+
+    /// Stops any threads of the work, and gives the `interruption` the ids that they have left in doubt.
+    fn abandon(&self, py: Python, work: Work, interruption: &Bound<PyAny>) {
+        if self.has_threads
+            && self.interrupt().is_ok()
+            && let Ok(ended) = self.finish(py, work)
+        {
+            let ids = ended.as_ref().err().map(Fault::in_doubt).unwrap_or_default();
+            _ = interruption.setattr("in_doubt", ids);
+        }
+    }
+
+    /// Waits for work whose limit has been reached. That needs nothing of the connection.
+    fn finish(&self, py: Python, work: Work) -> PyResult<Result<Reply, Fault>> {
+        let runtime = &self.caller()?.session.runtime;
+        Ok(py.detach(|| with_thread_locals(|| runtime.block_on(work))))
     }
 
     /// A task for work that is safe to drop. It is dropped when the call's limit is reached.

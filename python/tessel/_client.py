@@ -100,8 +100,8 @@ class Client(Variables):
         `spread` gives the map a part on every host, and `hosts` one on each of those. `bytes` says
         that no indexed value of 16 bytes is an integer of Rust's.
 
-        If a record does not fit, `Misuse` names it, and the map stays as it was. After any other
-        error the alteration may still be under way. Then make the same call again, or give only
+        If a record does not fit, `Misuse` names it, and the map stays as it was. After
+        `PartlyAltered` the alteration may be under way. Then make the same call again, or give only
         `resume` or `cancel`.
         """
         options = {

@@ -5,6 +5,8 @@ from __future__ import annotations
 from ._typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from collections.abc import Sequence
+
     from ._later import Later
 
 
@@ -136,14 +138,39 @@ class Undecodable(Exception):
 class PartlyLoaded(Exception):
     """An `Error` has ended a load. Some entries may have been stored, so this is not one itself."""
 
-    def __init__(self, loaded: int, cause: Error) -> None:
-        super().__init__(loaded, cause)
+    def __init__(self, loaded: int, cause: Error, in_doubt: Sequence[str] = ()) -> None:
+        super().__init__(loaded, cause, in_doubt)
         #: How many of the first entries are on disk. It is safe to go on from there.
         self.loaded = loaded
         self.cause = cause
+        #: The commits that were on their way. Once each has been resolved, nothing more is stored.
+        self.in_doubt = list(in_doubt)
 
     def __str__(self) -> str:
         return f"the load has stored its first {self.loaded} entries, and maybe more: {self.cause}"
+
+
+class PartlyAltered(Exception):
+    """An `Error` has ended `alter`. The alteration may be under way, so this is not one itself."""
+
+    def __init__(self, cause: Error, in_doubt: Sequence[str] = ()) -> None:
+        super().__init__(cause, in_doubt)
+        self.cause = cause
+        #: The commits that were on their way. Resolve each before you cancel the alteration.
+        self.in_doubt = list(in_doubt)
+
+    def __str__(self) -> str:
+        return f"the alteration may be under way, so repeat, resume or cancel it: {self.cause}"
+
+
+def partly(kind: str, message: str) -> PartlyLoaded | PartlyAltered:
+    """The exception for a native request that has ended among its commits."""
+    first, _, reason = message.partition("\n")
+    name, *in_doubt = first.split(" ")
+    cause = globals().get("Closed" if name == "Cancelled" else name, Error)(reason)
+    if kind == "PartlyLoaded":
+        return PartlyLoaded(0, cause, in_doubt)
+    return PartlyAltered(cause, in_doubt)
 
 
 class Retry(Exception):

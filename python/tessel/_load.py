@@ -5,6 +5,7 @@ This gathers and encodes chunks of entries, and the native library stores them.
 
 from __future__ import annotations
 
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -42,20 +43,24 @@ def in_background(wait: Callable[[Any], Any], task: Any) -> Iterator[Callable[[]
     """Has another thread wait for a task, if there is one. Gives a function for its result."""
     from queue import SimpleQueue  # Most programs never need it.
 
-    outcome: SimpleQueue[Any] = SimpleQueue()
+    ended: SimpleQueue[None] = SimpleQueue()
+    outcome: Any = None
 
     def run() -> None:
+        nonlocal outcome
         try:
-            outcome.put(task and wait(task))
+            outcome = task and wait(task)
         except BaseException as error:
-            outcome.put(error)
+            outcome = error
+        ended.put(None)
 
     def result() -> Any:
         if not thread.ident:
             run()
-        if isinstance(found := outcome.get(), BaseException):
-            raise found
-        return found
+        ended.get()
+        if isinstance(outcome, BaseException):
+            raise outcome
+        return outcome
 
     thread = threading.Thread(target=run, name="tessel-load")
     try:
@@ -67,6 +72,9 @@ def in_background(wait: Callable[[Any], Any], task: Any) -> Iterator[Callable[[]
             task.interrupt()
         if thread.ident:
             thread.join()
+        if isinstance(outcome, PartlyLoaded):  # An interruption may be ending the load instead.
+            sys.exc_info()[1].in_doubt = outcome.in_doubt  # type: ignore[union-attr]
+        outcome = None  # An error's traceback leads to this frame.
 
 
 class Load:
@@ -91,6 +99,8 @@ class Load:
 
     def __exit__(self, _: object, error: Any, __: object) -> None:
         """Has any error say how far the load got."""
+        if isinstance(error, PartlyLoaded) and error.in_doubt:
+            raise PartlyLoaded(self.loaded, error.cause, error.in_doubt) from error.cause
         if isinstance(error, Error):
             raise PartlyLoaded(self.loaded, error) from error
         with suppress(AttributeError):  # There may be no error, and Python 3.10 has no notes.

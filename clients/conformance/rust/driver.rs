@@ -453,7 +453,10 @@ impl<'a> Place<'a> {
             "load" => {
                 nil(load(args.handle()?, args.number()?, args.number()?, &values[3..]).await?)
             }
-            "alter" => tessel_ffi::alter::alter(tessel(), args).await?,
+            "alter" => {
+                let limit = tessel_ffi::Limit::new(self.cancel, None);
+                tessel_ffi::alter::alter(tessel(), args, limit).await?
+            }
             "lookup_bag" => {
                 self.tx().lookup::<TBag<Dynamic>>(&args.text()?).await?.erase().to_dynamic()
             }
@@ -550,7 +553,10 @@ fn describe(abort: Abort) -> (String, String) {
         Ok(failure) => Fault::from(failure),
         Err(error) => error.downcast().unwrap_or_else(Fault::from),
     };
-    (fault.kind.name(), fault.message)
+    match fault.in_doubt()[..] {
+        [] => (fault.kind.name(), fault.message),
+        ref ids => (fault.kind.name(), ids.join(" ")),
+    }
 }
 
 fn marked(mark: Mark, rest: Vec<Dynamic>) -> Dynamic {

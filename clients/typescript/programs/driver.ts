@@ -291,7 +291,10 @@ for await (const line of createInterface(process.stdin)) {
   commands.set(id, new AbortController());
   evaluate({ tx: undefined!, signal: commands.get(id)!.signal }, expression)
     .then((value) => ({ value: render(value) }))
-    .catch((error) => ({ error: kindOf(error), message: error.id ?? error.message }))
+    .catch((error) => ({
+      error: kindOf(error),
+      message: error.id ?? error.inDoubt?.join(" ") ?? error.message,
+    }))
     .then((reply) => console.log(JSON.stringify({ id, ...reply })));
 }
 process.exit();

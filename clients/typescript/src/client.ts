@@ -1,6 +1,6 @@
 import { nameOf } from "./call-names.js";
 import { Call, refuseNesting } from "./call.js";
-import { TesselError, stillInDoubt } from "./errors.js";
+import { PartlyAlteredError, PartlyLoadedError, TesselError, stillInDoubt } from "./errors.js";
 import "./classes.js";
 import { Feed } from "./feed.js";
 import { FloatsRead } from "./floats.js";
@@ -148,8 +148,9 @@ export class Tessel {
   /**
    * Changes an ordered map while it is in use, and resolves to whether there was anything to do.
    *
-   * If a record does not fit, `Misuse` names it, and the map stays as it was. After any other error
-   * the alteration may still be under way. Then make the same call again, or resume or cancel it.
+   * If a record does not fit, `Misuse` names it, and the map stays as it was. After a
+   * `PartlyAlteredError` the alteration may be under way. Then make the same call again, or resume
+   * or cancel it.
    */
   async alter<K, V>(
     map: TOrderedMap<K, V>,
@@ -286,6 +287,9 @@ function seconds(options?: Options): number | undefined {
 }
 
 function withCause(error: unknown, options?: Options): unknown {
+  if (error instanceof PartlyLoadedError || error instanceof PartlyAlteredError) {
+    withCause(error.cause, options);
+  }
   if (error instanceof TesselError && error.code === "Cancelled") {
     error.cause ??= options?.signal?.reason;
   }

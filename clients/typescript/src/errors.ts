@@ -73,12 +73,29 @@ export class UndecodableError extends Error {
 export class PartlyLoadedError extends Error {
   override readonly name = "PartlyLoadedError";
 
-  /** `loaded` is how many of the first entries are on disk. */
+  /**
+   * `loaded` is how many of the first entries are on disk. `inDoubt` has the commits that were on
+   * their way. Once each has been resolved, nothing more is stored.
+   */
   constructor(
     readonly loaded: number,
     override readonly cause: TesselError,
+    readonly inDoubt: readonly string[] = [],
   ) {
     super(`the load has stored its first ${loaded} entries, and maybe more: ${cause.message}`);
+  }
+}
+
+/** A `TesselError` has ended `alter`. The alteration may be under way, so this is not one itself. */
+export class PartlyAlteredError extends Error {
+  override readonly name = "PartlyAlteredError";
+
+  /** `inDoubt` has the commits that were on their way. Resolve each before you cancel it. */
+  constructor(
+    override readonly cause: TesselError,
+    readonly inDoubt: readonly string[],
+  ) {
+    super(`the alteration may be under way, so repeat, resume or cancel it: ${cause.message}`);
   }
 }
 
@@ -97,6 +114,13 @@ export function errorOf(kind: string, message: string): Error {
   if (kind === "Retry") return retry;
   if (kind === "InDoubt") return new InDoubtError(message);
   if (kind === "Forgotten") return new ForgottenError(message);
+  if (kind === "PartlyLoaded" || kind === "PartlyAltered") {
+    const end = message.indexOf("\n");
+    const [code, ...inDoubt] = message.slice(0, end).split(" ");
+    const cause = new TesselError(code as ErrorCode, message.slice(end + 1));
+    if (kind === "PartlyLoaded") return new PartlyLoadedError(0, cause, inDoubt);
+    return new PartlyAlteredError(cause, inDoubt);
+  }
   if (kind === "Internal") return new Error(message);
   return new TesselError(kind as ErrorCode, message);
 }

@@ -4,7 +4,7 @@ import "./classes.js";
 
 export { type Options, Tessel } from "./client.js";
 export { type ErrorCode, ForgottenError, InDoubtError, Retry, TesselError } from "./errors.js";
-export { PartlyLoadedError, UndecodableError } from "./errors.js";
+export { PartlyAlteredError, PartlyLoadedError, UndecodableError } from "./errors.js";
 export { Change, Feed, type Op, type Transaction } from "./feed.js";
 export { Handle, type Kind } from "./handle.js";
 export { Claim, JobInfo, Lease, TWorkQueue } from "./jobs.js";

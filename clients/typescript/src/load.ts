@@ -50,6 +50,9 @@ export async function load(
     return loaded;
   } catch (error) {
     if (error instanceof TesselError) throw new PartlyLoadedError(loaded, error);
+    if (error instanceof PartlyLoadedError && error.inDoubt.length > 0) {
+      throw new PartlyLoadedError(loaded, error.cause, error.inDoubt);
+    }
     if (error instanceof Error) Reflect.set(error, "loaded", loaded);
     throw error;
   }

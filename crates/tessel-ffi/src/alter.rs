@@ -1,14 +1,16 @@
 //! Altering an ordered map.
 
 use rmpv::ext::from_value;
-use tessel::{Alteration, Dynamic, Error, HostId, TOrderedMap, Tessel};
+use tessel::{AlterFailure, Alteration, Dynamic, Error, HostId, TOrderedMap, Tessel};
 
-use crate::Arguments;
 use crate::ordered::{check_fields, named};
+use crate::{Arguments, ErrorKind, Fault, Limit};
 
 /// [Alters](Tessel::alter) a map by some options, and replies whether there was anything to do. The options may be
 /// followed by the names of the records' fields that hold decimals, and by those of all their fields.
-pub async fn alter(tessel: Tessel, mut args: Arguments) -> Result<Dynamic, Error> {
+///
+/// It ends by itself at the `limit`, and must not be dropped.
+pub async fn alter(tessel: Tessel, mut args: Arguments, limit: Limit) -> Result<Dynamic, Fault> {
     let map: TOrderedMap<Dynamic, Dynamic> = args.handle()?.cast()?;
     let mut alteration = Alteration::new();
     for (name, given) in named(args.value())? {
@@ -18,7 +20,13 @@ pub async fn alter(tessel: Tessel, mut args: Arguments) -> Result<Dynamic, Error
     decimals.retain(|field| alteration.indexes_by(field));
     alteration = decimals.iter().fold(alteration, |it, field| it.number(field));
     check_fields(&alteration.fields(), args)?;
-    Ok(tessel.alter(&map, &alteration, drop).await?.into())
+    match tessel.alter_until(limit.reached(), &map, &alteration, drop).await {
+        Ok(has_changed) => Ok(has_changed.into()),
+        Err(AlterFailure::NotApplied(error)) => Err(limit.explain(error).into()),
+        Err(AlterFailure::PartlyAltered { cause, in_doubt }) => {
+            Err(Fault::partly(ErrorKind::PartlyAltered, limit.explain(cause), &in_doubt))
+        }
+    }
 }
 
 fn with_option(

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tessel::{Abort, Error, Failure, binding};
+use tessel::{Abort, DoubtId, Error, Failure, binding};
 
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,8 +13,8 @@ pub struct Fault {
     pub message: String,
 }
 
-/// The kinds of error. Each but `InDoubt`, `Forgotten` and `Internal` means that nothing was
-/// applied.
+/// The kinds of error. Each but `InDoubt`, `Forgotten`, `PartlyLoaded`, `PartlyAltered` and `Internal` means that
+/// nothing was applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
     /// The attempt has retried or met a conflict, so its body must stop. No caller sees this.
@@ -23,6 +23,10 @@ pub enum ErrorKind {
     InDoubt,
     /// The cluster no longer knows the outcome of a commit that was in doubt.
     Forgotten,
+    /// A chunk of a load has left commits in doubt. See [`Fault::partly`].
+    PartlyLoaded,
+    /// An alteration may be under way. See [`Fault::partly`].
+    PartlyAltered,
     /// No node answers, or a host that the transaction needs has no leader.
     Unreachable,
     /// The deadline passed before a commit was sent.
@@ -70,6 +74,23 @@ impl Fault {
     /// A fault of the given kind.
     pub fn new(kind: ErrorKind, message: impl ToString) -> Self {
         Self { kind, message: message.to_string() }
+    }
+
+    /// The end of a request that makes several commits. The message's first line has the kind of the cause and then
+    /// the ids to resolve, with spaces between them. The rest is the cause's message.
+    pub fn partly(kind: ErrorKind, cause: Error, in_doubt: &[DoubtId]) -> Self {
+        let reason = cause.reason();
+        let (cause, ids) =
+            (Self::from(cause), String::from_iter(in_doubt.iter().map(|id| format!(" {id}"))));
+        let reason = if cause.kind == ErrorKind::Closed { cause.message } else { reason };
+        Self::new(kind, format!("{}{ids}\n{reason}", cause.kind.name()))
+    }
+
+    /// The ids that a fault from [`Self::partly`] names.
+    pub fn in_doubt(&self) -> Vec<&str> {
+        let is_partly = matches!(self.kind, ErrorKind::PartlyLoaded | ErrorKind::PartlyAltered);
+        let first = self.message.lines().next().filter(|_| is_partly);
+        first.into_iter().flat_map(|line| line.split(' ').skip(1)).collect()
     }
 
     /// A mistake in the program.

@@ -118,6 +118,11 @@ impl Limit {
         }
     }
 
+    /// The error of work that was to stop at this limit, with the reason if it has.
+    pub(crate) fn explain(&self, error: Error) -> Error {
+        if matches!(error, Error::Cancelled) { self.error() } else { error }
+    }
+
     pub(crate) async fn reached(&self) {
         // A timer needs a runtime, and a call that is given up after its connection has closed has
         // none. So the timer is made only if it is polled.

@@ -174,7 +174,7 @@ impl Tessel {
         map: &TOrderedMap<K, V>,
         alteration: &crate::Alteration,
         progress: impl FnMut(crate::Progress),
-    ) -> Result<bool> {
+    ) -> Result<bool, crate::AlterFailure> {
         self.engine.run(self.inner.alter(map, alteration, progress))
     }
 

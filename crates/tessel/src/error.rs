@@ -131,6 +131,16 @@ impl Error {
         }
     }
 
+    /// Its message as the cause of another failure, which may have applied something.
+    #[doc(hidden)]
+    pub fn reason(&self) -> String {
+        match self {
+            Self::Timeout => "the time ran out".into(),
+            Self::Cancelled => "the call was cancelled".into(),
+            other => other.to_string(),
+        }
+    }
+
     /// Has a [`WrongType`](Self::WrongType) say which entry of its map it is about.
     pub(crate) fn at_key(mut self, key: &crate::Dynamic) -> Self {
         if let Self::WrongType { reason, .. } = &mut self {
@@ -272,12 +282,36 @@ pub enum NoValue {
 
 /// How a [load](crate::Tessel::load) fails. It is not an [`Error`], since it may have stored some entries.
 #[derive(Debug, thiserror::Error)]
-#[error("the load has stored its first {loaded} entries, and maybe more: {cause}")]
+#[error("the load has stored its first {loaded} entries, and maybe more: {}", .cause.reason())]
 pub struct PartlyLoaded {
     /// How many of the first entries are on disk. It is safe to go on from there.
     pub loaded: u64,
     /// What ended the load.
     pub cause: Error,
+    /// The commits that were on their way. Once each has been [resolved](crate::Tessel::resolve), nothing more is stored.
+    pub in_doubt: Vec<DoubtId>,
+}
+
+impl From<Error> for PartlyLoaded {
+    fn from(cause: Error) -> Self {
+        Self { loaded: 0, cause, in_doubt: Vec::new() }
+    }
+}
+
+/// How an [alteration](crate::Tessel::alter) fails.
+#[derive(Debug, thiserror::Error)]
+pub enum AlterFailure {
+    /// The map is as it was.
+    #[error(transparent)]
+    NotApplied(#[from] Error),
+    /// The alteration may be under way, or complete.
+    #[error("the alteration may be under way, so repeat, resume or cancel it: {}", .cause.reason())]
+    PartlyAltered {
+        /// What ended the call.
+        cause: Error,
+        /// The commits that were on their way. [Resolve](crate::Tessel::resolve) each before you cancel it.
+        in_doubt: Vec<DoubtId>,
+    },
 }
 
 /// What became of a commit that was in doubt. An answer never changes, except to `Forgotten`.

@@ -5,10 +5,12 @@
 //! small transactions.
 //!
 //! - Equal keys are in one range, and chunks are stored in turn. So the last entry for a key wins.
+//! - A load that fails names every commit of its own that may yet be applied.
 //! - Each range lies within one part of a spread map, so a transaction involves only one host.
 
 use std::borrow::Borrow;
 use std::collections::HashMap;
+use std::future::pending;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::{panic, thread};
@@ -114,14 +116,14 @@ impl Tessel {
         V: Serialize + Send + Sync + 'static,
     {
         let (mut loaded, mut entries) = (0, entries.into_iter().fuse());
-        let loader =
-            Loader::new(self, map).await.map_err(|cause| PartlyLoaded { loaded, cause })?;
+        let loader = Loader::new(self, map).await?;
         let mut chunk = Vec::from_iter(entries.by_ref().take(FIRST_CHUNK));
         while !chunk.is_empty() {
             let len = chunk.len() as u64;
-            let (next_len, storing) = (next_chunk_len(&chunk), loader.clone().start(chunk));
+            let (next_len, storing) =
+                (next_chunk_len(&chunk), loader.clone().start(chunk, pending()));
             chunk = entries.by_ref().take(next_len).collect();
-            storing.await.map_err(|cause| PartlyLoaded { loaded, cause })?;
+            storing.await.map_err(|failure| PartlyLoaded { loaded, ..failure })?;
             loaded += len;
             progress(loaded);
         }
@@ -170,30 +172,46 @@ where
 
     /// Stores `chunk` as far as it can without replacing an entry, and returns whether that was all of it. A binding
     /// must itself replace an entry, if it has to check that no field is dropped.
-    pub async fn add(self, chunk: Vec<(M::Key, M::Value)>) -> Result<bool> {
-        match (Self { may_replace: false, ..self }).start(chunk).await {
-            Err(Error::Invalid(why)) if why == OCCUPIED => Ok(false),
+    pub async fn add(
+        self,
+        chunk: Vec<(M::Key, M::Value)>,
+        stop: impl Future<Output = ()>,
+    ) -> Result<bool, PartlyLoaded> {
+        match (Self { may_replace: false, ..self }).start(chunk, stop).await {
+            Err(PartlyLoaded { cause: Error::Invalid(why), .. }) if why == OCCUPIED => Ok(false),
             stored => stored.map(|()| true),
         }
     }
 
-    /// Starts to store a chunk on other threads. They stop if the future is dropped.
-    pub fn start(self, chunk: Vec<(M::Key, M::Value)>) -> impl Future<Output = Result<()>> {
+    /// Starts to store a chunk on other threads. They stop if the future is dropped, or once `stop` completes. The
+    /// future then fails with [`Error::Cancelled`], and names the commits that they have left in doubt.
+    pub fn start(
+        self,
+        chunk: Vec<(M::Key, M::Value)>,
+        stop: impl Future<Output = ()>,
+    ) -> impl Future<Output = Result<(), PartlyLoaded>> {
         let (wanted, _) = watch::channel(());
-        let stop = wanted.subscribe();
+        let stopped = wanted.subscribe();
         let store = move || {
-            let result = self.store_chunk(&chunk, &stop);
+            let result = self.store_chunk(&chunk, &stopped);
             // The next chunk need not wait while this one is freed.
             tokio::task::spawn_blocking(move || drop(chunk));
             result
         };
-        let storing = in_runtime(|| tokio::task::spawn_blocking(store));
+        let mut storing = in_runtime(|| tokio::task::spawn_blocking(store));
         async move {
-            let _wanted = wanted;
-            match storing.await.map_err(|failure| failure.try_into_panic()) {
+            let ended = tokio::select! {
+                biased;
+                ended = &mut storing => ended,
+                () = stop => {
+                    drop(wanted);
+                    storing.await
+                }
+            };
+            match ended.map_err(|failure| failure.try_into_panic()) {
                 Ok(result) => result,
                 Err(Ok(panic)) => panic::resume_unwind(panic),
-                Err(Err(_runtime_ended)) => Err(Error::Closed),
+                Err(Err(_runtime_ended)) => Err(Error::Closed.into()),
             }
         }
     }
@@ -221,7 +239,11 @@ where
         Ok(first)
     }
 
-    fn store_chunk(&self, chunk: &[(M::Key, M::Value)], stop: &watch::Receiver<()>) -> Result<()> {
+    fn store_chunk(
+        &self,
+        chunk: &[(M::Key, M::Value)],
+        stop: &watch::Receiver<()>,
+    ) -> Result<(), PartlyLoaded> {
         let batch_len = how_many_fit(chunk, TRANSACTION);
         let threads = chunk.len().div_ceil(batch_len).clamp(1, THREADS);
         let count =
@@ -248,7 +270,7 @@ where
             let joined = others.into_iter().map(|it| it.join());
             joined
                 .map(|it| it.unwrap_or_else(|panic| panic::resume_unwind(panic)))
-                .fold(own, Result::and)
+                .fold(own, together)
         })
     }
 
@@ -257,7 +279,7 @@ where
         mut range: &[(&M::Key, &M::Value)],
         mut most: usize,
         stop: &watch::Receiver<()>,
-    ) -> Result<()> {
+    ) -> Result<(), PartlyLoaded> {
         while !range.is_empty() {
             let (batch, rest) = range.split_at(range.len().div_ceil(range.len().div_ceil(most)));
             let insert = async |tx: &Tx| {
@@ -273,10 +295,28 @@ where
                 Err(Failure::NotApplied(Error::TooLarge { .. })) if batch.len() > 1 => {
                     most = batch.len() / 2
                 }
-                Err(Failure::NotApplied(error)) => return Err(error),
-                Err(Failure::InDoubt(_)) => return Err(Error::Closed),
+                Err(Failure::NotApplied(error)) => return Err(error.into()),
+                Err(Failure::InDoubt(id)) => {
+                    let cause =
+                        if stop.has_changed().is_err() { Error::Cancelled } else { Error::Closed };
+                    return Err(PartlyLoaded { in_doubt: vec![id], ..cause.into() });
+                }
             }
         }
         Ok(())
+    }
+}
+
+/// The outcome of two threads' work. If either is in doubt, so is that, and for the same cause.
+fn together(
+    one: Result<(), PartlyLoaded>,
+    other: Result<(), PartlyLoaded>,
+) -> Result<(), PartlyLoaded> {
+    match (one, other) {
+        (Err(one), Err(mut other)) if !other.in_doubt.is_empty() => {
+            other.in_doubt.extend(one.in_doubt);
+            Err(other)
+        }
+        (one, other) => one.and(other),
     }
 }

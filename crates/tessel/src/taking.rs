@@ -27,14 +27,13 @@ impl Tx {
         })
     }
 
-    /// Runs an operation that writes only after its last wait.
+    /// Runs an operation, and gives all that it has written too.
     async fn with_writes<T>(&self, operation: impl Future<Output = T>) -> (T, Option<Writes>) {
-        let mut operation = pin!(operation);
-        poll_fn(|cx| {
-            let (poll, writes) = self.core.noting_writes(|| operation.as_mut().poll(cx));
-            poll.map(|result| (result, writes))
-        })
-        .await
+        let (mut operation, mut writes) = (pin!(operation), None);
+        let result =
+            poll_fn(|cx| self.core.noting_writes(&mut writes, || operation.as_mut().poll(cx)))
+                .await;
+        (result, writes)
     }
 }
 

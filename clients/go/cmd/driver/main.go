@@ -311,8 +311,11 @@ func describe(err error) (kind, message string) {
 		return "InDoubt", doubt.ID
 	}
 	if load := new(tessel.PartlyLoadedError); errors.As(err, &load) {
-		kind, message = describe(load.Cause)
-		return "PartlyLoaded by " + kind, message
+		kind, _ = describe(load.Cause)
+		return "PartlyLoaded by " + kind, strings.Join(load.InDoubt, " ")
+	}
+	if alter := new(tessel.PartlyAlteredError); errors.As(err, &alter) {
+		return "PartlyAltered", strings.Join(alter.InDoubt, " ")
 	}
 	if errors.As(err, new(*tessel.UndecodableError)) {
 		return "Undecodable", err.Error()

@@ -12,15 +12,7 @@ use crate::{Stop, Tx};
 impl Tx {
     /// Has a commit that changes this record table refused, unless the table is still at `epoch`.
     pub fn name_epoch(&self, table: VarId, epoch: i64) -> Result<(), Stop> {
-        self.name_epochs(table, Bounds::exactly(epoch))
-    }
-
-    /// Lets a commit change this record table whatever its epoch. Something else must keep an outdated writer out.
-    pub fn name_any_epoch(&self, table: VarId) -> Result<(), Stop> {
-        self.name_epochs(table, Bounds { min: 0, max: i64::MAX })
-    }
-
-    fn name_epochs(&self, table: VarId, epoch: Bounds) -> Result<(), Stop> {
+        let epoch = Bounds::exactly(epoch);
         self.with(|state| {
             let Attempt { trees, changes, .. } = &mut state.attempt;
             let epochs = &mut trees.get_or_insert_default().epochs;
@@ -29,6 +21,18 @@ impl Tx {
                 None => changes.changed_cells().any(|key| key.var == table),
             };
             if had_another { Err(Stop::Conflict) } else { Ok(()) }
+        })
+    }
+
+    /// Lets a commit change this record table whatever its epoch, unless the attempt has named one. Something else
+    /// must keep an outdated writer out.
+    pub fn name_any_epoch(&self, table: VarId) -> Result<(), Stop> {
+        self.with(|state| {
+            let epochs = &mut state.attempt.trees.get_or_insert_default().epochs;
+            if epochs.get(&table).is_none() {
+                epochs.insert(table, Bounds { min: 0, max: i64::MAX });
+            }
+            Ok(())
         })
     }
 

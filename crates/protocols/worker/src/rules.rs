@@ -18,6 +18,8 @@ tessel_base::rules! {
     GuessesAreConditions,
     /// A body's own error is confirmed like a read-only transaction.
     ErrorIsConfirmed,
+    /// So is an error that ends the attempt whatever the body does, such as its being too large.
+    FailuresAreConfirmed,
     /// A call that writes nothing returns only if every answer but its last is still true.
     EarlierAnswersAreConfirmed,
     /// Those answers must have been true all along, and not only from an extension's timestamp on.

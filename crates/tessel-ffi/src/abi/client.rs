@@ -14,11 +14,13 @@
 //!   cut short.
 //! - `resolve_with_results` timeout, id → results, or nil if it did not commit. It has the same errors.
 //! - `load` timeout, map, keys, values → how many entries to send next. It stores one chunk of a load. Start
-//!   with 64, wait for each reply, and halve a chunk that is too large.
+//!   with 64, wait for each reply, and halve a chunk that is too large. It fails with `PartlyLoaded` if it
+//!   leaves commits in doubt.
 //! - `load_new` timeout, map, keys, values → the same, or nil if a key has an entry. It replaces no entry. Use
 //!   it for records that may lack unknown fields, and after nil store the chunk by `map.insert_many`.
 //! - `alter` timeout, map, options, decimal fields, all fields → whether there was anything to do. It alters an
 //!   ordered map. The options are named as in Python. The two lists describe the records' type, and may be nil.
+//!   It fails with `PartlyAltered` unless the map is as it was. [`Fault::partly`] describes both kinds' messages.
 //! - `export` timeout, handle, time → text.
 //! - `import` timeout, text → `[handle, hold]`. Release that hold after taking your own.
 //! - `begin` timeout, code, name → `[scope, attempt, reason, nil]`. Its token names the *call* from then on. The
@@ -154,8 +156,15 @@ impl Client {
                 let question = limit.clone().run_resolving(id, resolving);
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
             }
-            "connect" | "hosts" | "new_host" | "load" | "load_new" | "alter" | "export"
-            | "import" => {
+            "load" | "load_new" | "alter" => {
+                let (limit, tessel) = (self.limit(&mut args)?, self.tessel()?);
+                let work = match verb {
+                    "alter" => crate::alter::alter(tessel, args, limit.clone()).boxed(),
+                    _ => crate::bulk::load(tessel, args, verb == "load", limit.clone()).boxed(),
+                };
+                self.drive(&self.add_job(token, limit)?, |job| job.carry_out(work))
+            }
+            "connect" | "hosts" | "new_host" | "export" | "import" => {
                 let limit = self.limit(&mut args)?;
                 let question = limit.clone().run(self.question(verb, args)?);
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question.boxed()))
@@ -186,10 +195,6 @@ impl Client {
         Ok(match verb {
             "hosts" => async move { Ok(operations::hosts(&tessel).await?) }.boxed(),
             "new_host" => async move { Ok(tessel.new_host().await?.0.into()) }.boxed(),
-            "load" | "load_new" => {
-                crate::bulk::load(tessel, args, verb == "load").map(|reply| Ok(reply?)).boxed()
-            }
-            "alter" => crate::alter::alter(tessel, args).map(|reply| Ok(reply?)).boxed(),
             "export" => {
                 let (handle, life) = (args.handle()?, args.seconds()?);
                 async move { Ok(operations::export(&tessel, &handle, life).await?.into()) }.boxed()

@@ -31,6 +31,8 @@ pub struct Job {
 struct State {
     transaction: Option<Transaction>,
     waiting: BTreeMap<u64, Waiting>,
+    /// Whether its request makes commits on other threads. Only those can say how it has ended.
+    has_threads: bool,
     closed: bool,
     finished: bool,
 }
@@ -76,6 +78,12 @@ impl Locked<'_> {
     pub fn ask(&mut self, question: BoxFuture<'static, Reply>) -> Poll<Reply> {
         self.check_open()?;
         self.start(self.job.token, Work::Future(question))
+    }
+
+    /// As [`Self::ask`], for work that makes commits on other threads.
+    pub fn carry_out(&mut self, work: BoxFuture<'static, Reply>) -> Poll<Reply> {
+        self.state.has_threads = true;
+        self.ask(work)
     }
 
     /// Starts a request that is part of the transaction.
@@ -126,7 +134,8 @@ impl Locked<'_> {
     /// Answers every waiting request, because the client has been closed. If the job's claim is still being
     /// withdrawn, this does nothing and returns false.
     pub fn close(&mut self) -> bool {
-        if self.state.transaction.as_ref().is_some_and(Transaction::may_stand) {
+        let is_stopping = self.state.has_threads && !self.state.waiting.is_empty();
+        if is_stopping || self.state.transaction.as_ref().is_some_and(Transaction::may_stand) {
             return false;
         }
         for token in self.state.waiting.keys().copied().collect::<Vec<_>>() {

@@ -208,7 +208,7 @@ fn parse(mut bytes: &[u8]) -> Result<(String, Arguments), Fault> {
 /// Cuts a message that quotes a long argument, so that a request that never waits fails at once.
 fn shortened(mut fault: Fault) -> Fault {
     const MESSAGE_BYTES: usize = TESSEL_MIN_BUFFER - 32;
-    if fault.kind != ErrorKind::InDoubt {
+    if fault.kind != ErrorKind::InDoubt && fault.in_doubt().is_empty() {
         fault.message.truncate(fault.message.floor_char_boundary(MESSAGE_BYTES));
     }
     fault

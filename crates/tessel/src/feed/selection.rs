@@ -51,7 +51,10 @@ impl Selection {
             if id.kind == Kind::OrderedMap {
                 let map = handle.clone();
                 handle = handle.part(
-                    tessel.atomically(async move |tx| tx.whole_layout_of(&map).await).await?.records,
+                    tessel
+                        .atomically(async move |tx| tx.whole_layout_of(&map).await)
+                        .await?
+                        .records,
                 );
                 records.insert(id, handle.id());
             }

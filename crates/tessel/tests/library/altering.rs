@@ -4,7 +4,10 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
-use tessel::{Alteration, Cursor, Range, Schema, Step, TOrderedMap, Tessel};
+use tessel::{
+    AlterFailure, Alteration, Attempt, Cursor, Dynamic, Error, Range, Schema, Step, TOrderedMap,
+    Tessel, Tx, binding,
+};
 
 use crate::support::*;
 
@@ -159,4 +162,121 @@ async fn bounds_that_were_empty_as_text_find_their_entries_once_the_field_is_a_n
     assert_eq!(find().await, []);
     t.alter(&lots, &Alteration::new().number("price"), drop).await.unwrap();
     assert_eq!(Vec::from_iter(find().await.iter().map(|(key, _)| key.0)), [9, 10, 11]);
+}
+
+/// Runs an operation as a binding does that cannot decode its result.
+async fn give_back<T>(tx: &Tx, operation: impl Future<Output = Attempt<T>>) -> Attempt<()> {
+    binding::take(tx, 1, async { operation.await.map(|_| Dynamic::Nil) }).await?;
+    binding::give_back(tx, 1)
+}
+
+#[tokio::test]
+async fn an_operation_that_fails_changes_nothing_in_any_phase_of_an_alteration() {
+    let (t, _folder) = alone().await;
+    let (fit, long) = (json!({ "day": 0, "count": 9 }), json!({ "day": "x".repeat(2000) }));
+    for alteration in [by_day(), by_day().counter("count")] {
+        let (lots, witness) = (lots(&t).await, t.counter(0).await.unwrap());
+        let as_text: TOrderedMap<(u32, u32), String> = lots.erase().cast().unwrap();
+        let all = async |range: Range| {
+            t.atomically(async |tx| lots.range(tx, range.clone()).await).await.unwrap()
+        };
+        let before = all(Range::all()).await;
+        for phase in [Some(Step::Building), Some(Step::Checking), None] {
+            match phase {
+                Some(step) => interrupt(&t, &lots, &alteration, step).await,
+                None => assert!(t.alter(&lots, &alteration, drop).await.unwrap()),
+            }
+            for way in 0..8 {
+                let fail = async |tx: &Tx| {
+                    let (key, many) = ((way, 5 * way), [((0, 1), &fit), ((0, 2), &long)]);
+                    match way {
+                        0 => give_back(tx, lots.remove(tx, key)).await?,
+                        1 => give_back(tx, lots.insert(tx, key, &fit)).await?,
+                        2 => give_back(tx, lots.insert_many(tx, &many[..1])).await?,
+                        3 => assert!(as_text.remove(tx, key).await.is_err()),
+                        4 => assert!(lots.add(tx, key, "day", 1).await.is_err()),
+                        5 => assert!(lots.take(tx, (0, 99), "count", 1).await.is_err()),
+                        // Writers go by an index only once it has been published.
+                        _ if phase == Some(Step::Building) => {}
+                        6 => assert!(lots.insert(tx, key, &long).await.is_err()),
+                        _ => assert!(lots.insert_many(tx, &many).await.is_err()),
+                    }
+                    witness.add(tx, 1)
+                };
+                t.atomically(fail).await.unwrap();
+            }
+            assert!(all(Range::all()).await == before, "{alteration:?} in {phase:?}");
+        }
+        assert!(all(Range::by("day")).await == before, "the index of {alteration:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_operation_that_another_has_seen_between_its_writes_fails_its_attempt() {
+    let (t, _folder) = alone().await;
+    let lots = lots(&t).await;
+    interrupt(&t, &lots, &Alteration::new().counter("count"), Step::Checking).await;
+    let body = async |tx: &Tx| {
+        let watch = async {
+            while lots.get(tx, (0, 0)).await?.is_some() {
+                tokio::task::yield_now().await;
+            }
+            Attempt::Ok(())
+        };
+        _ = tokio::join!(give_back(tx, lots.remove(tx, (0, 0))), watch);
+        Ok(())
+    };
+    assert!(matches!(in_time(t.atomically(body)).await, Err(Error::Misuse(_))));
+    assert!(t.atomically(async |tx| lots.get(tx, (0, 0)).await).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn an_index_that_has_been_dropped_refuses_no_record() {
+    let (t, _folder) = listening(PATIENCE).await;
+    let (other, long) = (Tessel::connect(t.address().unwrap()).await.unwrap(), "x".repeat(2000));
+    let lots: Lots = t.ordered_map(&Schema::new().index("day", &["day"])).await.unwrap();
+    other.atomically(async |tx| lots.len(tx).await).await.unwrap();
+    t.alter(&lots, &Alteration::new().drop_index("day"), drop).await.unwrap();
+    t.atomically(async |tx| lots.insert(tx, (0, 0), json!({ "day": long })).await).await.unwrap();
+    let removed = other.atomically(async |tx| lots.remove(tx, (0, 0)).await).await.unwrap();
+    assert_eq!(removed, Some(json!({ "day": long })));
+}
+
+#[tokio::test]
+async fn a_worker_that_has_forgotten_other_layouts_learns_of_a_new_counter() {
+    let (t, _folder) = listening(PATIENCE).await;
+    let other = Tessel::connect(t.address().unwrap()).await.unwrap();
+    let lots: Lots = t.ordered_map(&Schema::new()).await.unwrap();
+    // The record map has a worker's memory of tables fill up before its memory of orders does.
+    let use_many = async |tx: &Tx| {
+        tx.record_map::<u32, Value>(&["count"])?.get(tx, 0).await?;
+        for _ in 0..4095 {
+            tx.ordered_map::<u32, u32>(&Schema::new())?.get(tx, 0).await?;
+        }
+        Err::<(), _>(tessel::Abort::new("none need exist"))
+    };
+    other.atomically(use_many).await.unwrap_err();
+    other
+        .atomically(async |tx| lots.insert(tx, (0, 0), json!({ "count": 1 })).await)
+        .await
+        .unwrap();
+    other
+        .atomically(async |tx| tx.ordered_map::<u32, u32>(&Schema::new())?.get(tx, 0).await)
+        .await
+        .unwrap();
+    t.alter(&lots, &Alteration::new().counter("count"), drop).await.unwrap();
+    other.atomically(async |tx| lots.add(tx, (0, 0), "count", 1).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_alteration_that_is_stopped_says_whether_it_may_be_under_way() {
+    let (t, _folder) = alone().await;
+    let (lots, has_begun) = (lots(&t).await, tokio::sync::Notify::new());
+    let early = t.alter_until(async {}, &lots, &by_day(), drop).await;
+    assert!(matches!(early, Err(AlterFailure::NotApplied(Error::Cancelled))), "{early:?}");
+    assert!(!t.alter(&lots, &Alteration::new().cancel(), drop).await.unwrap());
+    match t.alter_until(has_begun.notified(), &lots, &by_day(), |_| has_begun.notify_one()).await {
+        Ok(_) | Err(AlterFailure::PartlyAltered { cause: Error::Cancelled, .. }) => {}
+        Err(other) => panic!("{other:?}"),
+    }
 }

@@ -153,7 +153,7 @@ fn tables_are_deleted_while_their_hosts_are_full() {
     assert!(!commits(&mut world, async move |tx| tx.read(tables[0].at(RECORD)).await.map(drop)));
 }
 
-/// To drop an index changes no epoch. So a writer that remembered a drop which was lost would leave the index behind.
+/// A drop of an index by release 0.5 changes no epoch. So a writer that remembered a lost one would leave the index behind.
 #[test]
 fn no_worker_is_given_a_layout_that_a_crash_then_loses() {
     let given = || {

@@ -12,6 +12,7 @@ mod crowds;
 mod deciders;
 mod epochs;
 mod expiry;
+mod failures;
 mod faults;
 mod filling;
 mod hot_data;

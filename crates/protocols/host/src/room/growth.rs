@@ -73,7 +73,9 @@ impl Participant {
             }
         }
         keys.remove(&Freeze::key(self.host));
-        keys.retain(|key| key.index != Shape::EPOCH || !before.table(key.var).is_some_and(|it| it.has_records()));
+        keys.retain(|key| {
+            key.index != Shape::EPOCH || !before.table(key.var).is_some_and(|it| it.has_records())
+        });
         for key in keys {
             let data = growth.data;
             growth.add(-1, key, before);

@@ -4,7 +4,7 @@ use std::hint::cold_path;
 
 use tessel_wire::calls::Phase;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{HostId, Part, Query, ReadCondition, Refusal, Timestamp, TxId};
+use tessel_wire::{HostId, Part, Query, ReadCondition, Refusal, Timestamp, TxId, limits};
 
 use super::{Call, Finish};
 use crate::aside::{boxed, rarely};
@@ -43,7 +43,11 @@ impl Call {
             cold_path();
             Box::pin(self.worker.hold_own_results(attempt, &mut parts)).await?;
         }
-        match self.send(attempt, parts).await? {
+        let sent = match self.send(attempt, parts).await {
+            Ok(sent) => sent,
+            Err(error) => return boxed(|| self.confirm_error(attempt, error)).await,
+        };
+        match sent {
             Sent::Committed(_) => Ok(Finish::Done),
             Sent::Refused(refusal) => Box::pin(self.refused(attempt, refusal)).await,
             Sent::Stuck(hosts) => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
@@ -215,6 +219,24 @@ impl Call {
         self.confirm_conditions(attempt, has_refs).await
     }
 
+    /// Fails with `error` once the state that may have caused it is confirmed. Otherwise the body must run again.
+    pub(super) async fn confirm_error(
+        &mut self,
+        attempt: &Attempt,
+        error: Error,
+    ) -> Result<Finish, Error> {
+        let may_come_of_reads = attempt.view.hosts().next().is_some()
+            && !matches!(error, Error::Timeout | Error::Closed | Error::Unreachable(_));
+        // An attempt that has left something unchecked runs again anyway.
+        if !may_come_of_reads || !self.unchecked.is_empty() || !rules::FailuresAreConfirmed.kept() {
+            return Err(error);
+        }
+        match self.confirm_conditions(attempt, false).await? {
+            Finish::Done => Err(error),
+            rerun => Ok(rerun),
+        }
+    }
+
     async fn confirm_conditions(
         &mut self,
         attempt: &Attempt,
@@ -225,9 +247,11 @@ impl Call {
             return Ok(Finish::Rerun);
         }
         let confirm = |(host, conditions)| (host, Query::Confirm { conditions, at: view.start() });
+        // No request could hold such an attempt's conditions. It fails, once what it saw is known to be durable.
+        let is_too_wide = view.condition_count() > limits::KEYS;
         let queries = if all_must_stand {
             view.conditions().map(|(host, all)| confirm((host, all.collect()))).collect()
-        } else if view.is_one_answer() || !rules::EarlierAnswersAreConfirmed.kept() {
+        } else if view.is_one_answer() || is_too_wide || !rules::EarlierAnswersAreConfirmed.kept() {
             view.hosts().map(|host| confirm((host, Vec::new()))).collect()
         } else {
             view.confirmations().collect()

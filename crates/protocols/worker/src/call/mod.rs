@@ -1,6 +1,7 @@
 //! The retry loop, which runs one attempt after another until one commits or is confirmed.
 //!
 //! - No result reaches the caller unless the state it came from is confirmed or committed, or is a [cut](slow).
+//!   Nor does any error that a state can cause.
 //! - An attempt that saw a speculative value, or presumed a count, is never confirmed or parked. It commits
 //!   or runs again, [even after an error](unchecked).
 //! - However a call ends, it leaves no request, lock or reservation behind.
@@ -376,7 +377,9 @@ impl Call {
         let presumed = attempt.has_presumed();
         let was_slow_reader = self.was_slow_reader(attempt, stopwatch);
         let finish = match noted {
-            Some(Stop::Error(error)) => return Err(error.clone()),
+            Some(Stop::Error(error)) => {
+                boxed(|| self.confirm_error(attempt, error.clone())).await?
+            }
             _ if !attempt.changes.deferred.steps.is_empty() => return Ok(self.rerun_in_place()),
             // Only a commit checks a presumed deduction. An attempt that would end in any other way
             // reruns without presuming.
@@ -385,7 +388,10 @@ impl Call {
                 cold_path();
                 (self.cuts, self.reads_layouts) = (Cuts::Possible, false);
                 self.laps.enter(Phase::Parked, self.worker.0.driver.now());
-                return boxed(|| self.await_rerun(attempt)).await;
+                match boxed(|| self.await_rerun(attempt)).await {
+                    Ok(finish) => return Ok(finish),
+                    Err(error) => boxed(|| self.confirm_error(attempt, error)).await?,
+                }
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
             None if succeeded => self.commit(attempt).await?,

@@ -78,7 +78,8 @@ impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
     ) -> Attempt<()> {
         let layout = tx.whole_layout_of(&self.any).await?;
         let changed = async {
-            let slot = Slot::of(tx, (layout.records, layout.tables.clone()), &layout.key(&key)?).await?;
+            let slot =
+                Slot::of(tx, (layout.records, layout.tables.clone()), &layout.key(&key)?).await?;
             let most = match most {
                 Some(most) => most,
                 None => slot.most_in::<V>(field).await?,

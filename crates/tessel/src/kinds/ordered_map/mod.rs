@@ -37,8 +37,8 @@ use crate::key::listed::Extent;
 use crate::key::marking::marked;
 use crate::key::sorting::{Collation, SORTED_BYTES};
 use crate::{
-    AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result,
-    TRecordMap, Tessel, Tx,
+    AnyHandle, AsKey, Attempt, Collection, Dynamic, Error, Integer, Kind, Result, TRecordMap,
+    Tessel, Tx,
 };
 
 /// The most indexes on one map.
@@ -332,8 +332,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
             };
             let cells = cells_of(tables, &found);
             let last = found.last().filter(|_| found.len() == most);
-            let entries =
-                self.records::<K, T>(&layout).entries_at(tx, &cells, only).await?;
+            let entries = self.records::<K, T>(&layout).entries_at(tx, &cells, only).await?;
             let entries = tx.typed_keys(&self.any, entries, Extent::Part).await?;
             let order = range.order(&layout)?;
             Ok((entries, last.map(|it| range.bookmark_at(it, order))))

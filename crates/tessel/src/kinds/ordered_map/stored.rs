@@ -87,11 +87,7 @@ impl OrderedLayout {
     }
 
     /// What the variable of `map` holds if it has this layout.
-    pub(super) fn to_value(
-        &self,
-        map: &AnyHandle,
-        cluster: ClusterId,
-    ) -> Result<Value> {
+    pub(super) fn to_value(&self, map: &AnyHandle, cluster: ClusterId) -> Result<Value> {
         let keys = &self.orders[0];
         let numbers = (keys.collation != Collation::V0_3).then_some(&keys.numbers);
         let (records, orders) = (map.part(self.records), stored_orders(&self.orders, map));

@@ -51,7 +51,9 @@ impl Tx {
             return Ok(layout);
         }
         let stored = Box::pin(self.read_whole_layout(var)).await?;
-        Ok(known.remember(self, var, generation, stored, |it| Ok(WholeLayout::decode(var, it)?.into()))?)
+        Ok(known.remember(self, var, generation, stored, |it| {
+            Ok(WholeLayout::decode(var, it)?.into())
+        })?)
     }
 
     async fn read_whole_layout(&self, map: VarId) -> Attempt<[Value; 2]> {

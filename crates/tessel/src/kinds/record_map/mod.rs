@@ -117,7 +117,10 @@ impl<K, V> TRecordMap<K, V> {
         most: i64,
     ) -> impl Future<Output = Attempt<()>> {
         tx.operation("`TRecordMap::add`", async move {
-            Slot::of(tx, self.tables(tx).await?, &key).await?.change(field, FieldChange::Add(amount), most).await
+            Slot::of(tx, self.tables(tx).await?, &key)
+                .await?
+                .change(field, FieldChange::Add(amount), most)
+                .await
         })
     }
 
@@ -208,7 +211,8 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     /// The record for `key`, with its exact counts, if there is one.
     pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TRecordMap::get`", async move {
-            Ok(self.record_of(tx, &Slot::of(tx, self.tables(tx).await?, &key).await?.load().await?)?)
+            Ok(self
+                .record_of(tx, &Slot::of(tx, self.tables(tx).await?, &key).await?.load().await?)?)
         })
     }
 

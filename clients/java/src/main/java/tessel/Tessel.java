@@ -191,6 +191,8 @@ public final class Tessel implements AutoCloseable {
       return loadChunks(map, entries, count -> progress.accept(loaded[0] = count));
     } catch (TesselException e) {
       throw new PartlyLoaded(loaded[0], e);
+    } catch (PartlyLoaded e) {
+      throw new PartlyLoaded(loaded[0], e.getCause(), e.inDoubt().toArray(String[]::new));
     } catch (RuntimeException e) {
       e.addSuppressed(new PartlyLoaded(loaded[0], null));
       throw e;
@@ -229,7 +231,7 @@ public final class Tessel implements AutoCloseable {
    * Changes an ordered map while it is in use, and returns whether there was anything to do.
    *
    * <p>If a record does not fit, {@link TesselException.Kind#MISUSE} names it, and the map stays as
-   * it was. After any other failure the alteration may still be under way. Then make the same call
+   * it was. After {@link PartlyAltered} the alteration may be under way. Then make the same call
    * again, or {@linkplain Alteration#resume resume} or {@linkplain Alteration#cancel cancel} it.
    */
   public boolean alter(TOrderedMap<?, ?> map, Alteration alteration) {

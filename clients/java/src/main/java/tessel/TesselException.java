@@ -1,5 +1,6 @@
 package tessel;
 
+import java.util.Arrays;
 import java.util.Locale;
 
 /** The call applied nothing, and never will. It is always safe to make it again. */
@@ -58,6 +59,15 @@ public final class TesselException extends RuntimeException {
       case "Retry" -> throw Retry.INSTANCE;
       case "InDoubt" -> new InDoubtException(message);
       case "Forgotten" -> new ForgottenException(message);
+      case "PartlyLoaded", "PartlyAltered" -> {
+        String[] lines = message.split("\n", 2);
+        String[] words = lines[0].split(" ");
+        RuntimeException cause = of(words[0], lines[1]);
+        String[] inDoubt = Arrays.copyOfRange(words, 1, words.length);
+        yield kind.equals("PartlyLoaded")
+            ? new PartlyLoaded(0, cause, inDoubt)
+            : new PartlyAltered(cause, inDoubt);
+      }
       case "Internal" -> new IllegalStateException(message);
       default -> {
         String constant = kind.replaceAll("(?<=.)(?=[A-Z])", "_").toUpperCase(Locale.ROOT);

@@ -42,7 +42,8 @@ impl Trial {
         let run = Run::new(t.clone(), map.erase(), mpsc::unbounded_channel().0);
         let Found { layout, tables, .. } = run.find().await.unwrap();
         let (orders, tables, dice) = (vec![layout], vec![tables], Rng::with_seed(seed));
-        let mut trial = Self { run, map, model: BTreeMap::new(), dice, orders, tables, held: Vec::new() };
+        let mut trial =
+            Self { run, map, model: BTreeMap::new(), dice, orders, tables, held: Vec::new() };
         for n in 0..6 {
             trial.write((n / 2, n), Some(Lot { day: n.into(), size: n.into(), count: 1 })).await;
         }
@@ -86,7 +87,8 @@ impl Trial {
                     let (ordered, tables) = (ordered.clone(), tables.clone().into());
                     self.remember(Some(WholeLayout { ordered, tables })).await;
                     let (&key, &old) = self.dice.choice(&self.model).expect("some records stay");
-                    let (new_key, number) = ((self.dice.u8(..3), self.dice.u8(..)), self.dice.u16(..));
+                    let (new_key, number) =
+                        ((self.dice.u8(..3), self.dice.u8(..)), self.dice.u16(..));
                     match change {
                         0 => self.write(key, Some(Lot { size: number, ..old })).await,
                         1 => self.write(key, Some(Lot { day: number, ..old })).await,
@@ -110,7 +112,8 @@ impl Trial {
                 _ => lot.size,
             });
             let range = if order.name.is_empty() { Range::all() } else { Range::by(&order.name) };
-            let found = self.run.tessel.atomically(async |tx| self.map.range(tx, range.clone()).await);
+            let found =
+                self.run.tessel.atomically(async |tx| self.map.range(tx, range.clone()).await);
             assert_eq!(found.await.unwrap(), wanted, "the order `{}` is wrong", order.name);
         }
     }
@@ -126,8 +129,12 @@ impl Trial {
         assert_eq!(self.run.freeze(switch).await.unwrap(), Ok(true));
         for key in switch.freezer.vars.iter().map(|var| Freeze::key(var.host)) {
             let thaw = async |tx: &Tx| {
-                let record = Freeze::stored_in(&tx.core.read(key).await?).expect("it has been written");
-                Ok(tx.core.write(key, Freeze { frozen: Vec::new(), forward: None, ..record }.to_value())?)
+                let record =
+                    Freeze::stored_in(&tx.core.read(key).await?).expect("it has been written");
+                Ok(tx.core.write(
+                    key,
+                    Freeze { frozen: Vec::new(), forward: None, ..record }.to_value(),
+                )?)
             };
             self.run.commit(thaw).await.unwrap();
         }
@@ -142,7 +149,10 @@ impl Trial {
             for is_lost in [true, false] {
                 let switch = match &found.layout.pending {
                     None if step > 0 => return,
-                    None => Switch::beginning(&found, &alteration.plan(&found.layout, &found.tables).unwrap()),
+                    None => Switch::beginning(
+                        &found,
+                        &alteration.plan(&found.layout, &found.tables).unwrap(),
+                    ),
                     Some(_) if step == cancels_after => Switch::cancelling(&found),
                     Some(pending) => {
                         let next = self.run.prepare_next(&found, pending).await;

@@ -32,9 +32,12 @@ mod request;
 mod run;
 mod switch;
 
+use std::cell::Cell;
+use std::future::pending;
 use std::panic;
+use std::pin::pin;
 
-use futures_util::future::{Either, select, try_join_all};
+use futures_util::future::{select, try_join_all};
 use serde::de::DeserializeOwned;
 use tessel_wire::{Format, Value, VarId};
 use tokio::runtime;
@@ -45,23 +48,23 @@ pub use self::findings::{Choices, Findings};
 pub use self::request::Alteration;
 use self::request::check_hosts;
 use self::run::Run;
-use self::switch::Switch;
 pub use self::run::{Progress, Step};
+use self::switch::Switch;
 use super::TOrderedMap;
 use super::layout::{Order, OrderedLayout, Pending};
 use crate::blocking::in_runtime;
 use crate::kinds::record_map::fields::check_fields_of;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::respread::read_layout;
-use crate::{AnyHandle, Attempt, Error, Id, Result, Tessel, Tx};
+use crate::{AlterFailure, AnyHandle, Attempt, Error, Failure, Id, Result, Tessel, Tx, limited};
 
 impl Tessel {
     /// Changes an ordered map's indexes, counter fields, hosts or partitioning while programs go on using it. Returns
     /// false if there was nothing to do. Now and then it tells `progress` how far it has come.
     ///
     /// Every handle keeps working. A range of a new index fails until that is complete. If a record does not fit, the
-    /// error names it, and the map is left as it was. After any other error, or if the future is dropped, make the same
-    /// call again, or [resume](Alteration::resume) or [cancel](Alteration::cancel) the alteration from any process.
+    /// error names it, and the map is left as it was. After [`AlterFailure::PartlyAltered`], or if the future is dropped,
+    /// make the same call again, or [resume](Alteration::resume) or [cancel](Alteration::cancel) the alteration from any process.
     ///
     /// ```
     /// use std::collections::BTreeMap;
@@ -84,11 +87,52 @@ impl Tessel {
         &self,
         map: &TOrderedMap<K, V>,
         alteration: &Alteration,
+        progress: impl FnMut(Progress),
+    ) -> Result<bool, AlterFailure> {
+        self.alter_until(pending(), map, alteration, progress).await
+    }
+
+    /// As [`alter`](Self::alter), but gives up when `stop` completes, with [`Error::Cancelled`] as the cause.
+    #[doc(hidden)]
+    pub async fn alter_until<K, V: DeserializeOwned>(
+        &self,
+        stop: impl Future<Output = ()>,
+        map: &TOrderedMap<K, V>,
+        alteration: &Alteration,
         mut progress: impl FnMut(Progress),
-    ) -> Result<bool> {
+    ) -> Result<bool, AlterFailure> {
+        let mut stop = pin!(stop);
+        let alteration = tokio::select! {
+            biased;
+            () = &mut stop => Err(Error::Cancelled),
+            admitted = self.admit_alteration::<V>(map.erase(), alteration) => admitted,
+        }?;
+        let (reports, mut reported) = mpsc::unbounded_channel();
+        let run = Run::new(self.clone(), map.erase(), reports);
+        // Sorting millions of entries would hold up the program's other tasks.
+        let work = move || runtime::Handle::current().block_on(run.until_abandoned(&alteration));
+        let working = in_runtime(|| tokio::task::spawn_blocking(work));
+        let report = async move {
+            while let Some(report) = reported.recv().await {
+                progress(report);
+            }
+        };
+        drop(select(stop, Box::pin(report)).await);
+        match working.await.map_err(|failure| failure.try_into_panic()) {
+            Ok(result) => result,
+            Err(Ok(panic)) => panic::resume_unwind(panic),
+            Err(Err(_never_begun)) => Err(Error::Closed.into()),
+        }
+    }
+
+    /// Checks an alteration, and gives it its hosts. It writes nothing.
+    async fn admit_alteration<V: DeserializeOwned>(
+        &self,
+        map: AnyHandle,
+        alteration: &Alteration,
+    ) -> Result<Alteration> {
         // The other transactions run on another thread, where they could not tell that this is inside a body.
-        let any = map.erase();
-        self.atomically(async move |tx| Ok(tx.admit(&any).map(drop)?)).await?;
+        self.atomically(async move |tx| Ok(tx.admit(&map).map(drop)?)).await?;
         check_fields_of::<V>(&alteration.fields())?;
         if !alteration.has_one_aim() {
             return Err(Error::Invalid(
@@ -100,28 +144,7 @@ impl Tessel {
                 "a map can be altered only once the upgrade to release 0.5 has been finalised";
             return Err(Error::Invalid(why.into()));
         }
-        let (reports, mut reported) = mpsc::unbounded_channel();
-        let (run, alteration) =
-            (Run::new(self.clone(), map.erase(), reports), alteration.with_hosts_of(self).await?);
-        // Sorting millions of entries would hold up the program's other tasks.
-        let work = move || {
-            runtime::Handle::current().block_on(async {
-                match select(Box::pin(run.carry_out(&alteration)), Box::pin(run.abandoned())).await
-                {
-                    Either::Left((result, _)) => result,
-                    Either::Right(_) => Err(Error::Cancelled),
-                }
-            })
-        };
-        let working = in_runtime(|| tokio::task::spawn_blocking(work));
-        while let Some(report) = reported.recv().await {
-            progress(report);
-        }
-        match working.await.map_err(|failure| failure.try_into_panic()) {
-            Ok(result) => result,
-            Err(Ok(panic)) => panic::resume_unwind(panic),
-            Err(Err(_runtime_ended)) => Err(Error::Closed),
-        }
+        alteration.with_hosts_of(self).await
     }
 }
 
@@ -146,12 +169,29 @@ impl From<Error> for Setback {
 }
 
 impl Run {
+    /// Carries out an alteration for as long as its caller wants that, and says truly what a failure has left.
+    async fn until_abandoned(&self, alteration: &Alteration) -> Result<bool, AlterFailure> {
+        let is_under_way = Cell::new(false);
+        let work = Box::pin(self.carry_out(alteration, &is_under_way));
+        let (cause, in_doubt) = match limited::until(self.abandoned(), false, work).await {
+            Ok(Ok(has_changed)) => return Ok(has_changed),
+            Ok(Err(cause)) | Err(Failure::NotApplied(cause)) => (cause, Vec::new()),
+            Err(Failure::InDoubt(id)) if self.is_abandoned() => (Error::Cancelled, vec![id]),
+            Err(Failure::InDoubt(id)) => (Error::Closed, vec![id]),
+        };
+        match is_under_way.get() || !in_doubt.is_empty() {
+            true => Err(AlterFailure::PartlyAltered { cause, in_doubt }),
+            false => Err(cause.into()),
+        }
+    }
+
     /// Takes one step after another. Each begins from the stored layout, and ends if someone else changes that.
-    async fn carry_out(&self, alteration: &Alteration) -> Result<bool> {
+    async fn carry_out(&self, alteration: &Alteration, is_under_way: &Cell<bool>) -> Result<bool> {
         if alteration.cancels {
             return self.cancel(None).await;
         }
         let Some((before, mut own)) = self.begin(alteration).await? else { return Ok(false) };
+        is_under_way.set(true);
         loop {
             let found = self.find().await?;
             let Some(pending) = found.layout.pending.as_ref().filter(|it| it.id == own.id) else {
@@ -169,6 +209,7 @@ impl Run {
                 Ok(()) => {}
                 Err(Setback::Misfit(why)) => {
                     self.cancel(Some(own.id)).await?;
+                    is_under_way.set(false);
                     return Err(Error::Invalid(format!(
                         "the map has not been altered, since {why}"
                     )));

@@ -76,6 +76,10 @@ impl Run {
         self.reports.closed().await;
     }
 
+    pub fn is_abandoned(&self) -> bool {
+        self.reports.is_closed()
+    }
+
     /// From here on, every snapshot has all that has been committed so far.
     pub async fn begin_step(&self, step: Step, tables: &RecordLayout) -> Result<()> {
         let [total] = self.lengths([tables]).await?;

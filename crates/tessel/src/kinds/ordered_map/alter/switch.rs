@@ -71,7 +71,9 @@ impl Run {
         let mut patience = Patience::new();
         loop {
             let deleted = match self.freeze(switch).await? {
-                Ok(true) => self.commit(async |tx| self.write(tx, switch, Stage::Delete).await).await?,
+                Ok(true) => {
+                    self.commit(async |tx| self.write(tx, switch, Stage::Delete).await).await?
+                }
                 other => other,
             };
             match deleted {

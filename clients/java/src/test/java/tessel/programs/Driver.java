@@ -43,6 +43,7 @@ import tessel.Guard;
 import tessel.Handle;
 import tessel.InDoubtException;
 import tessel.Later;
+import tessel.PartlyAltered;
 import tessel.PartlyLoaded;
 import tessel.Range;
 import tessel.Result;
@@ -521,13 +522,22 @@ public final class Driver {
     return error.getClass().getSimpleName().replaceFirst("Exception$", "");
   }
 
+  static String messageOf(Throwable error) {
+    return switch (error) {
+      case InDoubtException doubt -> doubt.id();
+      case PartlyLoaded load -> String.join(" ", load.inDoubt());
+      case PartlyAltered alter -> String.join(" ", alter.inDoubt());
+      default -> error.toString();
+    };
+  }
+
   static void run(Object id, Object expression) {
     Map<String, Object> reply = new HashMap<>(Map.of("id", id));
     try {
       reply.put("value", render(eval(null, expression)));
     } catch (Throwable error) {
       reply.put("error", kindOf(error));
-      reply.put("message", error instanceof InDoubtException doubt ? doubt.id() : error.toString());
+      reply.put("message", messageOf(error));
     }
     commands.remove(id);
     System.out.writeBytes((JSON.valueToTree(reply) + "\n").getBytes(UTF_8));
