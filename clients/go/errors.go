@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"strings"
 )
 
 // The kinds of error, for use with [errors.Is]. Each means that the transaction applied nothing.

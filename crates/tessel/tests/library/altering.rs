@@ -164,6 +164,12 @@ async fn bounds_that_were_empty_as_text_find_their_entries_once_the_field_is_a_n
     assert_eq!(Vec::from_iter(find().await.iter().map(|(key, _)| key.0)), [9, 10, 11]);
 }
 
+/// A worker goes by an old layout until a host refuses one of its writes. So this stores a record again as it is.
+async fn learn_layout(t: &Tessel, lots: &Lots) {
+    let rewrite = async |tx: &Tx| lots.insert(tx, (9, 45), lots.wait_for(tx, (9, 45)).await?).await;
+    t.atomically(rewrite).await.unwrap();
+}
+
 /// Runs an operation as a binding does that cannot decode its result.
 async fn give_back<T>(tx: &Tx, operation: impl Future<Output = Attempt<T>>) -> Attempt<()> {
     binding::take(tx, 1, async { operation.await.map(|_| Dynamic::Nil) }).await?;
@@ -186,6 +192,7 @@ async fn an_operation_that_fails_changes_nothing_in_any_phase_of_an_alteration()
                 Some(step) => interrupt(&t, &lots, &alteration, step).await,
                 None => assert!(t.alter(&lots, &alteration, drop).await.unwrap()),
             }
+            learn_layout(&t, &lots).await;
             for way in 0..8 {
                 let fail = async |tx: &Tx| {
                     let (key, many) = ((way, 5 * way), [((0, 1), &fit), ((0, 2), &long)]);
@@ -216,6 +223,7 @@ async fn an_operation_that_another_has_seen_between_its_writes_fails_its_attempt
     let (t, _folder) = alone().await;
     let lots = lots(&t).await;
     interrupt(&t, &lots, &Alteration::new().counter("count"), Step::Checking).await;
+    learn_layout(&t, &lots).await;
     let body = async |tx: &Tx| {
         let watch = async {
             while lots.get(tx, (0, 0)).await?.is_some() {
