@@ -39,7 +39,7 @@ use std::pin::pin;
 
 use futures_util::future::{select, try_join_all};
 use serde::de::DeserializeOwned;
-use tessel_wire::{Format, Value, VarId};
+use tessel_wire::{Value, VarId};
 use tokio::runtime;
 use tokio::sync::mpsc;
 
@@ -138,11 +138,6 @@ impl Tessel {
             return Err(Error::Invalid(
                 "to resume or cancel an alteration, give nothing else".into(),
             ));
-        }
-        if self.link().worker.format_in_use().await.map_err(Error::from_core)? < Format::V0_5 {
-            let why =
-                "a map can be altered only once the upgrade to release 0.5 has been finalised";
-            return Err(Error::Invalid(why.into()));
         }
         alteration.with_hosts_of(self).await
     }
