@@ -28,3 +28,10 @@ It does not cover a fault inside one of the alteration's commits. The simulator'
 
 Its first run never ended. A worker that had paired the published orders with the twins' tables named two epochs for one table, and reran for ever. No worker of 0.6 can have that memory,
 but an exact epoch now stands if the attempt has named one.
+
+## What it costs
+
+`a_map_that_grows_and_empties_agrees_with_a_sorted_map` ran alternately before and after, lightly optimised, on an overloaded machine. With its node, it took 11.8, 11.3 and 12.3 s of CPU before, and 10.5, 9.9
+and 12.7 s after. So no cost showed. An operation now looks up one remembered value where it looked up two or more. The other clients share this code, and were not timed.
+
+Eight writers of 0.5 made 4,924 writes through 25 copying alterations by 0.6, with no error. Writers of 0.6 had none on nodes of 0.5, whichever release altered the map.

@@ -87,6 +87,8 @@ def test_its_ids_say_what_was_applied(address: str, language: str, call: str, wa
         replies = (cut_short(driver, address, call, way) for _ in range(20))
         reply = next(it for it in replies if "error" in it and it["message"].count("-") > 1)
         # A task of asyncio that is cancelled must end with that exception.
-        assert reply["error"] == ("Cancelled" if (language, way) == ("python", "Cancelled") else wanted)
+        assert reply["error"] == (
+            "Cancelled" if (language, way) == ("python", "Cancelled") else wanted
+        )
         (id,) = reply["message"].split()
         assert driver.ask("resolve", id) == driver.ask(*WAS_APPLIED[call])
