@@ -40,13 +40,14 @@ fn no_call_is_too_large_because_of_a_write_that_a_crash_then_loses() {
                 }
                 Ok::<_, Stop>(())
             };
-            loop {
+            let is_too_large = loop {
                 match context.worker.atomically(fill, pending()).await.result {
-                    Ok(()) => break told.replace(Some(false)),
-                    Err(Failure::Error(Error::TooLarge { .. })) => break told.replace(Some(true)),
+                    Ok(()) => break false,
+                    Err(Failure::Error(Error::TooLarge { .. })) => break true,
                     Err(_) => context.sleep(ms(50)).await,
                 }
-            }
+            };
+            told.replace(Some(is_too_large));
         });
         world.run_for(ms(20));
         world.inflict(Fault::KillWorker(0));

@@ -250,6 +250,8 @@ fn abandoning_a_branch_never_drops_a_joined_write() {
 
     let mut s = start!(async |tx| body(tx, true).await);
     s.serve(X, Want::Exact, text("x", 5, 10));
+    assert_eq!(s.queries(), [(A, confirm(&[], 5))]);
+    s.answer([holds(10)]);
     assert_eq!(s.outcome().result, Err(Error::Tangled.into()));
 }
 
