@@ -164,10 +164,11 @@ async fn bounds_that_were_empty_as_text_find_their_entries_once_the_field_is_a_n
     assert_eq!(Vec::from_iter(find().await.iter().map(|(key, _)| key.0)), [9, 10, 11]);
 }
 
-/// A worker goes by an old layout until a host refuses one of its writes. So this stores a record again as it is.
+/// A worker goes by an old layout until a host refuses one of its writes. So this adds a record, and removes it.
 async fn learn_layout(t: &Tessel, lots: &Lots) {
-    let rewrite = async |tx: &Tx| lots.insert(tx, (9, 45), lots.wait_for(tx, (9, 45)).await?).await;
-    t.atomically(rewrite).await.unwrap();
+    let record = json!({ "day": 0, "count": 1 });
+    t.atomically(async |tx| lots.insert(tx, (9, 9), &record).await).await.unwrap();
+    t.atomically(async |tx| lots.remove(tx, (9, 9)).await).await.unwrap();
 }
 
 /// Runs an operation as a binding does that cannot decode its result.
