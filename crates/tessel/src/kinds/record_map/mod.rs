@@ -270,7 +270,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         tx: &Tx,
         key: &impl Serialize,
     ) -> Attempt<Option<tessel_wire::Key>> {
-        Slot::of(tx, &self.any, key).await?.occupied_cell().await
+        Slot::of(tx, self.tables(tx).await?, key).await?.occupied_cell().await
     }
 
     async fn replace(
