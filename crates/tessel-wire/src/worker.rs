@@ -238,8 +238,8 @@ pub enum Response {
     Credits,
     /// This host has accepted the connection's [`Request::Enrol`]. It has no id.
     Enrolled(HostId),
-    /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its
-    /// address.
+    /// Unprompted. It replaces [`Welcome::fallbacks`], because a node has joined, is leaving or has
+    /// changed its address.
     Fallbacks(Vec<String>),
     /// The request waits for an outage to end, as many older requests of this connection do, and has
     /// had no effect. The worker should send a query or a `Resolve` again after a pause. After a

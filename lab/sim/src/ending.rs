@@ -186,12 +186,15 @@ impl World {
 
     fn idle_until_tidy(&mut self, fences: Fences) -> Verdict {
         let limit = self.now() + LONG_IDLE;
-        while residue::check(self, fences).is_err() && self.now() < limit {
+        let check = |world: &Self| {
+            residue::check(world, fences).and_then(|()| residue::keeps_no_ended_request(world))
+        };
+        while check(self).is_err() && self.now() < limit {
             // Collections may log every 200 ms, and followers apply an entry up to 100 ms after
             // their leader. Longer steps could fall into that rhythm, and miss every quiet moment.
             self.run_for(ms(10));
         }
-        residue::check(self, fences)
+        check(self)
     }
 
     fn count_outcomes(&mut self) {

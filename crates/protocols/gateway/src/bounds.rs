@@ -73,7 +73,7 @@ impl BoundsChecks {
         self.out.contains_key(&caller) && seen.iter().any(|it| matches!(it.found, Found::Count(_)))
     }
 
-    /// The worker may next use the request's id to resolve the commit, and no answer may be taken for that.
+    /// Withdraws the questions of a request that has ended.
     pub fn on_closed(&mut self, caller: Caller, transport: &mut Transport) {
         self.out.remove(&caller).into_iter().flatten().for_each(|id| transport.cancel(id));
     }

@@ -126,15 +126,9 @@ impl Gateway {
     /// A call whose commit failed keeps its locks for its rerun.
     fn on_commit_event(&mut self, event: coordinator::Event, now: Time) {
         match event {
-            coordinator::Event::Outcome(Outcome::Committed {
-                id,
-                callers,
-                response,
-                call,
-                hosts,
-            }) => {
+            coordinator::Event::Outcome(Outcome::Committed { callers, response, call, hosts }) => {
                 for caller in callers {
-                    self.answer_commit(caller, id, response.clone(), now);
+                    self.answer(caller, response.clone(), now);
                 }
                 if let Some(priority) = call {
                     self.end_call(priority, &hosts, Ending::Finished, now);
@@ -174,7 +168,7 @@ impl Gateway {
             }
             parking::Event::PutOff(caller, left) => {
                 let notice = Response::Due { within_ms: left.as_millis() as u16 };
-                self.sessions.respond(caller, notice, &self.transport, now)
+                self.sessions.respond(caller.conn, caller.id, notice, &self.transport, now)
             }
             parking::Event::Late(callers) => {
                 callers.into_iter().for_each(|caller| self.wake_empty_handed(caller, now))

@@ -25,7 +25,7 @@ impl Gateway {
                     prefetch_any(self.coordinator.round(it.id))
                 }
                 Request::Release(_) => {}
-                _ => callers.push(Caller { conn, id }),
+                _ => callers.push(Caller { conn, id, serial: 0 }),
             }
         }
         self.expect_callers(&callers);

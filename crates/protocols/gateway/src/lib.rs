@@ -59,7 +59,6 @@ use self::combiner::Combiner;
 use self::coordinator::Coordinator;
 #[cfg(feature = "sabotage")]
 pub use self::coordinator::claims::with_operations_refused;
-use self::ids::Caller;
 use self::looks::Looks;
 use self::parking::{Ending, Parking};
 use self::reads::Reads;
@@ -128,7 +127,7 @@ impl Gateway {
         self.scheduler.on_joined(conn, now);
     }
 
-    /// What the worker on a connection has proved itself to be.
+    /// What the worker on a connection has proved itself to be. An unknown connection has the lowest role.
     pub fn role(&self, conn: ConnId) -> Role {
         self.sessions.role(conn)
     }
@@ -136,6 +135,12 @@ impl Gateway {
     /// The session that the worker on a connection has proved to be its own.
     pub fn session(&self, conn: ConnId) -> Option<SessionId> {
         self.sessions.session(conn)
+    }
+
+    /// As [`Self::handle_left`], for a connection that the driver has closed.
+    pub fn handle_closed(&mut self, conn: ConnId, now: Time) {
+        self.handle_left(conn, now);
+        self.sessions.forget(conn);
     }
 
     /// Drops a worker's requests, locks and parks. Its commits run to their end.
@@ -160,8 +165,10 @@ impl Gateway {
 
     /// Takes in a worker's request. Requests about the node itself are the node's to answer.
     pub fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
-        if let Some(bytes) = self.sessions.receive(conn, &message, &mut self.transport, now) {
-            self.begin(Caller { conn, id: message.id }, message.request, bytes, now);
+        if let Some((caller, bytes)) =
+            self.sessions.receive(conn, &message, &mut self.transport, now)
+        {
+            self.begin(caller, message.request, bytes, now);
             self.drain(now);
         }
     }
@@ -279,7 +286,7 @@ impl Gateway {
         let mut batch = coordinator::BatchCommit::default();
         for (conn, message) in commits {
             let worker::Request::Commit { id, priority, parts } = message.request else { continue };
-            let caller = Caller { conn, id: message.id };
+            let caller = ids::Caller { conn, id: message.id, serial: 0 };
             let conditions = parts.iter().flat_map(|(_, part)| part.conditions.clone());
             batch.add(id, priority, &parts, conditions.collect());
             self.sessions.open(caller, Open::Commit { priority, id, since: now });
@@ -288,6 +295,17 @@ impl Gateway {
         }
         self.coordinator.commit_batch(batch, Priority::default(), &[], &mut self.transport, now);
         self.drain(now);
+    }
+
+    /// A request that has ended, and that some part still keeps. It searches the gateway's `Debug` text,
+    /// so that no table can be left out.
+    #[cfg(any(test, feature = "sabotage"))]
+    pub fn stray_caller(&self) -> Option<String> {
+        let open = Vec::from_iter(self.sessions.callers().map(|it| format!("{it:?}")));
+        let text = format!("{self:?}");
+        let kept = text.match_indices("Caller {").map(|(at, _)| &text[at..]);
+        let mut kept = kept.filter_map(|rest| rest.split_inclusive('}').next());
+        kept.find(|caller| !open.iter().any(|it| it == caller)).map(String::from)
     }
 
     /// Whether a hot key is held until some worker's body ends, which should take microseconds.
@@ -314,7 +332,7 @@ impl Gateway {
 
     /// Queues a message for a worker.
     pub fn respond(&mut self, conn: ConnId, id: RequestId, response: Response, now: Time) {
-        self.sessions.respond(Caller { conn, id }, response, &self.transport, now);
+        self.sessions.respond(conn, id, response, &self.transport, now);
     }
 
     /// Whether every commit that has been admitted has been answered and decided.

@@ -29,7 +29,7 @@ impl Gateway {
     /// Runs the timers, and sends what the parts have been gathering since the last poll.
     pub fn poll(&mut self, detector: &mut Detector, now: Time) {
         while let Some((caller, request)) = self.scheduler.next_rested(now) {
-            self.start(caller, request, now);
+            self.resume(caller, request, now);
         }
         for step in STEPS {
             step(self, detector, now);
@@ -79,7 +79,7 @@ impl Gateway {
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)
         {
-            self.start(caller, request, now);
+            self.resume(caller, request, now);
         }
     }
 

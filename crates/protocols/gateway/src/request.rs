@@ -61,7 +61,11 @@ impl Gateway {
                 self.submit(caller, request, bytes, now)
             }
             Request::Park(park) => self.park(caller, park, now),
-            Request::Cancel => self.cancel(caller, now),
+            Request::Cancel => {
+                if let Some(earlier) = sessions.caller(conn, caller.id) {
+                    self.cancel(earlier, now);
+                }
+            }
             Request::Leave(priority) => self.end_call(priority, &[], Ending::Left, now),
             Request::Return(priority, key) => self.scheduler.unlock(priority, key, transport),
             Request::Release(Receipt { id, hosts, timestamp, .. }) => {
@@ -124,8 +128,15 @@ impl Gateway {
         }
     }
 
-    /// Starts a request whose turn has come.
-    pub(crate) fn start(&mut self, caller: Caller, request: Request, now: Time) {
+    /// Starts a request that has waited for its turn.
+    pub(crate) fn resume(&mut self, caller: Caller, request: Request, now: Time) {
+        match self.sessions.get(caller) {
+            Some(Open::Queued { .. } | Open::Held { .. }) => self.start(caller, request, now),
+            _ => self.disown(caller, now),
+        }
+    }
+
+    fn start(&mut self, caller: Caller, request: Request, now: Time) {
         let open = self.sessions.get(caller);
         if let Some(Open::Queued { since }) = open {
             let is_commit = matches!(request, Request::Commit { .. });
@@ -251,23 +262,6 @@ impl Gateway {
         self.scheduler.admission.wait_again(caller, id, priority, hosts, lost, now);
     }
 
-    /// Tells a caller that `id` has committed. That news may have waited for a job to be placed, while the
-    /// request was cancelled and its id used for another.
-    pub(crate) fn answer_commit(
-        &mut self,
-        caller: Caller,
-        id: TxId,
-        response: Response,
-        now: Time,
-    ) {
-        if let Some(Open::Commit { id: of, .. } | Open::Held { id: of, .. } | Open::Resolve(of, _)) =
-            self.sessions.get(caller)
-            && of == id
-        {
-            self.answer(caller, response, now);
-        }
-    }
-
     fn resolve(&mut self, caller: Caller, id: TxId, hosts: Vec<HostId>, now: Time) {
         self.sessions.open(caller, Open::Resolve(id, now));
         self.coordinator.resolve(Some(caller), id, hosts, &mut self.transport, now);
@@ -289,6 +283,9 @@ impl Gateway {
     }
 
     pub(crate) fn wake(&mut self, Rerun { caller, priority, prefetch, reason }: Rerun, now: Time) {
+        if !matches!(self.sessions.get(caller), Some(Open::Park(_))) {
+            return self.disown(caller, now);
+        }
         // A reader leaves its wave at once, so no other call's wakeup waits for its body.
         if self.role(caller.conn) == tessel_wire::Role::Reader {
             self.end_rerun(priority, Ending::Left, now);
@@ -296,7 +293,6 @@ impl Gateway {
         if prefetch.is_empty() {
             return self.answer(caller, Response::Rerun(reason, Vec::new()), now);
         }
-        debug_assert!(matches!(self.sessions.get(caller), Some(Open::Park(_))), "a park is woken");
         self.sessions.open(caller, Open::Waking { priority, reason });
         self.scheduler.on_prefetch(caller.conn, priority, &prefetch, &mut self.transport, now);
         self.scatter(caller, priority, prefetch, now);
@@ -315,7 +311,7 @@ impl Gateway {
     /// Sends a request's response, unless the request has been answered or cancelled already.
     pub(crate) fn answer(&mut self, caller: Caller, response: Response, now: Time) {
         if self.close(caller, now).is_some() {
-            self.sessions.respond(caller, response, &self.transport, now);
+            self.sessions.respond(caller.conn, caller.id, response, &self.transport, now);
         }
     }
 
@@ -363,6 +359,20 @@ impl Gateway {
             Some(Open::Queued { .. }) => self.scheduler.withdraw(caller),
             None => {}
         }
+    }
+
+    /// Ends the connection of a request that some part has in another state than [`Open`] has. That is the
+    /// gateway's own mistake, and it must cost no other worker anything. This one gets no more answers, so it reconnects.
+    #[cold]
+    fn disown(&mut self, caller: Caller, now: Time) {
+        let state = self.sessions.get(caller);
+        // The simulator and the tests of real nodes must notice it.
+        if cfg!(debug_assertions) && !cfg!(test) {
+            panic!("{caller:?} was not expected to be {state:?}");
+        }
+        tracing::error!(?caller, ?state, "ending a connection whose request is in the wrong state");
+        self.scheduler.admission.on_closed(caller, now);
+        self.handle_left(caller.conn, now);
     }
 
     /// Ends a request, if it is open. Every request ends here, whether answered or cancelled.

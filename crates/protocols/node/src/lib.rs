@@ -281,7 +281,7 @@ impl Node {
             }
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => {
-                self.gateway.handle_left(conn, now);
+                self.gateway.handle_closed(conn, now);
                 self.inquiries.drop_those_of(conn);
                 self.audit.leave(conn);
                 self.snapshots.handle_left(conn);
@@ -455,6 +455,12 @@ impl Node {
         let take =
             |hosted: &mut HostedReplica| hosted.replica.speculative_mut().shown.replace(Vec::new());
         self.replicas.values_mut().filter_map(take).flatten().collect()
+    }
+
+    /// A request that has ended, and that the gateway still keeps, for a checker.
+    #[cfg(feature = "sabotage")]
+    pub fn stray_caller(&self) -> Option<String> {
+        self.gateway.stray_caller()
     }
 
     /// A report for an operator, without its [`Activity`].

@@ -9,7 +9,7 @@ use tessel::{HostId, NodeId};
 
 use crate::ledger::Ledger;
 use crate::replacements::override_after_replacing;
-use crate::rig::{PATIENCE, Process, Rig, command, eventually};
+use crate::rig::{PATIENCE, Process, Rig, command, eventually, read, tessel, text};
 use crate::{built, verdict};
 
 fn add(rig: &mut Rig, flags: &[&str]) {
@@ -78,6 +78,26 @@ fn dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts() {
     let survey = rig.settle();
     assert_eq!(survey.map.members.len(), 6);
     assert_eq!(survey.leader(HostId(2)), Some(NodeId(7)));
+}
+
+/// Each is given only the address of node 1, which goes last.
+#[tokio::test(flavor = "multi_thread")]
+async fn workers_and_a_continuous_backup_outlast_every_node_that_they_began_with() {
+    let mut rig = Rig::new(3);
+    let (worker, folder) = (rig.worker(0).await, rig.dir.path().join("backup"));
+    let order = ["backup", "--follow", text(&folder), "--timeout", "50", "--address"];
+    let mut follower = tessel(&[&order[..], &[rig.node(0).address()]].concat());
+    assert!(follower.line().contains("can restore"));
+    let var = worker.var(7).await.unwrap();
+    for (old, new) in [("2", "4"), ("3", "5")] {
+        rig.add_node(&[]).unwrap();
+        rig.tessel(&["replace", old, "--with", new]).ok();
+    }
+    [1, 2].into_iter().for_each(|index| rig.node_mut(index).kill());
+    rig.wait_until_settled(PATIENCE).unwrap();
+    rig.node_mut(0).kill();
+    assert_eq!(read(&worker, &var).await, 7);
+    crate::feed::stop(follower);
 }
 
 fn commits(rig: &Rig) -> u64 {

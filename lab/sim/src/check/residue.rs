@@ -83,6 +83,15 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
     Ok(())
 }
 
+/// Checks that no table of a gateway keeps a request that has ended. That is costly, so it looks only at the first few nodes.
+pub fn keeps_no_ended_request(world: &World) -> Verdict {
+    let stray = |id| Some((id, world.node(id)?.stray_caller()?));
+    match world.nodes().into_iter().take(16).find_map(stray) {
+        Some((id, caller)) => Promise::Tidy.broken(format!("node {id} still keeps {caller}")),
+        None => Ok(()),
+    }
+}
+
 fn is_idle(status: &NodeStatus) -> Verdict {
     let gateway = [status.gateway.parked, status.gateway.watches, status.gateway.rounds];
     let leaders = status.copies.iter().filter_map(|replica| replica.leader.as_ref());

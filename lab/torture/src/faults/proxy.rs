@@ -101,14 +101,15 @@ impl Network {
         }
         self.passage(far, near).await;
         open(&mut caller, &greeting).await?;
-        if let (Greeting::Worker { .. }, Some(worker)) = (greeting, &proxy.worker) {
-            caller.write_all(&worker.reroute(&whole_frame(&mut node).await?)?).await?;
+        let route = proxy.worker.as_deref().filter(|_| matches!(greeting, Greeting::Worker { .. }));
+        if let Some(route) = route {
+            caller.write_all(&route.reroute(whole_frame(&mut node).await?)).await?;
         }
 
         let ((from_caller, to_caller), (from_node, to_node)) =
             (caller.into_split(), node.into_split());
-        let there = self.carry(near, far, from_caller, to_node);
-        let back = self.carry(far, near, from_node, to_caller);
+        let there = self.carry(near, far, from_caller, to_node, None);
+        let back = self.carry(far, near, from_node, to_caller, route);
         _ = tokio::join!(there, back);
         Ok(())
     }
@@ -120,6 +121,7 @@ impl Network {
         to: End,
         input: OwnedReadHalf,
         mut output: OwnedWriteHalf,
+        route: Option<&WorkerRoute>,
     ) -> io::Result<()> {
         let (mut input, mut batch) = (BufReader::with_capacity(64 << 10, input), Vec::new());
         let between_nodes = matches!((from, to), (End::Node(_), End::Node(_)));
@@ -131,7 +133,10 @@ impl Network {
             if self.takes_loss(from) || self.takes_loss(to) {
                 return Ok(());
             }
-            let frame = frame?;
+            let frame = match route {
+                Some(route) => route.reroute(frame?),
+                None => frame?,
+            };
             let speed = self.conditions.borrow().mbit_per_second.filter(|_| between_nodes);
             if let Some(bits_per_us) = speed {
                 let takes = Duration::from_micros(8 * frame.len() as u64) / bits_per_us;
@@ -166,22 +171,25 @@ impl Network {
 }
 
 impl WorkerRoute {
-    /// Rewrites a welcome to name this worker's own proxies, so that the worker cannot bypass a
-    /// cut.
-    fn reroute(&self, mut frame: &[u8]) -> io::Result<Vec<u8>> {
-        let message = frame::take::<ToWorker>(&mut frame, FRAME_BYTES).map_err(io::Error::other)?;
-        let mut message = message.expect("the frame is whole");
-        if let Response::Welcome(welcome) = &mut message.response {
-            for fallback in &mut welcome.fallbacks {
-                if let Some((_, proxy)) = self.proxies.iter().find(|(public, _)| public == fallback)
-                {
-                    fallback.clone_from(proxy);
-                }
+    /// Rewrites any fallbacks in a frame to name this worker's own proxies, so that the worker cannot
+    /// bypass a cut.
+    fn reroute(&self, frame: Vec<u8>) -> Vec<u8> {
+        let Ok(Some(mut message)) = frame::take::<ToWorker>(&mut &frame[..], FRAME_BYTES) else {
+            return frame;
+        };
+        let fallbacks = match &mut message.response {
+            Response::Welcome(welcome) => &mut welcome.fallbacks,
+            Response::Fallbacks(fallbacks) => fallbacks,
+            _ => return frame,
+        };
+        for fallback in fallbacks {
+            if let Some((_, proxy)) = self.proxies.iter().find(|(public, _)| public == fallback) {
+                fallback.clone_from(proxy);
             }
         }
         let mut out = Vec::new();
         frame::put(&message, &mut out);
-        Ok(out)
+        out
     }
 }
 

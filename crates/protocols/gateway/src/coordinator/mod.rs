@@ -67,7 +67,6 @@ pub struct Commit {
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Committed {
-        id: TxId,
         callers: Callers,
         response: Response,
         /// The call that has now finished, if it sent its commit to this gateway.
@@ -406,7 +405,7 @@ impl Coordinator {
         }
         let (callers, hosts) = (std::mem::take(&mut round.callers), round.hosts.clone());
         let outcome =
-            Outcome::Committed { id, callers, response: round.success(timestamp), call, hosts };
+            Outcome::Committed { callers, response: round.success(timestamp), call, hosts };
         round.batch = Some(whole).filter(|&it| it != id);
         self.report_once_placed(whole, outcome);
         round

@@ -20,6 +20,7 @@ use tessel_wire::host::Request;
 use tessel_wire::{HostId, Part, TxId, Write};
 
 use super::Outcome;
+use crate::ids::Caller;
 use crate::rules;
 
 /// The participants of one transaction that may place a job, and may lack its decision.
@@ -56,6 +57,16 @@ impl Unplaced {
         let Some((_, held)) = self.0.get_mut(&id) else { return Some(outcome) };
         held.outcomes.push(outcome);
         None
+    }
+
+    /// Drops a caller that waits for the placers of `id`, and any outcome that then has nothing left to do.
+    pub fn cancel(&mut self, id: TxId, caller: Caller) {
+        let Some((_, held)) = self.0.get_mut(&id) else { return };
+        held.outcomes.retain_mut(|outcome| {
+            let Outcome::Committed { callers, call, .. } = outcome else { return true };
+            callers.retain(|other| *other != caller);
+            !callers.is_empty() || call.is_some()
+        });
     }
 
     /// Keeps a decision from those of `hosts` that must wait for the placers. Returns the rest.

@@ -76,10 +76,8 @@ impl Coordinator {
             let (callers, hosts) = ([caller].into(), round.hosts.clone());
             let response = round.success(timestamp);
             let (whole, call) = (round.batch.unwrap_or(id), None);
-            return self.report_once_placed(
-                whole,
-                Outcome::Committed { id, callers, response, call, hosts },
-            );
+            return self
+                .report_once_placed(whole, Outcome::Committed { callers, response, call, hosts });
         }
         round.withdraw(id, transport, now);
         round.callers.extend(caller);
@@ -95,6 +93,7 @@ impl Coordinator {
     pub fn cancel(&mut self, caller: Caller, id: TxId, transport: &mut Transport, now: Time) {
         let Some(round) = self.rounds.get_mut(&id) else { return };
         round.callers.retain(|other| *other != caller);
+        self.unplaced.cancel(round.batch.unwrap_or(id), caller);
         round.withdraw(id, transport, now);
         let may_end = match round.phase {
             Phase::Unsent { .. } => true,

@@ -3,14 +3,19 @@
 //!
 //! - No request is acted on before it has passed the [checks](check).
 //! - A request is answered at most once, and not after it is cancelled or its connection ends.
+//! - The gateway [numbers](Caller) requests itself, so a worker that uses an id again reaches nothing of the
+//!   request that had it before.
 
 mod check;
 mod clock_limiter;
+#[cfg(test)]
+mod endings;
 mod holds;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::cache::prefetch_any;
@@ -64,7 +69,9 @@ struct Conn {
     /// The session whose secret the worker has shown.
     session: Option<SessionId>,
     last_heard: Time,
-    open: FxHashMap<RequestId, Open>,
+    /// The state of each open request, with its [`Caller::serial`].
+    open: FxHashMap<RequestId, (u64, Open)>,
+    last_serial: u64,
     /// How many of the open requests are parks, woken or not.
     parked: usize,
     /// The open requests to resolve a commit that came before the map had all of its hosts.
@@ -82,6 +89,8 @@ struct Conn {
 #[derive(Clone, Debug, Default)]
 pub struct Sessions {
     conns: FxHashMap<ConnId, Conn>,
+    /// The role of each connection that the gateway has ended, until the driver has closed it.
+    ended: FxHashMap<ConnId, Role>,
     responses: Vec<(ConnId, ToWorker)>,
     clock_limiter: ClockLimiter,
     /// How many [`Conn::early_resolves`] all the connections have.
@@ -113,18 +122,14 @@ impl Sessions {
         };
         let is_one = map.is_on_one_machine();
         let id = if is_one { Welcome::ON_ONE_MACHINE } else { Welcome::ON_SEVERAL_MACHINES };
-        self.respond(Caller { conn, id }, Response::Welcome(Box::new(welcome)), transport, now);
+        self.respond(conn, id, Response::Welcome(Box::new(welcome)), transport, now);
     }
 
-    /// Tells the workers if a node that they would turn to has changed its address since `before`.
-    /// They would otherwise be stranded once every node had moved, one at a time.
+    /// Tells the workers if the nodes that they would turn to are not those of the map `before`. They
+    /// would otherwise be stranded once every node had moved or been replaced, one at a time.
     pub fn renew_fallbacks(&mut self, before: &ClusterMap, transport: &Transport, now: Time) {
-        let moved = transport.map.news_to(before);
-        if moved.is_empty() {
-            return;
-        }
         let fallbacks = placement::fallbacks(&transport.map, transport.node);
-        if moved.iter().any(|(_, claim)| fallbacks.contains(&claim.address)) {
+        if fallbacks != placement::fallbacks(before, transport.node) {
             for conn in BTreeSet::from_iter(self.conns.keys().copied()) {
                 self.notify(conn, Response::Fallbacks(fallbacks.clone()), transport, now);
             }
@@ -136,7 +141,13 @@ impl Sessions {
         if let Some(state) = self.conns.remove(&conn) {
             debug_assert!(state.open.is_empty(), "a connection's requests are closed before it is");
             self.holds.close(conn, state.last_heard);
+            self.ended.insert(conn, state.role);
         }
+    }
+
+    /// Forgets the role of a connection that has left, and from which nothing more can come.
+    pub fn forget(&mut self, conn: ConnId) {
+        self.ended.remove(&conn);
     }
 
     /// Records that the worker on `conn` has shown this session's secret.
@@ -149,7 +160,8 @@ impl Sessions {
     }
 
     pub fn role(&self, conn: ConnId) -> Role {
-        self.conns.get(&conn).map_or(Role::Worker, |conn| conn.role)
+        let role = self.conns.get(&conn).map(|conn| &conn.role);
+        *role.or_else(|| self.ended.get(&conn)).unwrap_or(&Role::Reader)
     }
 
     /// When the worker on `conn` last sent anything, or `now` if the connection is not open.
@@ -157,20 +169,24 @@ impl Sessions {
         self.conns.get(&conn).map_or(now, |conn| conn.last_heard)
     }
 
-    /// Checks a request, and returns its size in bytes if the gateway is to act on it. A request
-    /// that fails the checks is answered here.
+    /// Checks a request, and returns its caller and its size in bytes if the gateway is to act on it. A
+    /// request that fails the checks is answered here.
     pub fn receive(
         &mut self,
         conn: ConnId,
         message: &FromWorker,
         transport: &mut Transport,
         now: Time,
-    ) -> Option<usize> {
+    ) -> Option<(Caller, usize)> {
+        let id = message.id;
         let verdict = self.check(conn, message, transport, now);
         let is_release = matches!(message.request, Request::Release(_));
         let Some(state) = self.conns.get_mut(&conn) else {
             // The collector has ended this connection. A release is valid whoever sends it.
-            return verdict.ok().filter(|_| is_release);
+            return verdict
+                .ok()
+                .filter(|_| is_release)
+                .map(|it| (Caller { conn, id, serial: 0 }, it));
         };
         state.last_heard = now;
         match verdict {
@@ -183,13 +199,14 @@ impl Sessions {
                 if check::unknown_to_resolve(&message.request, &transport.map).next().is_some() {
                     self.early_resolves += usize::from(state.early_resolves.insert(message.id));
                 }
-                Some(bytes)
+                state.last_serial += u64::from(stays_open(&message.request));
+                Some((Caller { conn, id, serial: state.last_serial }, bytes))
             }
             Err(response) => {
                 if response == Response::Again && stays_open(&message.request) {
                     state.put_off = Some((message.id, now));
                 }
-                self.respond(Caller { conn, id: message.id }, response, transport, now);
+                self.respond(conn, id, response, transport, now);
                 None
             }
         }
@@ -198,14 +215,19 @@ impl Sessions {
     /// Records that a request awaits its response, or that it has moved to a new state.
     pub fn open(&mut self, caller: Caller, open: Open) {
         let conn = self.conns.get_mut(&caller.conn).expect("a request comes from a connection");
-        // The count follows the table, whichever state the request was in before.
-        let parks = |open| usize::from(matches!(open, Open::Park(_) | Open::Waking { .. }));
-        conn.parked += parks(open);
-        conn.parked -= conn.open.insert(caller.id, open).map_or(0, parks);
+        conn.parked += usize::from(matches!(open, Open::Park(_)));
+        conn.open.insert(caller.id, (caller.serial, open));
     }
 
     pub fn get(&self, caller: Caller) -> Option<Open> {
-        self.conns.get(&caller.conn)?.open.get(&caller.id).copied()
+        let &(serial, open) = self.conns.get(&caller.conn)?.open.get(&caller.id)?;
+        (serial == caller.serial).then_some(open)
+    }
+
+    /// The open request to which the worker on `conn` has given this id.
+    pub fn caller(&self, conn: ConnId, id: RequestId) -> Option<Caller> {
+        let &(serial, _) = self.conns.get(&conn)?.open.get(&id)?;
+        Some(Caller { conn, id, serial })
     }
 
     /// Starts to load what is kept of these requests and their connections.
@@ -216,10 +238,15 @@ impl Sessions {
         }
     }
 
+    #[cfg(any(test, feature = "sabotage"))]
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.conns.keys().flat_map(|&conn| self.requests(conn)).map(|(caller, _)| caller)
+    }
+
     /// The open requests of one connection.
     pub fn requests(&self, conn: ConnId) -> impl Iterator<Item = (Caller, Open)> {
         let open = self.conns.get(&conn).into_iter().flat_map(|conn| &conn.open);
-        open.map(move |(&id, &open)| (Caller { conn, id }, open))
+        open.map(move |(&id, &(serial, open))| (Caller { conn, id, serial }, open))
     }
 
     /// The connections that are waiting for the response to anything other than a park. Each comes with
@@ -232,7 +259,7 @@ impl Sessions {
                 return Some((conn, (id, it.served)));
             }
             let is_park = |open: &Open| matches!(open, Open::Park(_) | Open::Waking { .. });
-            let ids = it.open.iter().filter(|(_, open)| !is_park(open)).map(|(&id, _)| id);
+            let ids = it.open.iter().filter(|(_, (_, open))| !is_park(open)).map(|(&id, _)| id);
             Some((conn, (ids.min()?, it.served)))
         })
     }
@@ -241,7 +268,7 @@ impl Sessions {
     pub fn count_waiting(&self) -> (u64, u64) {
         let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
         let open = waiting.flat_map(|conn| conn.open.values());
-        open.fold((0, 0), |(queued, started), open| match open {
+        open.fold((0, 0), |(queued, started), (_, open)| match open {
             Open::Queued { .. } => (queued + 1, started),
             Open::Park(_) | Open::Waking { .. } => (queued, started),
             _ => (queued, started + 1),
@@ -251,7 +278,7 @@ impl Sessions {
     /// When each open request other than a park arrived, or was admitted.
     pub fn arrivals(&self) -> impl Iterator<Item = Time> {
         let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
-        waiting.flat_map(|conn| conn.open.values()).filter_map(|open| match *open {
+        waiting.flat_map(|conn| conn.open.values()).filter_map(|(_, open)| match *open {
             Open::Queued { since }
             | Open::Query { since, .. }
             | Open::Commit { since, .. }
@@ -263,13 +290,14 @@ impl Sessions {
 
     pub fn has_open_commit(&self) -> bool {
         let mut open = self.conns.values().flat_map(|conn| conn.open.values());
-        open.any(|open| matches!(open, Open::Commit { .. } | Open::Held { .. }))
+        open.any(|(_, open)| matches!(open, Open::Commit { .. } | Open::Held { .. }))
     }
 
     /// Ends a request. Returns `None` if it has already been answered or cancelled.
     pub fn close(&mut self, caller: Caller) -> Option<Open> {
         let conn = self.conns.get_mut(&caller.conn)?;
-        let open = conn.open.remove(&caller.id)?;
+        let Entry::Occupied(entry) = conn.open.entry(caller.id) else { return None };
+        let (_, open) = (entry.get().0 == caller.serial).then(|| entry.remove())?;
         if conn.large_bytes > 0 {
             conn.large_bytes -= conn.large.remove(&caller.id).unwrap_or(0);
         }
@@ -282,17 +310,24 @@ impl Sessions {
 
     /// Queues a response. It carries the gateway's clock, which the worker's clock follows. The
     /// session's credits are filled in when the response is sent.
-    pub fn respond(&mut self, to: Caller, response: Response, transport: &Transport, now: Time) {
+    pub fn respond(
+        &mut self,
+        conn: ConnId,
+        id: RequestId,
+        response: Response,
+        transport: &Transport,
+        now: Time,
+    ) {
         if let Response::Answers(_) | Response::Committed(_) | Response::Returned(_) = response {
-            self.conns.entry(to.conn).and_modify(|conn| conn.served += 1);
+            self.conns.entry(conn).and_modify(|conn| conn.served += 1);
         }
         let clock = transport.clock.read(now);
-        self.responses.push((to.conn, ToWorker { id: to.id, clock, credits: 0, response }));
+        self.responses.push((conn, ToWorker { id, clock, credits: 0, response }));
     }
 
     /// Queues a message that answers no request.
     pub fn notify(&mut self, conn: ConnId, message: Response, transport: &Transport, now: Time) {
-        self.respond(Caller { conn, id: RequestId::default() }, message, transport, now);
+        self.respond(conn, RequestId::default(), message, transport, now);
     }
 
     pub fn take_responses(&mut self) -> impl Iterator<Item = (ConnId, ToWorker)> {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use tessel_base::ConnId;
-use tessel_wire::{RequestId, limits};
+use tessel_wire::limits;
 
 use crate::ids::Caller;
 
@@ -49,7 +49,7 @@ pub fn test_limit() -> Option<usize> {
 /// in order, and a request that is sent again keeps its number.
 #[derive(Clone, Debug, Default)]
 struct Kept {
-    requests: BTreeMap<RequestId, usize>,
+    requests: BTreeMap<Caller, usize>,
     bytes: usize,
 }
 
@@ -74,17 +74,19 @@ impl StuckRequests {
     }
 
     /// Lists a request of `bytes`, unless it is listed already.
-    pub fn add(&mut self, Caller { conn, id }: Caller, bytes: usize) {
+    pub fn add(&mut self, caller: Caller, bytes: usize) {
+        let conn = caller.conn;
         let kept = self.kept.entry(conn).or_default();
-        kept.bytes += bytes - kept.requests.insert(id, bytes).unwrap_or(0);
+        kept.bytes += bytes - kept.requests.insert(caller, bytes).unwrap_or(0);
         if kept.is_over_limit() {
             self.over_limit.insert(conn);
         }
     }
 
-    pub fn remove(&mut self, Caller { conn, id }: Caller) {
+    pub fn remove(&mut self, caller: Caller) {
+        let conn = caller.conn;
         let Some(kept) = self.kept.get_mut(&conn) else { return };
-        kept.bytes -= kept.requests.remove(&id).unwrap_or(0);
+        kept.bytes -= kept.requests.remove(&caller).unwrap_or(0);
         if !kept.is_over_limit() {
             self.over_limit.remove(&conn);
         }
@@ -96,6 +98,6 @@ impl StuckRequests {
     /// The youngest request of a connection that has too many.
     pub fn excess(&self) -> Option<Caller> {
         let &conn = self.over_limit.first()?;
-        self.kept[&conn].requests.last_key_value().map(|(&id, _)| Caller { conn, id })
+        self.kept[&conn].requests.last_key_value().map(|(&caller, _)| caller)
     }
 }
