@@ -546,7 +546,7 @@ pub enum Query {
     ConfirmedRead(Vec<Ask>),
     /// Gets `Feed`, as `Confirm` gets `Holds`. Since format 0.3.
     Feed(Box<crate::feed::Request>),
-    /// Drops the copy of a copied variable that has this stamp. Gets `Holds` once that is durable. Since format 0.5.
+    /// Drops the copy of a copied variable that has this stamp, and nothing else. Gets `Holds` once that is durable. Since format 0.5.
     DropCopy(VarId),
 }
 

@@ -20,11 +20,12 @@
 
 use std::collections::BTreeSet;
 
-use tessel_state::State;
+use tessel_shapes::Variable;
+use tessel_state::{Heap, State};
 use tessel_wire::log::Mutation;
 use tessel_wire::overrides::{OverrideRecord, Overrides, TERM_GAP};
-use tessel_wire::reclaim::Residence;
-use tessel_wire::{Cell, HostId, Key, Timestamp, VarId};
+use tessel_wire::reclaim::{Counts, Residence};
+use tessel_wire::{Cell, Content, HostId, Key, Timestamp, VarId};
 
 use crate::participant::Participant;
 use crate::{Leader, Output, Step, rules};
@@ -142,13 +143,13 @@ impl Leader {
 }
 
 impl Participant {
-    /// Voids the copy with this stamp. Returns whether it has been dropped by now.
+    /// Voids the copy with this stamp, if there is one. Returns whether nothing is left to drop.
     pub(crate) fn void_copy(&mut self, stamp: VarId, state: &State) -> bool {
-        let is_gone = stamp.copy().iter().all(|&it| state.heap().residence(it) == Residence::Gone);
-        if !is_gone {
+        let is_copy = is_spare_copy(stamp, state.heap());
+        if is_copy {
             self.voiding.copies.insert(stamp);
         }
-        is_gone
+        !is_copy
     }
 
     /// Advances the clock, and returns it.
@@ -166,6 +167,19 @@ impl Participant {
             .mutation(Mutation::Cell(mark, Cell { version, content: record.to_content() }));
         new.inspect(|&version| self.clock.note_unflushed(version, step));
     }
+}
+
+/// Whether `stamp` is a counter that is followed by a value, and nothing on this host refers to either. The copy
+/// beside a root fails that. An id does not tell, since earlier releases gave their copies ordinary ones.
+fn is_spare_copy(stamp: VarId, heap: &Heap) -> bool {
+    let parts = stamp.copy().map(|var| {
+        let is_unused = heap.references().counts(var) == Counts::default();
+        match heap.live(var).cloned().or_else(|| heap.dormant(var)) {
+            Some(Variable::One(cell)) if is_unused => Some(cell.content),
+            _ => None,
+        }
+    });
+    matches!(parts, [Some(Content::Count(_)), Some(Content::Value(_))]) && !heap.is_recounting()
 }
 
 fn record_of(host: HostId, state: &State) -> OverrideRecord {
