@@ -24,7 +24,7 @@ use tessel_base::FEW_MEMBERS;
 use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{Format, NodeId};
+use tessel_wire::{AddressClaim, Format, NodeId};
 
 use super::addresses::Addresses;
 use crate::connection::{Broken, Connection};
@@ -75,6 +75,10 @@ impl Dialler {
 
     pub fn stall_limit(&self) -> Duration {
         (STALL * self.slowdown).max(STALL_PER_MEMBER * self.addresses.map.members.len() as u32)
+    }
+
+    fn claim(&self) -> AddressClaim {
+        self.addresses.map.claim(self.me).unwrap_or_default()
     }
 
     fn pause(&self, least: Duration) -> Duration {
@@ -171,6 +175,8 @@ pub struct Dial {
     connecting: Vec<(Connection, Instant)>,
     /// A connection that has sent its hello. While there is one, `connecting` is empty.
     awaiting_greeting: Option<Connection>,
+    /// This node's claim, as the latest hello gave it.
+    claim: AddressClaim,
     /// Whether a connect has succeeded since the latest was started.
     has_connected: bool,
     began: Instant,
@@ -191,6 +197,7 @@ impl Dial {
             peer,
             connecting: Vec::new(),
             awaiting_greeting: None,
+            claim: AddressClaim::default(),
             has_connected: false,
             began: now,
             tries: 0,
@@ -279,7 +286,11 @@ impl Dial {
                 Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(dialler, now),
                 Some(Greeting::Refused(Rejection::SavingAddress)) => self.rest(dialler, now),
                 Some(Greeting::Refused(Rejection::Superseded(address))) => {
-                    dialler.addresses.give_way(address);
+                    // If this node has confirmed its claim since the hello, the later claim that the peer
+                    // knows of may be its own. Any other is later still, and the next hello is refused too.
+                    if self.claim == dialler.claim() {
+                        dialler.addresses.give_way(address);
+                    }
                     self.rest(dialler, now);
                 }
                 Some(greeting) => {
@@ -338,7 +349,8 @@ impl Dial {
         connection.set_session(dialler.identity.map(Identity::dial));
         let (cluster, link) = (dialler.addresses.map.cluster, dialler.next_link());
         let (from, to) = (dialler.me, self.peer);
-        let claim = dialler.addresses.map.claim(from).unwrap_or_default();
+        let claim = dialler.claim();
+        self.claim.clone_from(&claim);
         connection.queue_opening(&Hello::Peer { cluster, from, to, link, claim });
         connection.flush()?;
         self.awaiting_greeting = Some(connection);
