@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, json};
 use tessel_launch::Survey;
-use tessel_wire::status::{NodeStatus, Role};
+use tessel_wire::status::NodeStatus;
 use tessel_wire::{ClusterMap, Format, Formats, HostId, NodeId};
 
 use crate::client::Client;
@@ -254,19 +254,20 @@ fn check_heard(survey: &Survey, map: &ClusterMap) -> Result<()> {
     })
 }
 
-/// Whether every replica takes part, and has reached its host's goal. A node that has no replica
+/// Whether every replica is [fit](tessel_launch::Unfit), and has reached its host's goal. A node that has no replica
 /// may be down.
 ///
 /// A replica that stopped cleanly takes part at once, however much it has missed, and under load
 /// a follower is always a little behind. So the goal is the entry that the leader had applied when
-/// all of the host's replicas were first seen to take part.
+/// all of the host's replicas were first seen to be fit.
 fn check_caught_up(survey: &Survey, goals: &mut BTreeMap<HostId, u64>) -> Result<()> {
     let check_host = |&host: &HostId| {
         let replica = |node| {
             report(survey, node)?;
-            let replica = survey.replica(host, node).map(|hosted| &hosted.replica);
-            (replica.filter(|replica| matches!(replica.role, Role::Leader | Role::Follower)))
-                .with_context(|| format!("node {node} is not yet taking part"))
+            if let Some(unfit) = survey.unfit(host, node) {
+                bail!("node {node} {}, on host {host}", unfit.words());
+            }
+            Ok(&survey.replica(host, node).expect("a fit replica has reported").replica)
         };
         survey.map.holders(host).try_for_each(|node| replica(node).map(drop))?;
         let leader = survey.leader(host).with_context(|| format!("host {host} is not served"))?;
@@ -289,7 +290,7 @@ mod tests {
     use std::cell::RefCell;
 
     use tessel_placement as placement;
-    use tessel_wire::status::{CopyStatus, Release, ReplicaStatus};
+    use tessel_wire::status::{CopyStatus, Release, ReplicaStatus, Role};
     use tessel_wire::{ClusterId, Member, Standing};
 
     use super::*;
@@ -334,8 +335,13 @@ mod tests {
             for ((node, report), applied_index) in survey.nodes.iter_mut().zip(applied) {
                 let replica = |&host: &HostId| {
                     let (role, voters) = (Role::Follower, survey.map.hosts[&host].clone());
-                    let replica =
-                        ReplicaStatus { role, voters, applied_index, ..Default::default() };
+                    let replica = ReplicaStatus {
+                        role,
+                        voters,
+                        applied_index,
+                        leader: Some(NodeId(1)),
+                        ..Default::default()
+                    };
                     let leader = (*node == NodeId(1)).then(Default::default);
                     CopyStatus { host, replica, leader, ..Default::default() }
                 };

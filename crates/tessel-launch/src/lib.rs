@@ -11,6 +11,7 @@
 
 mod cluster;
 mod error;
+mod fitness;
 mod folder;
 mod node;
 mod plan;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 pub use cluster::Cluster;
 pub use error::Error;
+pub use fitness::Unfit;
 pub use node::{LIFELINE_VARIABLE, Node};
 pub use plan::Plan;
 pub use ports::Claim;

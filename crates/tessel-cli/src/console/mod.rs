@@ -17,9 +17,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use hyper::StatusCode;
 use serde_json::json;
-use tessel_launch::{Probe, Survey};
+use tessel_launch::{Probe, Survey, Unfit};
 use tessel_wire::activity::Histogram;
-use tessel_wire::status::{NodeStatus, ReplicaStatus, Role};
+use tessel_wire::status::{CopyStatus, NodeStatus};
 use tessel_wire::{ClusterId, NodeId};
 
 use crate::output::listed;
@@ -184,37 +184,25 @@ impl Console {
 
 /// A ready node counts towards the majority of each of its hosts, so another may be restarted.
 fn check_ready(status: &NodeStatus) -> Result<(), String> {
-    let divergent = status.copies.iter().filter(|it| it.replica.divergent.contains(&status.node));
-    if let hosts @ [_, ..] = &divergent.map(|hosted| hosted.host).collect::<Vec<_>>()[..] {
-        return Err(format!("the node's replica of {} has diverged", listed("host", hosts)));
-    }
-    let hosts_where = |test: fn(&ReplicaStatus) -> bool| -> Vec<_> {
-        status
-            .copies
-            .iter()
-            .filter(|hosted| test(&hosted.replica))
-            .map(|hosted| hosted.host)
-            .collect()
-    };
-    let behind =
-        hosts_where(|it| !matches!(it.role, Role::Leader | Role::Follower) || it.leader.is_none());
-    let faults = [
-        ("the node is not serving with", behind),
-        ("the log has stopped committing for", hosts_where(|it| it.stalled)),
-        ("the node is catching up on", hosts_where(|it| it.lagging)),
-    ];
-    match faults.iter().find(|(_, hosts)| !hosts.is_empty()) {
-        None => Ok(()),
-        Some((fault, hosts)) => Err(format!("{fault} {}", listed("host", hosts))),
-    }
+    let unfit = |hosted: &CopyStatus| Unfit::of(status.node, &hosted.replica);
+    let Some(worst) = status.copies.iter().filter_map(unfit).min() else { return Ok(()) };
+    let hosts = status.copies.iter().filter(|it| unfit(it) == Some(worst)).map(|it| it.host);
+    let hosts = listed("host", hosts);
+    Err(match worst {
+        Unfit::Diverged => format!("the node's replica of {hosts} has diverged"),
+        Unfit::Out | Unfit::Unled => format!("the node is not serving with {hosts}"),
+        Unfit::Stalled => format!("the log has stopped committing for {hosts}"),
+        Unfit::Lagging => format!("the node is catching up on {hosts}"),
+    })
 }
 
 #[test]
 fn a_node_with_a_stalled_or_lagging_log_is_not_ready() {
+    use tessel_wire::status::ReplicaStatus;
     let is_ready = |(stalled, lagging)| {
         let replica =
             ReplicaStatus { leader: Some(NodeId(1)), stalled, lagging, ..Default::default() };
-        let replicas = vec![tessel_wire::status::CopyStatus { replica, ..Default::default() }];
+        let replicas = vec![CopyStatus { replica, ..Default::default() }];
         check_ready(&NodeStatus { copies: replicas, ..Default::default() }).is_ok()
     };
     assert_eq!([(false, false), (true, false), (false, true)].map(is_ready), [true, false, false]);

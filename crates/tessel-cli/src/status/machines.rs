@@ -36,8 +36,9 @@ pub fn vital(survey: &Survey, host: HostId) -> Vec<&str> {
         return Vec::new();
     };
     let (map, backers) = (&survey.map, survey.backers(host, leader));
+    let fit = Vec::from_iter(backers.iter().filter(|&&it| survey.unfit(host, it).is_none()));
     let is_vital = |machine: &&str| {
-        let others = backers.iter().filter(|&&it| !map.machines([it]).contains(machine));
+        let others = fit.iter().filter(|&&&it| !map.machines([it]).contains(machine));
         2 * others.count() <= leader.replica.voters.len()
     };
     map.machines(backers.iter().copied()).into_iter().filter(is_vital).collect()
@@ -85,10 +86,11 @@ mod tests {
         let is_up = |node: &&NodeId| !down.contains(&node.0);
         let copy = |node: NodeId, host: HostId| {
             let voters = map.hosts[&host].clone();
-            let leads = voters.iter().find(is_up) == Some(&node);
+            let first = voters.iter().find(is_up).copied();
+            let leads = first == Some(node);
             let role = if leads { Role::Leader } else { Role::Follower };
             let leader = leads.then(Default::default);
-            let replica = ReplicaStatus { role, voters, ..Default::default() };
+            let replica = ReplicaStatus { role, voters, leader: first, ..Default::default() };
             CopyStatus { host, replica, leader, ..Default::default() }
         };
         let report = |&node: &NodeId| {

@@ -14,7 +14,8 @@ mod slowness;
 pub mod under_way;
 mod unheard;
 
-use std::io;
+use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -29,6 +30,10 @@ use crate::output::{counted, listed, say, table};
 use crate::top::Summaries;
 use crate::why::holder_json;
 
+/// On a busy machine a follower may miss its leader for a moment. That alone is reported only if so many looks find it.
+const LOOKS: usize = 4;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
 #[derive(clap::Args)]
 pub struct Status {
     #[command(flatten)]
@@ -38,6 +43,13 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<()> {
         let mut survey = self.client.survey()?;
+        for _ in 1..LOOKS {
+            if !problems::may_all_pass(&survey) {
+                break;
+            }
+            thread::sleep(LOOK_EVERY);
+            survey = self.client.survey().unwrap_or(survey);
+        }
         survey.look_further(self.client.probe_timeout());
         let activity = Activity::of(&survey);
         let summaries = Summaries::take(&survey, self.client.probe_timeout());

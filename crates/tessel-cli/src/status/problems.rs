@@ -1,8 +1,8 @@
 //! What is wrong with a cluster and what to do about it, causes before their effects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_launch::Survey;
+use tessel_launch::{Survey, Unfit};
 use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId};
 
@@ -24,14 +24,49 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
     let unfit = survey.map.absent.iter().filter_map(|&node| unfit_node(survey, node));
+    let apart = survey.nodes.keys().flat_map(|&node| unfit_followers(survey, node));
     let slow = slowness::problems(survey);
     let nodes = silent.chain(unfit).chain(headroom::shortages(survey)).chain(slow).chain(returning);
     divergent
         .chain(nodes)
+        .chain(apart)
         .chain(machines::misplaced(&survey.map))
         .chain(hosts)
         .chain(stalled)
         .collect()
+}
+
+/// Whether every problem may be only a busy machine's lapse, which a second look would not find.
+pub fn may_all_pass(survey: &Survey) -> bool {
+    let count = survey.nodes.keys().flat_map(|&node| unfit_followers(survey, node)).count();
+    count > 0 && count == find(survey).len()
+}
+
+/// The replicas on `node` that their hosts' leaders cannot count on, for a reason that no other sentence gives.
+fn unfit_followers(survey: &Survey, node: NodeId) -> impl Iterator<Item = String> {
+    let mut hosts = BTreeMap::<Unfit, Vec<HostId>>::new();
+    for host in survey.report(node).into_iter().flat_map(|it| &it.copies).map(|it| it.host) {
+        // A new replica is expected to lag.
+        let is_settled = survey.map.hosts.get(&host).is_some_and(|all| all.contains(&node));
+        if let Some(unfit) = survey.unfit(host, node).filter(|_| is_settled)
+            && survey.leader(host).is_some()
+        {
+            hosts.entry(unfit).or_default().push(host);
+        }
+    }
+    hosts.into_iter().filter_map(move |(unfit, hosts)| {
+        let leaders = BTreeSet::from_iter(hosts.iter().filter_map(|&it| survey.leader(it)));
+        let trouble = match unfit {
+            Unfit::Unled => "does not hear from",
+            Unfit::Lagging => "is over two seconds behind",
+            Unfit::Diverged | Unfit::Out | Unfit::Stalled => return None,
+        };
+        Some(format!(
+            "Node {node} {trouble} {} on {}. If this lasts, check the network between them.",
+            listed("node", leaders),
+            listed("host", hosts)
+        ))
+    })
 }
 
 /// A host that has a leader, and whose log has stopped there or on a follower.
@@ -260,7 +295,8 @@ fn a_stalled_log_is_a_problem_though_every_host_has_its_leader() {
         let report = |node: NodeId| {
             let leader = (node == nodes[0]).then(Default::default);
             let (voters, stalled) = (nodes.to_vec(), stalled.contains(&node.0));
-            let replica = ReplicaStatus { voters, stalled, ..Default::default() };
+            let replica =
+                ReplicaStatus { voters, stalled, leader: Some(nodes[0]), ..Default::default() };
             let replicas = vec![CopyStatus { host, replica, leader, ..Default::default() }];
             (node, Ok(NodeStatus { copies: replicas, ..Default::default() }))
         };

@@ -78,7 +78,11 @@ fn a_cluster_is_healthy_once_its_slow_machine_leads_nothing() {
     let (host, nodes) = (HostId(1), [1, 2, 3].map(NodeId));
     let counts = |withheld: &[HostId], kept: &[HostId]| {
         let report = |node| {
-            let replica = ReplicaStatus { voters: nodes.to_vec(), ..Default::default() };
+            let replica = ReplicaStatus {
+                voters: nodes.to_vec(),
+                leader: Some(nodes[1]),
+                ..Default::default()
+            };
             let mut hosted = CopyStatus { host, replica, ..Default::default() };
             let mut slowness = Slowness::default();
             if node == nodes[1] {
