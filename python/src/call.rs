@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::FutureExt;
 use pyo3::prelude::*;
-use tessel::{ClusterId, DoubtId, Dynamic, Tessel, binding, blocking};
+use tessel::{ClusterId, DoubtId, Dynamic, Tessel, blocking};
 use tessel_ffi::{GaveUp, Limit};
 use tokio::task::coop::unconstrained;
 
@@ -90,9 +90,7 @@ impl Call {
             GaveUp::InDoubt(id) => (Some(id.to_string()), false),
             GaveUp::Committed => {
                 let State { call, cluster, committed, .. } = &mut *lock(state);
-                let id = committed.get_or_insert_with(|| {
-                    binding::id_of_committed(*cluster, call.results().iter())
-                });
+                let id = committed.get_or_insert_with(|| call.id_of_committed(*cluster));
                 (Some(id.to_string()), true)
             }
             GaveUp::NotApplied => (None, false),

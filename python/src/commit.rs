@@ -48,7 +48,7 @@ impl Commit {
         match ending {
             Some(Err(Fault { kind: ErrorKind::InDoubt, message, .. })) => Some(message),
             Some(Err(_)) => None,
-            Some(Ok(_)) | None => Some(binding::id_of_committed(cluster, []).to_string()),
+            Some(Ok(_)) | None => Some(binding::id_of_committed(cluster, None, []).to_string()),
         }
     }
 }

@@ -343,6 +343,7 @@ class Tessel(Client):
         given, and 3,600 at most), if a node that has part of the snapshot fails, or if it keeps
         too much memory that has since been overwritten. `timeout` covers the whole block.
         """
+        timeout = self._connect_within(timeout)
         call = self._outside_body().snapshot(timeout, lifetime)
         try:
             snapshot = Snapshot(_block(call.advance(None)))
@@ -410,6 +411,7 @@ class Tessel(Client):
         Raises `Forgotten` if the process that made the commit has been gone for some minutes.
         """
         with resolving(id):
+            timeout = self._connect_within(timeout)
             return _block(self._connection().resolve(id, timeout))
 
     def resolve_with_results(
@@ -420,6 +422,7 @@ class Tessel(Client):
         They are in the order in which the body made them, and `of` gives each its type.
         """
         with resolving(id):
+            timeout = self._connect_within(timeout)
             results = _block(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 

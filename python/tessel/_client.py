@@ -12,6 +12,7 @@ import functools
 import os
 import sys
 import threading
+import time
 import weakref
 from abc import abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -19,7 +20,7 @@ from contextlib import contextmanager
 
 from . import _arrival, _native
 from ._attempt import Attempt, Then
-from ._errors import Closed, Error, InDoubt, Misuse, Stopped
+from ._errors import Closed, Error, InDoubt, Misuse, Stopped, Timeout, Unreachable
 from ._handle import Handle, reference_of
 from ._kinds import Delay
 from ._running import in_body, running
@@ -54,6 +55,7 @@ class Client(Variables):
         self._open: list[_native.Connection] = []
         self._cluster: int | None = None
         self._closed = False
+        self._connecting: tuple[threading.Thread, list[Exception]] | None = None
         if connection:
             self._add(connection)
         _clients.add(self)
@@ -119,6 +121,7 @@ class Client(Variables):
         }
         reference, records = reference_of(map), map._type(1)
         more = [options, decimal_fields(records), stored_fields(records)]
+        timeout = self._connect_within(timeout)
         return self._wait(self._outside_body().alter(reference, more, timeout))
 
     def delay(self, seconds: float) -> Delay:
@@ -148,6 +151,33 @@ class Client(Variables):
             _close_when_child_exits(self)
         return self._open[0]
 
+    def _connect_within(self, timeout: float | None) -> float | None:
+        """A child connects at its first call, which counts against `timeout`. Returns the rest."""
+        if self._open or not isinstance(timeout, int | float):
+            return timeout
+        if not 0 <= timeout <= threading.TIMEOUT_MAX:
+            return timeout
+        deadline, failures = time.monotonic() + timeout, list[Exception]()
+
+        def connect() -> None:
+            try:
+                self._connection()
+            except Exception as error:
+                failures.append(error)
+
+        if not (self._connecting and self._connecting[0].is_alive()):
+            thread = threading.Thread(target=connect, daemon=True)
+            try:
+                thread.start()
+            except RuntimeError:  # No thread can start once the interpreter is exiting.
+                return timeout
+            self._connecting = thread, failures
+        thread, errors = self._connecting
+        thread.join(timeout)
+        if not self._open:
+            raise errors[0] if errors else Timeout("the time ran out before a node answered")
+        return max(0.0, deadline - time.monotonic())
+
     def _add(self, connection: _native.Connection) -> None:
         self._cluster = connection.cluster
         if self._routes:
@@ -160,6 +190,8 @@ class Client(Variables):
             self._open.pop().close()
 
     def _call(self, body: Callable[..., Any], timeout: float | None) -> _native.Call:
+        if not self._open:
+            timeout = self._connect_within(timeout)
         return self._outside_body().call(timeout, _code_of(body), _name_of(body))
 
     def _commit(self, commit: _native.Commit, then: Callable[[Any], Any] | None = None) -> Any:
@@ -267,11 +299,11 @@ def doubt_of(call: _native.Call) -> str | None:
 
 @contextmanager
 def resolving(id: str) -> Iterator[None]:
-    """`Closed` would say that the commit was not applied, though it is still in doubt."""
+    """These errors would say that the commit was not applied, though it is still in doubt."""
     try:
         yield
-    except Closed as closed:
-        raise InDoubt(id) from closed
+    except (Closed, Timeout, Unreachable) as error:
+        raise InDoubt(id) from error
 
 
 def give_up(call: _native.Call | _native.Commit, stop: BaseException) -> None:

@@ -91,11 +91,13 @@ class Transaction:
 
 def ask(client: Client, verb: str, timeout: float | None, *args: Any) -> Any:
     """Makes a request about a feed. Under asyncio, the result must be awaited."""
+    timeout = client._connect_within(timeout)
     return client._wait(client._outside_body().feed(verb, timeout, args).task())
 
 
 def commit(client: Client, verb: str, timeout: float | None, *args: Any, then: Then = None) -> Any:
     """As `ask`, for a request that changes a consumer."""
+    timeout = client._connect_within(timeout)
     return client._commit(client._outside_body().feed(verb, timeout, args), then)
 
 

@@ -76,6 +76,7 @@ class Load:
         try:
             if not isinstance(map, TMap):
                 raise WrongType(f"{map!r} is not a map")
+            timeout = client._connect_within(timeout)
             self._connection = client._outside_body()
             self._entries: Iterator[Any] = pairs_in(entries)
         except Error as error:

@@ -433,6 +433,7 @@ class Tessel(Client):
         self, *, lifetime: float | None = None, timeout: float | None = None
     ) -> AsyncIterator[Snapshot]:
         """See `tessel.Tessel.snapshot`. Use it with `async with`."""
+        timeout = self._connect_within(timeout)
         call = self._outside_body().snapshot(timeout, lifetime)
         try:
             snapshot = Snapshot(await complete(call.advance(None)))
@@ -480,6 +481,7 @@ class Tessel(Client):
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
         with resolving(id):
+            timeout = self._connect_within(timeout)
             return await complete(self._connection().resolve(id, timeout))
 
     async def resolve_with_results(
@@ -487,6 +489,7 @@ class Tessel(Client):
     ) -> list[Later[Any]] | None:
         """See `tessel.Tessel.resolve_with_results`."""
         with resolving(id):
+            timeout = self._connect_within(timeout)
             results = await complete(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 

@@ -140,6 +140,41 @@ def test_a_child_that_makes_no_call_takes_over_from_its_parent(lone):
         assert lone.ask("why", kept)["state"] == "live"
 
 
+@pytest.mark.parametrize(
+    ("call", "error"),
+    [
+        ("t.atomically(total.get, timeout=0.1)", "Timeout"),
+        ("t.snapshot(timeout=0.1).__enter__()", "Timeout"),
+        ("t.feed(timeout=0.1)", "Timeout"),
+        ("t.resolve(id, timeout=0.1)", "InDoubt"),
+        ("t.resolve_with_results(id, timeout=0.1)", "InDoubt"),
+    ],
+)
+def test_a_childs_first_call_keeps_to_its_limit_while_no_node_answers(lone, call, error):
+    script = f"""if True:
+        import os, sys, tessel
+        t = tessel.connect(sys.argv[1])
+        total = t.counter()
+        try:
+            t.atomically(lambda tx: (total.add(tx, 1), tx.after_commit(sys.exit)))
+        except tessel.InDoubt as doubt:
+            print(id := doubt.id, flush=True)
+        input()
+        if os.fork() == 0:
+            try:
+                {call}
+            except Exception as error:
+                print(type(error).__name__, flush=True)
+            os._exit(0)
+    """
+    words, pipe = [sys.executable, "-c", script, lone.address], subprocess.PIPE
+    with subprocess.Popen(words, stdin=pipe, stdout=pipe, text=True) as program:
+        assert program.stdout.readline()
+        with lone.paused():
+            print(file=program.stdin, flush=True)
+            assert program.stdout.readline() == error + "\n"
+
+
 def outlast_garbage(cluster, t):
     garbage = t.var(0).id
     eventually(lambda: cluster.ask("why", garbage)["state"] == "gone")

@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use tessel::{Abort, Attempt, DoubtId, Dynamic, Error, Failure, Later, Tessel, Tx, binding};
+use tessel::{
+    Abort, Attempt, ClusterId, DoubtId, Dynamic, Error, Failure, Later, Tessel, Tx, binding,
+};
 
 use crate::later::Results;
 use crate::{Fault, Limit};
@@ -36,6 +38,9 @@ struct Handover {
     succeeded: Option<bool>,
     /// Those of the last attempt, if its body has succeeded.
     results: Vec<(u64, Later<Dynamic>)>,
+    /// That attempt, if it has any, until the call ends. Then its commit's record, if that keeps their variables.
+    deferring: Option<Tx>,
+    record: Option<binding::Record>,
     /// The keys of the call's conflicts, once it has ended.
     conflicts: Option<String>,
 }
@@ -124,6 +129,12 @@ impl Call {
         Results(self.handover.lock().results.iter().filter_map(known).collect())
     }
 
+    /// An id for a call that has committed, but whose caller will not hear of it. See [`binding::id_of_committed`].
+    pub fn id_of_committed(&self, cluster: ClusterId) -> DoubtId {
+        let results = self.results();
+        binding::id_of_committed(cluster, self.handover.lock().record.as_ref(), results.iter())
+    }
+
     /// Ends the call, unless it has ended already, and says how it stands. This waits only if the call
     /// [has operations](Self::has_operations), for a moment, to hear that its claim has been withdrawn.
     pub fn poll_give_up(&mut self, cx: &mut Context) -> Poll<GaveUp> {
@@ -145,7 +156,9 @@ async fn run(
     let (shared, conflicts) = (handover.clone(), OnceLock::new());
     let body = async move |tx: &Tx| hand_over(tx, &shared).await;
     let result = binding::atomically(&tessel, code, &conflicts, limit.reached(), body).await;
-    handover.lock().conflicts = conflicts.into_inner();
+    let handover = &mut *handover.lock();
+    handover.conflicts = conflicts.into_inner();
+    handover.record = handover.deferring.take().and_then(|tx| binding::take_record(&tx));
     result
 }
 
@@ -172,6 +185,8 @@ async fn hand_over(tx: &Tx, handover: &Mutex<Handover>) -> Attempt<()> {
     if !ended.await {
         return Err(Abort::new("the body failed"));
     }
-    handover.lock().results = binding::numbered_results(tx);
+    let handover = &mut *handover.lock();
+    handover.results = binding::numbered_results(tx);
+    handover.deferring = (!handover.results.is_empty()).then(|| binding::share(tx));
     Ok(())
 }

@@ -8,6 +8,8 @@
 //!   among its [arguments](crate::Arguments). So does that request's attempt, until it ends.
 //! - Whenever a handle is made, each connection that is holding its variable takes the hold, since the
 //!   handle may have come from there. Other connections spend nothing on it.
+//!   That includes a closed one whose session lasts, since a call can deliver its results after the close.
+//! - A spread array's element may come from a remembered directory, and so from no host. Its hold keeps the array's.
 //! - If no open connection has a hold, the oldest open one takes it, as soon as there is one.
 //! - A connection that has been closed keeps its holds, until another is sure to keep them.
 //! - A forked child has no connection at first. Its parent's connections to a cluster keep its handles
@@ -19,13 +21,13 @@
 use std::mem;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::{self, ThreadId};
 
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tessel::binding::{self, Fork, Holder, LivenessLock, Variable};
-use tessel::{AnyHandle, ClusterId, Dynamic};
+use tessel::{AnyHandle, ClusterId, Dynamic, Tx};
 
 static ALL: Mutex<All> = Mutex::new(All {
     holders: Vec::new(),
@@ -35,7 +37,7 @@ static ALL: Mutex<All> = Mutex::new(All {
 });
 
 struct All {
-    /// The open connections, and those that have been closed but still hold something.
+    /// The open connections, and those that have been closed but whose sessions last.
     holders: Vec<Weak<Keeper>>,
     holds: FxHashMap<Variable, Weak<Hold>>,
     /// The forks that are under way, each with the thread that is making it.
@@ -48,6 +50,8 @@ struct All {
 pub struct Hold {
     handle: AnyHandle,
     copies: AssertUnwindSafe<Mutex<Copies>>,
+    /// The hold on the spread array that the variable is a part of, once an element has come from that.
+    array: OnceLock<Arc<Hold>>,
 }
 
 /// A copy of a handle from each connection that holds its variable.
@@ -98,6 +102,17 @@ impl All {
         let keepers = self.holders.iter().filter_map(Weak::upgrade);
         keepers.filter(move |it| it.holder.cluster() == cluster)
     }
+
+    /// The hold on the variable of `handle`. If it is new, no connection has it yet.
+    fn hold(&mut self, handle: &AnyHandle) -> Arc<Hold> {
+        let variable = binding::variable(handle);
+        self.holds.get(&variable).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let (copies, array) = Default::default();
+            let hold = Arc::new(Hold { handle: handle.clone(), copies, array });
+            list(&mut self.holds, variable, &hold);
+            hold
+        })
+    }
 }
 
 impl Hold {
@@ -105,11 +120,7 @@ impl Hold {
     /// will choose one, `any_may_enrol` it, so they all take it and the first call that uses it tells its host.
     fn on(handle: &AnyHandle, any_may_enrol: bool) -> Arc<Self> {
         let (variable, mut all) = (binding::variable(handle), ALL.lock());
-        let hold = all.holds.get(&variable).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let hold = Arc::new(Self { handle: handle.clone(), copies: Default::default() });
-            list(&mut all.holds, variable, &hold);
-            hold
-        });
+        let hold = all.hold(handle);
         let keepers = || all.keepers(variable.0);
         keepers().filter(|it| it.holder.may_have_given(handle)).for_each(|it| hold.add(&it));
         if any_may_enrol && hold.copies.lock().is_empty() {
@@ -170,6 +181,16 @@ pub fn adopt(handle: &AnyHandle) -> AnyHandle {
     binding::kept_by(handle, hold)
 }
 
+/// Has the handles that are made of `element` keep its spread `array`, as they do in Rust. The first must be
+/// made before `tx` ends.
+pub(crate) fn keep_array_for(tx: &Tx, element: &AnyHandle, array: &AnyHandle) {
+    let mut all = ALL.lock();
+    let part = all.hold(element);
+    part.array.get_or_init(|| all.hold(array));
+    drop(all);
+    binding::keep_for(tx, part);
+}
+
 /// Adds to `found` the process's holds on the handles in `value`.
 pub(crate) fn find_in(value: &Dynamic, found: &mut Vec<Arc<Hold>>) {
     match value {
@@ -187,6 +208,7 @@ pub(crate) fn find_in(value: &Dynamic, found: &mut Vec<Arc<Hold>>) {
 /// Gives a new connection the holds that no other open one has.
 pub fn enlist(holder: Holder) -> Enlisted {
     let (keeper, mut all) = (Arc::new(Keeper { holder, is_open: true.into() }), ALL.lock());
+    keeper.holder.keep_with_session(Arc::new(AssertUnwindSafe(keeper.clone())));
     let has_ancestors = all.inherited.iter().any(|it| it.0 == keeper.holder.cluster());
     let holds = all.holds.values().filter_map(Weak::upgrade);
     holds.filter(|hold| has_ancestors || !hold.has_open_copy()).for_each(|hold| hold.add(&keeper));

@@ -375,14 +375,16 @@ async fn spread_array(
     verb: &str,
     mut args: Arguments,
 ) -> Attempt<Dynamic> {
-    match (verb, array.cast::<TSpreadArray<TCounter>>()) {
-        ("at", Ok(counters)) => counters.at(tx, args.number()?).await.map(handle),
+    let element = match (verb, array.cast::<TSpreadArray<TCounter>>()) {
+        ("at", Ok(counters)) => counters.at(tx, args.number()?).await?.erase(),
         ("at", Err(_)) => {
             let vars: TSpreadArray<TVar<Dynamic>> = array.cast()?;
-            vars.at(tx, args.number()?).await.map(handle)
+            vars.at(tx, args.number()?).await?.erase()
         }
-        _ => unknown(verb),
-    }
+        _ => return unknown(verb),
+    };
+    crate::holds::keep_array_for(tx, &element, array);
+    Ok(element.to_dynamic())
 }
 
 /// Acts on a name.

@@ -3,10 +3,11 @@
 //!
 //! Such a language runs bodies and branches on its own stack, and its values are [`Dynamic`].
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 pub use tessel_process::LivenessLock;
 use tessel_wire::{Key, Value, VarId};
+pub use tessel_worker::Record;
 use tessel_worker::{self as worker, Forking, Stop};
 
 use crate::handle::EXTENSION;
@@ -78,15 +79,24 @@ pub fn withdrawing(tx: &Tx) -> Option<crate::DoubtId> {
     tx.notes.lock().withdrawing.clone().map(|claim| crate::DoubtId::new(claim, &[]))
 }
 
-/// A new id that any program resolves as committed, with these `results`. It is for a call that has succeeded,
-/// but whose caller was interrupted before it could hear that.
+/// The record of a [shared](share) attempt's commit, if that keeps the variables in its results. Keep it until
+/// the program has those.
+pub fn take_record(tx: &Tx) -> Option<Record> {
+    tx.notes.lock().record.take()
+}
+
+/// An id that any program resolves as committed, with these `results`. It is for a call that has succeeded,
+/// but whose caller was interrupted before it could hear that. If the commit has a `record`, the id names
+/// that, so the results' variables outlast this process.
 pub fn id_of_committed<'a>(
     cluster: crate::ClusterId,
+    record: Option<&Record>,
     results: impl IntoIterator<Item = &'a crate::AnyResult>,
 ) -> crate::DoubtId {
     let unique = getrandom::u64().expect("the system has random numbers");
     let results = Vec::from_iter(results.into_iter().map(|it| it.result.clone()));
-    crate::DoubtId::new(worker::InDoubt::committed(cluster, unique), &results)
+    let commit = record.map_or_else(|| worker::InDoubt::committed(cluster, unique), Record::keep);
+    crate::DoubtId::new(commit, &results)
 }
 
 /// Ends an attempt whose call has passed its limit. Its operations fail from now on, and no
@@ -263,6 +273,13 @@ impl Holder {
     pub fn adopt(&self, handle: &AnyHandle) {
         drop(self.1.worker.adopt(handle.id().var));
         self.1.leave_unattended();
+    }
+
+    /// Keeps `companion` until this connection's session ends. That may be long after it has been closed, if
+    /// a call is still ending, or its results or doubts need the session. Only the first one is kept.
+    pub fn keep_with_session(&self, companion: Arc<dyn Opaque>) {
+        let anchor = self.1.anchor.get().and_then(Weak::upgrade);
+        anchor.inspect(|it| _ = it.companion.set(companion));
     }
 
     /// The cluster that the connection is to.

@@ -49,6 +49,9 @@ pub struct Attempt {
     pub operations: Operations,
     /// The holds on every variable that the attempt has created, or read or written a reference to.
     pub holds: Vec<Hold>,
+    /// Those of the variables that came from the program, and not from a host. The body can read such a
+    /// reference back, and so have a new handle, though the commit may not store it.
+    pub given: Vec<VarId>,
     /// Whether a deduction may proceed without asking, and the bounds that such deductions rely on.
     /// The bounds are not in the view, and only the commit finds out whether they hold.
     pub may_presume: bool,
@@ -85,6 +88,7 @@ impl Attempt {
             changes,
             operations,
             holds,
+            given,
             may_presume,
             presumed,
             presumed_fields,
@@ -103,6 +107,7 @@ impl Attempt {
         operations.clear();
         job_use.clear();
         clear(holds);
+        clear(given);
         clear(results);
         presumed.clear();
         presumed_fields.clear();

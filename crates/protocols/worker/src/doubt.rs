@@ -2,6 +2,8 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering, fence};
 
 use tessel_wire::{ClusterId, HostId, SessionId, Timestamp, TxId};
 
@@ -27,6 +29,38 @@ impl InDoubt {
     /// names no participants, so it is resolved without asking anyone.
     pub fn committed(cluster: ClusterId, unique: u64) -> Self {
         Self { cluster, id: TxId::new(Timestamp(0), SessionId(unique), []), hosts: Vec::new() }
+    }
+}
+
+/// Puts off the release of a commit whose record keeps the variables in its results, until this is dropped.
+#[derive(Debug)]
+pub struct Record(Arc<(InDoubt, AtomicBool)>);
+
+impl Record {
+    pub(crate) fn new(commit: InDoubt) -> Self {
+        Self(Arc::new((commit, false.into())))
+    }
+
+    pub(crate) fn share(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    /// Leaves the record with its hosts, as for any commit in doubt, and returns the commit's id.
+    pub fn keep(&self) -> InDoubt {
+        self.0.1.store(true, Ordering::SeqCst);
+        self.0.0.clone()
+    }
+
+    pub(crate) fn is_kept(&self) -> bool {
+        self.0.1.load(Ordering::SeqCst)
+    }
+
+    /// Whether it has been kept, or another share may still keep it.
+    pub(crate) fn is_needed(&self) -> bool {
+        let is_shared = Arc::strong_count(&self.0) > 1;
+        // The last other share may have been kept just before it was dropped.
+        fence(Ordering::Acquire);
+        is_shared || self.is_kept()
     }
 }
 

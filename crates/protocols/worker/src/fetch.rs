@@ -145,11 +145,11 @@ impl Tx {
             | Found::Item { value, .. }
             | Found::SpeculativeItem { value, .. } = &sighting.seen.found
             {
-                self.hold(value.refs());
+                self.hold_obtained(value.refs());
             } else if let Found::Missing = sighting.seen.found {
                 missing.insert(sighting.key.var);
             } else if let Found::Jobs(report) = &sighting.seen.found {
-                report.values().for_each(|job| self.hold(job.refs()));
+                report.values().for_each(|job| self.hold_obtained(job.refs()));
             }
         }
         for var in missing {

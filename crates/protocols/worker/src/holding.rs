@@ -6,6 +6,10 @@
 //! references in flight need no protocol. A commit that stores a reference also has the variable's
 //! host as a participant, which lists the host that stores the reference.
 //!
+//! The body may also read back a reference that it has written itself. No host has vouched for that one, and
+//! the commit need not store it. So the call adopts it, and waits for the variable's host, while the attempt still
+//! keeps the handle that it came from.
+//!
 //! A reference can also dangle because its variable never came to exist: it escaped from a branch
 //! or an attempt that was abandoned. The session marks its hold on each new variable as
 //! *uncommitted* until a commit that creates it is sent, and no other commit may store it meanwhile.
@@ -196,6 +200,20 @@ impl Worker {
             attempt.obtained().for_each(|var| _ = vars.remove(&var));
             vars.keys().for_each(|&var| holds.adopt_unproven(var));
         }
+    }
+
+    /// The variables that the attempt was [given](Attempt::given), and whose holds its end would leave unsettled.
+    pub(super) fn unsettled(&self, attempt: &Attempt) -> SmallMap<VarId, ()> {
+        let (holds, mut vars) = (&self.session().holds, SmallMap::default());
+        for &var in &attempt.given {
+            if !holds.is_uncommitted(var) && !holds.is_settled(var) {
+                vars.insert(var, ());
+            }
+        }
+        if !vars.is_empty() {
+            attempt.obtained().for_each(|var| _ = vars.remove(&var));
+        }
+        vars
     }
 
     /// A variable that does not exist, though these parts would store a reference to it which the attempt

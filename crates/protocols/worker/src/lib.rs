@@ -72,7 +72,7 @@ pub use self::branch::Branch;
 pub use self::call::{Call, Finish, Outcome, as_body};
 pub use self::copied::{Copied, Copies, HostCopy};
 pub use self::deferred::{Later, Store, Supply};
-pub use self::doubt::InDoubt;
+pub use self::doubt::{InDoubt, Record};
 pub use self::error::{Error, Failure, Stop};
 pub use self::feed::{Follower, Standing};
 pub use self::fields::{FieldChange, RecordKey, field_count, stored_field};

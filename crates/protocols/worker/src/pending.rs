@@ -13,13 +13,15 @@ use tessel_wire::{Answer, HostId, Priority, Query, RequestId};
 
 use super::aside::rarely;
 use super::session::{Kind, Need, Owner, Place, Seat, Sharing};
-use super::{Error, InDoubt, Worker};
+use super::{Error, InDoubt, Record, Worker};
 
 /// A request, and the future of its response.
 pub struct Pending {
     worker: Worker,
     /// None once the session has forgotten the request.
     id: Option<RequestId>,
+    /// It comes with the response to a commit whose results have handles.
+    pub record: Option<Record>,
 }
 
 impl Worker {
@@ -48,7 +50,7 @@ impl Worker {
         } else {
             self.leave(session, now);
         }
-        Ok(Pending { worker: self.clone(), id: Some(id) })
+        Ok(Pending { worker: self.clone(), id: Some(id), record: None })
     }
 
     #[inline(never)]
@@ -167,14 +169,15 @@ impl Future for Pending {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
         let id = self.id.expect("a response is yielded once");
-        let mut session = self.worker.session();
+        let Self { worker, record, .. } = &mut *self;
+        let mut session = worker.session();
         if let Err(closed) = ready!(session.poll_ended(id, cx.waker())) {
             cold_path();
             return Poll::Ready(Err(closed));
         }
-        let now = self.worker.0.driver.now();
-        let result = session.retire(id, now);
-        self.worker.leave(session, now);
+        let now = worker.0.driver.now();
+        let result = session.retire(id, record, now);
+        worker.leave(session, now);
         self.id = None;
         Poll::Ready(result)
     }

@@ -100,8 +100,10 @@ tessel_base::rules! {
     CallsEnrolAdoptions,
     /// A connection relies on its sponsors only once both have logged it.
     SponsorsComeFirst,
-    /// A call adopts a variable that it uses, if only unconfirmed attempts have given the session its hold.
+    /// A call adopts a variable that it uses or writes a reference to, if only unconfirmed attempts have given the session its hold.
     UnconfirmedHoldsAreAdopted,
+    /// A session adopts a hold that a handle shares, if no attempt has confirmed it within a heartbeat.
+    OverdueHoldsAreAdopted,
     /// A handle that comes from outside any attempt is adopted at once, even if an unconfirmed attempt holds its variable.
     OutsideHandlesAreAdopted,
     /// A session keeps its hold on a work queue until its adoption of the queue's dead letters has been acknowledged.

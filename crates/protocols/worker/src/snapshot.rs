@@ -148,8 +148,8 @@ impl Tx {
                     _ => return self.with(|_| Err(Stop::Conflict)),
                 };
                 for (key, _, seen) in found.iter().filter(|it| !refs(&it.2.found).is_empty()) {
-                    self.hold(&[key.var]);
-                    self.hold(&refs(&seen.found));
+                    self.hold_obtained(&[key.var]);
+                    self.hold_obtained(&refs(&seen.found));
                     // The view will not tell which image a forwarded element's references came from.
                     let cell = self.locate(*key);
                     if cell != *key {

@@ -264,7 +264,7 @@ impl Tx {
 
     /// Like [`Self::create`], with an id that the session has just generated.
     pub(super) fn create_as(&self, var: VarId, shape: Shape) -> Result<(), Stop> {
-        self.hold(&[var]);
+        self.hold_obtained(&[var]);
         self.worker().session().holds.set_uncommitted(var, true);
         self.hold(shape.refs());
         self.with(|state| Ok(state.attempt.create(var, shape)?))
@@ -414,21 +414,29 @@ impl Tx {
         self.0.branches.load(Ordering::Relaxed) > 0
     }
 
-    /// Holds these until the attempt has finished.
+    /// Holds these until the attempt has finished. They count as [given](crate::attempt::Attempt::given).
     pub(super) fn hold(&self, vars: &[VarId]) {
         if !vars.is_empty() {
-            self.hold_some(vars);
+            self.hold_some(vars, vars);
+        }
+    }
+
+    /// As [`Self::hold`], for variables that the attempt creates, or that a host's answer refers to.
+    pub(super) fn hold_obtained(&self, vars: &[VarId]) {
+        if !vars.is_empty() {
+            self.hold_some(vars, &[]);
         }
     }
 
     #[inline(never)]
-    fn hold_some(&self, vars: &[VarId]) {
+    fn hold_some(&self, vars: &[VarId], given: &[VarId]) {
         let holds: SmallVec<[_; 2]> = self
             .worker()
             .update(|session, _| vars.iter().map(|&var| session.holds.take(var)).collect());
         // An attempt that is over does not need the holds.
         _ = self.with(|state| {
             state.attempt.holds.extend(holds);
+            state.attempt.given.extend_from_slice(given);
             Ok(())
         });
     }

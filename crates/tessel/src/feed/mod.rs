@@ -227,7 +227,9 @@ impl Feed {
     /// up to there is done exactly once.
     pub fn save_in(&self, tx: &Tx, position: Position) -> impl Future<Output = Attempt<()>> {
         tx.operation("`Feed::save_in`", async move {
-            self.bookmark()?.save_in(tx, position).await.map(drop)
+            let bookmark = self.bookmark()?;
+            self.check_given(position).await?;
+            bookmark.save_in(tx, position).await.map(drop)
         })
     }
 

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tessel_process::LivenessLock;
 
 use super::Link;
+use crate::handle::holding::Opaque;
 use crate::per_process::PerProcess;
 
 static ALL: PerProcess<Mutex<Vec<Weak<Anchor>>>> = PerProcess::new();
@@ -35,6 +36,8 @@ pub(crate) struct Anchor {
     /// A forked child inherits handles, but must not speak for its parent.
     process: u32,
     is_lingering: AtomicBool,
+    /// See [`Holder::keep_with_session`](crate::binding::Holder::keep_with_session).
+    pub(crate) companion: OnceLock<Arc<dyn Opaque>>,
 }
 
 impl Anchor {
@@ -44,6 +47,7 @@ impl Anchor {
             link: AssertUnwindSafe(link.clone()),
             process: process::id(),
             is_lingering: false.into(),
+            companion: OnceLock::new(),
         });
         link.anchor.get_or_init(|| Arc::downgrade(&anchor));
         if let Some(mut all) = ALL.get().try_lock_for(LOCK_PATIENCE) {

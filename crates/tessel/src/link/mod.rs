@@ -84,7 +84,7 @@ pub(crate) struct Link {
     /// The task's runtime, if that runs only when someone asks it to.
     pub(crate) idle_runtime: OnceLock<Weak<Runtime>>,
     task: Mutex<Option<AbortHandle>>,
-    anchor: OnceLock<Weak<Anchor>>,
+    pub(crate) anchor: OnceLock<Weak<Anchor>>,
 }
 
 #[derive(Default)]

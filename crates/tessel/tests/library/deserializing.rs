@@ -80,7 +80,7 @@ async fn live(tessel: &Tessel) -> u64 {
 
 /// Waits until several variables in turn have been made, dropped and collected. It asks about each by
 /// its id, because the count of live variables also changes when another goes dormant or wakes.
-async fn outlast_garbage(tessel: &Tessel, address: &str) {
+pub async fn outlast_garbage(tessel: &Tessel, address: &str) {
     let (cluster, node) = (tessel.cluster(), tessel.node());
     let residence = |var| Probe { address, cluster, node, timeout: PATIENCE }.residences(&[var]);
     for _ in 0..5 {

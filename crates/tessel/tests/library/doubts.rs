@@ -126,7 +126,7 @@ async fn results_that_one_host_has_forgotten_are_not_called_empty() {
 #[tokio::test]
 async fn a_snapshot_that_cannot_end_cleanly_keeps_a_doubt() {
     let (tessel, _folder) = alone().await;
-    let doubt = Failure::InDoubt(tessel::binding::id_of_committed(tessel.cluster(), []));
+    let doubt = Failure::InDoubt(tessel::binding::id_of_committed(tessel.cluster(), None, []));
     let ended = tessel.snapshot(async |tx| tx.check(false).map_err(|_| doubt.into())).await;
     assert!(matches!(&ended, Err(Error::Aborted(own)) if own.is::<Failure>()), "{ended:?}");
 }

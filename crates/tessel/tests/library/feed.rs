@@ -279,7 +279,8 @@ async fn other_variables_and_a_position_that_was_never_given_are_refused_and_los
     assert!(matches!(other, Err(Error::FeedLost(Loss::OtherVariables))));
     let future =
         format!("{}-{:016x}-{:016x}-00000000", tessel.cluster(), 1_u64 << 50, 0).parse().unwrap();
-    for refusal in [feed.seek(future).await, feed.save(future).await] {
+    let saved_in = tessel.atomically(async |tx| feed.save_in(tx, future).await).await;
+    for refusal in [feed.seek(future).await, feed.save(future).await, saved_in] {
         assert!(matches!(refusal, Err(Error::FeedLost(Loss::Lapsed(_)))));
     }
     assert_eq!(told(&drain(&tessel, &feed).await), ["var set nil 1"]);

@@ -59,6 +59,23 @@ fn a_pickle_is_adopted_though_a_parked_call_holds_its_variable() {
     });
 }
 
+/// As above, but the session cannot tell that the handle has not come from the parked call.
+#[test]
+fn a_handle_that_shares_a_parked_calls_hold_is_adopted_though_it_is_never_used() {
+    needs(rules::OverdueHoldsAreAdopted, 3, |world| {
+        transact(world, 2, [Set(VarId::root(HostId(3)).at(0))])?;
+        make(world, 0, 1)?;
+        transact(world, 0, [Pass(0, B)])?;
+        world.call(2, [AwaitChange(B)]);
+        world.run_for(ms(20));
+        world.send_handles(0, 2);
+        world.run_for(ms(25_000));
+        transact(world, 0, [Set(B), Discard(0)])?;
+        world.run_for(2 * MINUTE);
+        Ok(())
+    });
+}
+
 /// Worker 2 gets a handle on a variable that worker 0 commits only later, and never uses it. From
 /// before that commit, worker 2 is paused and its node answers no collector.
 fn send_before_commit(world: &mut World, meanwhile: Story) -> Verdict {

@@ -137,7 +137,9 @@ impl Call {
         id: TxId,
         hosts: &[HostId],
     ) -> Result<Result<Response, Error>, InDoubt> {
-        let response = self.commit.insert(pending).await;
+        let pending = self.commit.insert(pending);
+        let response = (&mut *pending).await;
+        self.record = pending.record.take();
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
             cold_path();
             return Err(doubt);

@@ -138,7 +138,7 @@ impl Call {
                     };
                     let operations = attempt.changes.deferred.operations();
                     for (step, result) in operations.zip(&returns.results) {
-                        self.worker.deliver(&step.result, result.clone());
+                        self.worker.deliver(&step.result, result.clone(), true);
                     }
                     if guard.is_some() {
                         // A claim that stood for its item shows that there is no backlog there.
@@ -350,15 +350,19 @@ impl Worker {
     }
 
     /// Gives `later` the result of an operation that has committed. The commit's record keeps what the
-    /// result refers to until it is released, and these holds are declared before that.
-    pub(super) fn deliver(&self, later: &Later, result: Returned) {
+    /// result refers to until it is released, and these holds are declared before that. Only a result that
+    /// `is_from_host` confirms them, since any other may be what the body itself has put.
+    pub(super) fn deliver(&self, later: &Later, result: Returned, is_from_host: bool) {
         let vars = || result.handles();
         let mut holds = Vec::new();
         if vars().next().is_some() {
             let anchor = self.0.driver.anchor();
             self.update(|session, _| {
                 holds.extend(vars().map(|var| session.holds.deliver(var).anchored(anchor.clone())));
-                session.holds.confirm(vars());
+                match is_from_host {
+                    true => session.holds.confirm(vars()),
+                    false => vars().for_each(|var| session.holds.adopt_if_unconfirmed(var)),
+                }
             });
         }
         later.finalise(result, holds);

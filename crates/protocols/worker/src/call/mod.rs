@@ -67,6 +67,8 @@ pub struct Outcome<T, E> {
     pub was_standing: bool,
     /// If it is in doubt, the results that its commit would give, of operations that ran in place.
     pub own_results: Vec<crate::Later>,
+    /// Its commit's record, if that keeps the variables in its results.
+    pub record: Option<crate::Record>,
 }
 
 /// What follows an attempt.
@@ -119,6 +121,8 @@ pub struct Call {
     unchecked: Unchecked,
     /// See [`Outcome::own_results`].
     own_results: Vec<crate::Later>,
+    /// See [`Outcome::record`].
+    record: Option<crate::Record>,
     /// Whether this attempt's deferred steps have been run in place, after a host would not run them.
     has_stood: bool,
     /// The call's priority, from when a host refuses its deferred steps. See [`Self::become_urgent`].
@@ -168,6 +172,7 @@ impl Worker {
                     timestamp: None,
                     was_standing: false,
                     own_results: Vec::new(),
+                    record: None,
                 };
             }
         };
@@ -183,7 +188,7 @@ impl Worker {
             drop(running);
             let (attempts, timestamp, was_standing) =
                 (call.attempts, call.timestamp, call.is_standing());
-            let own_results = mem::take(&mut call.own_results);
+            let (own_results, record) = (mem::take(&mut call.own_results), call.record.take());
             let result = match result {
                 Err(Failure::Error(Error::Timeout)) => {
                     cold_path();
@@ -191,7 +196,7 @@ impl Worker {
                 }
                 result => result,
             };
-            Outcome { result, attempts, timestamp, was_standing, own_results }
+            Outcome { result, attempts, timestamp, was_standing, own_results, record }
         })
         .await
     }
@@ -222,6 +227,7 @@ impl Worker {
             is_frugal: false,
             unchecked: Unchecked::default(),
             own_results: Vec::new(),
+            record: None,
             has_stood: false,
             urgent: None,
             deferrals_lost: 0,
@@ -423,7 +429,7 @@ impl Call {
         }
         for later in attempt.results.iter().filter(|_| succeeded) {
             rarely(|| {
-                later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it))
+                later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it, false))
             });
         }
         if let Some(timestamp) = self.timestamp {

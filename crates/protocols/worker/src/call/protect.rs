@@ -43,8 +43,8 @@ impl Call {
         let stores =
             parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0).collect();
         let used = parts.values().flat_map(Part::used).chain(attempt.view.vars());
-        self.worker.adopt_unconfirmed(attempt, used);
-        self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
+        let given = self.adopt(attempt, used);
+        self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts()).chain(given)).await?;
         if let Some(var) = self.worker.find_missing(attempt, parts.values()).await? {
             return Ok(Err(var));
         }
@@ -67,9 +67,17 @@ impl Call {
         if self.has_no_handles(attempt) {
             return Ok(());
         }
-        self.worker.adopt_unconfirmed(attempt, attempt.view.vars());
-        self.enrol_adopted(attempt.view.hosts()).await?;
+        let given = self.adopt(attempt, attempt.view.vars());
+        self.enrol_adopted(attempt.view.hosts().chain(given)).await?;
         self.enrol(attempt, Vec::new(), attempt.view.hosts().next()).await.map(drop)
+    }
+
+    /// Adopts what the attempt has `used` or was given, where that is needed. Returns the hosts that have yet to
+    /// hear of what it was given.
+    fn adopt(&self, attempt: &Attempt, used: impl Iterator<Item = VarId>) -> Vec<HostId> {
+        let given = self.worker.unsettled(attempt);
+        self.worker.adopt_unconfirmed(attempt, used.chain(given.keys().copied()));
+        given.keys().map(|var| var.host).collect()
     }
 
     /// One of these hosts has refused a commit for its registration, so the rerun enrols again.

@@ -15,6 +15,8 @@ impl Tx {
             Action::Update(update) => self.update(update).await?,
             &Action::Store(to) => return self.store(to, result).await,
         };
+        // A lease is a handle on its queue, which the program may have through another connection.
+        returned.lease.iter().for_each(|granted| self.hold(&[granted.lease.0]));
         self.with(|state| {
             state.attempt.changes.provide(result, returned);
             Ok(())

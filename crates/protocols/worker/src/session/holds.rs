@@ -4,10 +4,12 @@
 //! - Each connection is told everything afresh, and then who the worker is. Its calls wait behind that, and so do the
 //!   node's other workers. So many holds go as bitmaps, whose cost is for each [`Block`] and not for each variable.
 //! - A hold that comes from no attempt is *adopted*, and the variable's host [is told of it](super::enrolments).
-//! - A hold that comes from an attempt is *unconfirmed* until the attempt commits or is confirmed. A
-//!   program may get the same reference elsewhere meanwhile. So a handle from outside any attempt
-//!   adopts it, and so does any other call that uses it.
-//! - A hold that a call has adopted in that way is *unproven*: it may have come too late.
+//! - A hold that comes from an attempt is *unconfirmed*. It is confirmed only once a commit or a confirmation has
+//!   created the variable, or has relied on a host's word that it stores the reference.
+//! - Every other hold that a handle shares is adopted. A handle from outside any attempt adopts it at once. A call
+//!   adopts it before it ends, if it has used the variable or written the reference. Failing those, the
+//!   second heartbeat does, since an attempt that has parked or lost will never be confirmed.
+//! - A hold that a call or a heartbeat has adopted is *unproven*: it may have come too late.
 //! - Dropping a [`Hold`] only lowers a reference count. The next heartbeat notices that.
 //! - A program can name a work queue's dead letters without reading the reference to them. The queue's
 //!   hold keeps them until their own adoption has been acknowledged.
@@ -65,14 +67,22 @@ struct Child {
     inherited: Vec<(VarId, Arc<()>)>,
 }
 
+/// How long a handle has shared an unconfirmed hold.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Shared {
+    Never,
+    SinceLastBeat,
+    Longer,
+}
+
 pub struct Holds {
     pub enrolments: Enrolments,
     /// Whether the latest connection's node knows [`Request::HoldsInBlocks`].
     pub may_use_blocks: bool,
     held: FxHashMap<VarId, Arc<()>>,
-    /// Those of `held` that came from attempts, none of which has committed or been confirmed.
-    unconfirmed: FxHashSet<VarId>,
-    /// Those of `held` that a call has adopted, and whose variables have not been seen since.
+    /// Those of `held` that came from attempts, and have been neither confirmed nor adopted.
+    unconfirmed: FxHashMap<VarId, Shared>,
+    /// Those of `held` that were adopted while unconfirmed, and whose variables have not been seen since.
     unproven: FxHashSet<VarId>,
     /// Those of `held` that got a handle while they were unconfirmed, and that may be the dead
     /// letters of a work queue in `held`. Such a handle may have come from the queue's, and not from
@@ -103,7 +113,7 @@ impl Holds {
             enrolments: Enrolments::new(holder),
             may_use_blocks: false,
             held: FxHashMap::default(),
-            unconfirmed: FxHashSet::default(),
+            unconfirmed: FxHashMap::default(),
             unproven: FxHashSet::default(),
             derived: FxHashSet::default(),
             uncommitted: FxHashSet::default(),
@@ -122,7 +132,7 @@ impl Holds {
         self.has_held = true;
         let count = self.held.entry(var).or_insert_with(|| {
             self.untold.push(var);
-            self.unconfirmed.extend((!var.is_inborn()).then_some(var));
+            self.unconfirmed.extend((!var.is_inborn()).then_some((var, Shared::Never)));
             Arc::default()
         });
         for child in self.children.iter_mut().filter(|child| child.forking.strong_count() > 0) {
@@ -162,8 +172,11 @@ impl Holds {
         let hold = self.take(var);
         if is_new {
             self.adopt_held(var);
-        } else if self.unconfirmed.contains(&var) && self.is_in_use(WorkQueue::root_of(var)) {
-            self.derived.insert(var);
+        } else if let Some(shared) = self.unconfirmed.get_mut(&var) {
+            *shared = Shared::SinceLastBeat.max(*shared);
+            if self.is_in_use(WorkQueue::root_of(var)) {
+                self.derived.insert(var);
+            }
         }
         hold
     }
@@ -174,7 +187,7 @@ impl Holds {
 
     /// An uncommitted variable is left out, because the commit that creates it will tell its host.
     pub fn adopt_if_unconfirmed(&mut self, var: VarId) {
-        if self.unconfirmed.contains(&var) && !self.is_uncommitted(var) {
+        if self.unconfirmed.contains_key(&var) && !self.is_uncommitted(var) {
             self.adopt_held(var);
         }
     }
@@ -208,7 +221,7 @@ impl Holds {
     pub fn unconfirmed(&self, vars: impl Iterator<Item = VarId>) -> SmallMap<VarId, ()> {
         let mut found = SmallMap::default();
         if !self.unconfirmed.is_empty() {
-            vars.filter(|var| self.unconfirmed.contains(var))
+            vars.filter(|var| self.unconfirmed.contains_key(var))
                 .for_each(|var| _ = found.insert(var, ()));
         }
         found
@@ -216,7 +229,7 @@ impl Holds {
 
     /// Whether `var` is held, and some host has accepted that.
     pub fn is_settled(&self, var: VarId) -> bool {
-        let is_pending = self.unconfirmed.contains(&var) || self.enrolments.is_adopted(var);
+        let is_pending = self.unconfirmed.contains_key(&var) || self.enrolments.is_adopted(var);
         self.held.contains_key(&var) && !is_pending
     }
 
@@ -353,9 +366,30 @@ impl Holds {
         self.held.iter().filter(|(_, it)| !is_used(it)).map(|it| *it.0).collect()
     }
 
+    /// Adopts the holds that a handle has shared for a whole heartbeat, and that are still unconfirmed.
+    fn adopt_overdue(&mut self) {
+        let mut overdue = Vec::new();
+        for (&var, shared) in self.unconfirmed.iter_mut().filter(|it| *it.1 != Shared::Never) {
+            if std::mem::replace(shared, Shared::Longer) == Shared::Longer {
+                overdue.push(var);
+            }
+        }
+        overdue.retain(|&var| self.is_in_use(var) && !self.is_uncommitted(var));
+        overdue.sort_unstable();
+        // This comes too late to stand in for the other rules, though it would hide their absence.
+        if rules::OverdueHoldsAreAdopted.kept()
+            && rules::UnconfirmedHoldsAreAdopted.kept()
+            && rules::OutsideHandlesAreAdopted.kept()
+            && rules::QueueWaitsForDeadLetters.kept()
+        {
+            overdue.into_iter().for_each(|var| self.adopt_unproven(var));
+        }
+    }
+
     fn drop_some(&mut self) -> Vec<VarId> {
         if self.unused.is_empty() {
             self.release_children();
+            self.adopt_overdue();
             self.unused = self.find_unused();
             self.unused.sort_unstable();
         }

@@ -267,7 +267,7 @@ impl Session {
         match open.stage {
             Stage::Ended(_) => {
                 open.wanted = false;
-                drop(self.retire(id, now))
+                drop(self.retire(id, &mut None, now))
             }
             _ if let Some((commit, hosts)) = &open.left => {
                 (open.wanted, open.waker) = (false, None);
@@ -340,9 +340,10 @@ impl Session {
         Some(open)
     }
 
-    /// Forgets a request that has ended, and returns its response.
+    /// Forgets a request that has ended, and returns its response. If that leaves a `record` which
+    /// holds variables, it sets that too.
     #[inline(always)]
-    pub fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
+    pub fn retire(&mut self, id: RequestId, record: &mut Option<crate::Record>, now: Time) -> Result<Response, Error> {
         let Some(Open { stage: Stage::Ended(result), left, has_holds, wanted, withdrawal, .. }) =
             self.open.remove(&id)
         else {
@@ -361,7 +362,7 @@ impl Session {
             if has_holds
                 || matches!(response, Response::Returned(it) if it.results.iter().any(has_handles))
             {
-                self.releases.note_holding();
+                *record = Some(self.releases.note_holding(self.cluster()));
             }
             if let Response::Returned(returns) = response
                 && wanted

@@ -5,8 +5,10 @@
 //! until each of its hosts has been seen to be up some time afterwards. Most lost releases only cost a
 //! host a little memory.
 //!
-//! A commit's record keeps the variables that its results refer to. Two rules follow:
+//! A commit's record keeps the variables that its results refer to. Three rules follow:
 //!
+//! - Its release waits for its [`Record`], until the program has the results. It is never sent if the program is
+//!   given the commit's id in their place, since any process may then ask for them.
 //! - Its release is sent only on a connection that has declared its holds, and that the decider has enrolled.
 //! - To lose that release would keep garbage for as long as the worker lives. So it stays recent until each of
 //!   its hosts has made [`BEATS`] of the session's commits durable since it was last sent, each well after the one
@@ -18,10 +20,10 @@ use std::hint::cold_path;
 use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_wire::worker::{Receipt, Request};
-use tessel_wire::{HostId, Secret, Timestamp, TxId};
+use tessel_wire::{ClusterId, HostId, Secret, Timestamp, TxId};
 
 use super::Hosts;
-use crate::{rules, timing};
+use crate::{InDoubt, Record, rules, timing};
 
 /// Beyond this many, sent releases are dropped sooner, so that a worker's memory does not grow with
 /// its speed. An overloaded node may still lose a release a second after it was sent, so this is more
@@ -60,6 +62,8 @@ struct Release {
     keeper: Option<HostId>,
     /// Whether the commit's records hold variables.
     is_holding: bool,
+    /// If so, this says whether the program may still need them. It goes once the release has been sent.
+    record: Option<Record>,
     last_sent: Time,
 }
 
@@ -83,15 +87,19 @@ impl Releases {
             hosts,
             keeper: None,
             is_holding: false,
+            record: None,
             last_sent: Time::NEVER,
         });
     }
 
     /// Notes that the records of the commit that was last pushed hold variables.
-    pub fn note_holding(&mut self) {
+    #[cold]
+    pub fn note_holding(&mut self, cluster: ClusterId) -> Record {
         let release = self.recent.back_mut().expect("a release has just been pushed");
         release.is_holding = true;
         release.hosts.iter().for_each(|&host| _ = self.beats.entry(host).or_default());
+        let commit = InDoubt { cluster, id: release.id, hosts: release.hosts.to_vec() };
+        release.record.insert(Record::new(commit)).share()
     }
 
     /// Notes that the results of the commit that was last pushed hold references, from `keeper`.
@@ -99,11 +107,13 @@ impl Releases {
         self.recent.back_mut().expect("a release has just been pushed").keeper = Some(keeper);
     }
 
-    /// Sets aside the unsent releases whose keepers are `unenrolled`, and brings back the others.
+    /// Sets aside the unsent releases whose records are needed or whose keepers are `unenrolled`, and brings back the others.
     #[inline(always)]
     pub fn hold_back(&mut self, unenrolled: impl Fn(HostId) -> bool, now: Time) {
-        let waits =
-            |it: &Release| it.keeper.is_some_and(&unenrolled) && rules::ReleasesFollowHolds.kept();
+        let waits = |it: &Release| {
+            it.record.as_ref().is_some_and(Record::is_needed)
+                || (it.keeper.is_some_and(&unenrolled) && rules::ReleasesFollowHolds.kept())
+        };
         if self.held_back.is_empty() && !self.recent.range(self.sent..).any(waits) {
             return;
         }
@@ -111,6 +121,7 @@ impl Releases {
         let mut unsent = Vec::from_iter(self.recent.drain(self.sent..));
         let review_at = now + timing::RELEASE_KEPT;
         unsent.extend(self.held_back.drain(..).map(|it| Release { known: now, review_at, ..it }));
+        unsent.retain(|it| !it.record.as_ref().is_some_and(Record::is_kept));
         for release in unsent {
             if waits(&release) {
                 self.held_back.push(release)
@@ -129,7 +140,7 @@ impl Releases {
     #[inline(always)]
     pub fn tell(&mut self, secret: Secret, now: Time, mut say: impl FnMut(&Request)) {
         while let Some(release) = self.recent.get_mut(self.sent) {
-            release.last_sent = now;
+            (release.last_sent, release.record) = (now, None);
             let Release { id, timestamp, ref hosts, .. } = *release;
             let mut listed = std::mem::take(&mut self.buffer);
             listed.clear();
@@ -264,7 +275,7 @@ fn a_release_that_frees_variables_is_kept_until_three_later_commits() {
     let (mut releases, hosts) = (Releases::default(), [HostId(1)]);
     let ids = [0, 1].map(|born| TxId::new(Timestamp(born), Secret(1).session(), hosts));
     releases.push(ids[0], hosts[..].into(), Timestamp(1), at(0));
-    releases.note_holding();
+    drop(releases.note_holding(ClusterId(1)));
     for (seconds, is_kept) in [(100, true), (100, true), (200, true), (300, false)] {
         releases.count_told();
         releases.push(ids[1], hosts[..].into(), Timestamp(2), at(seconds));

@@ -1,0 +1,15 @@
+# The doubt of a take that had just succeeded named no record
+
+**Who found it.** An outside test of the clients. It is in 0.5 too, and only Python makes such doubts.
+
+**How it showed.** Ctrl-C or a cancellation came just after a deferred take had committed, and the call raised `InDoubt`. The worker logged the id and exited.
+Ten seconds later another process resolved it, and got an item whose variable had been reclaimed.
+
+**Cause.** The commit's record had been released, so the id was a made-up one that only carried the results. Nothing outside the process kept their variables.
+
+**Fix.** The release of a commit whose results have handles waits until the call's `Record` is dropped, which is when the program has them. If the program gets a doubt instead,
+that has the commit's real id, and the release is never sent. It is then like any other doubt.
+
+**Cost.** One allocation for such a commit, and its release may wait for the next message or heartbeat. To resolve such a doubt now needs the commit's hosts.
+
+**Test.** `test_the_doubt_of_a_take_that_had_succeeded_keeps_its_item_for_another_process` in `python/tests/test_handle_sources.py`.
