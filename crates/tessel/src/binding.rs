@@ -10,6 +10,7 @@ use tessel_wire::{Key, Value, VarId};
 pub use tessel_worker::Record;
 use tessel_worker::{self as worker, Forking, Stop};
 
+pub use crate::cells::{keeping_expiry, version_of_name};
 use crate::handle::EXTENSION;
 use crate::handle::holding::Keeper;
 pub use crate::handle::holding::Opaque;
