@@ -87,8 +87,8 @@ giver, other = [user if arrangement == "one" else tessel.connect(address) for _ 
 things = giver.atomically(pickle.loads(bytes.fromhex(sent)).read)
 holding, done = threading.Event(), threading.Event()
 
-def hold_everything(tx):
-    things["box"].read(tx), things["array"].at(tx, 0)
+def hold_the_parts(tx):
+    things["array"].at(tx, 0)
     holding.set()
     done.wait()
     tx.retry()
@@ -96,7 +96,7 @@ def hold_everything(tx):
 def time_out(limit=0.5):
     while not holding.is_set():
         with contextlib.suppress(tessel.Timeout):
-            other.atomically(hold_everything, timeout=(limit := 2 * limit))
+            other.atomically(hold_the_parts, timeout=(limit := 2 * limit))
 
 rival = threading.Thread(target=time_out)
 if arrangement == "beside an unconfirmed attempt":
