@@ -22,7 +22,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_base::Time;
+use tessel_base::{Rule, Time};
 use tessel_wire::limits::BATCH;
 use tessel_wire::reclaim::{Bitmaps, Holder, Process};
 use tessel_wire::worker::{Request, Welcome};
@@ -376,12 +376,8 @@ impl Holds {
         }
         overdue.retain(|&var| self.is_in_use(var) && !self.is_uncommitted(var));
         overdue.sort_unstable();
-        // This comes too late to stand in for the other rules, though it would hide their absence.
-        if rules::OverdueHoldsAreAdopted.kept()
-            && rules::UnconfirmedHoldsAreAdopted.kept()
-            && rules::OutsideHandlesAreAdopted.kept()
-            && rules::QueueWaitsForDeadLetters.kept()
-        {
+        // This may come too late to stand in for another rule, but a slow story would not notice that rule's absence.
+        if rules::OverdueHoldsAreAdopted.kept() && Rule::all_kept() {
             overdue.into_iter().for_each(|var| self.adopt_unproven(var));
         }
     }
