@@ -102,8 +102,8 @@ class Client(Variables):
         `spread` gives the map a part on every host, and `hosts` one on each of those. `bytes` says
         that no indexed value of 16 bytes is an integer of Rust's.
 
-        If a record does not fit, `Misuse` names it, and the map stays as it was. After any other
-        error the alteration may still be under way. Then make the same call again, or give only
+        If a record does not fit, `Misuse` names it, and the map stays as it was. After
+        `PartlyAltered` the alteration may be under way. Then make the same call again, or give only
         `resume` or `cancel`.
         """
         options = {
@@ -220,8 +220,10 @@ class Client(Variables):
 
     _do = _make = _ask
 
-    def _prepare(self, place: object, value: Any, hint: Any) -> Any:
+    def _prepare(self, *_: Any) -> Any:
         raise Misuse("a write needs a transaction's `tx`; run it with `atomically`")
+
+    _checked = _prepare
 
     def _adopt(self, connection: _native.Connection) -> _native.Connection:
         """Readies a new connection for use."""

@@ -28,6 +28,7 @@ mod jobs;
 pub mod keys;
 pub mod later;
 mod limit;
+pub mod losses;
 pub mod operations;
 mod ordered;
 pub mod reply;
