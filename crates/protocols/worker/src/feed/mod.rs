@@ -90,7 +90,7 @@ impl Worker {
 
     /// Fails unless every host has given this position, so that the consumer can go on from it.
     pub async fn check_position(&self, name: &str, position: Position) -> Result<(), Error> {
-        let (hosts, want) = (self.feed_hosts().await?, Want::Check(name.into(), position.stamp));
+        let (hosts, want) = (self.map_for_feed().await?, Want::Check(name.into(), position.stamp));
         let replies = self.ask_all(&hosts, Timestamp::NEVER, want).await?;
         match hosts.into_iter().zip(replies).find(|(_, reply)| reply.clock < position.stamp) {
             Some((host, _)) => Err(Error::Feed(Lapse::NeverGiven(host))),
