@@ -7,7 +7,7 @@
 **Cause.** A child connects at its first call, and did so before the call's limit began. `resolve` turned only `Closed` into a doubt.
 
 **Fix.** A call with a limit connects on another thread, waits for that within the limit, and goes on with what is left. `resolve` raises `InDoubt` for any failure to reach the cluster.
-Under gevent that thread is a greenlet, so the connecting still cannot be cut short.
+Under gevent a child now connects on a thread of the hub's pool, so other greenlets run meanwhile.
 
 **Cost.** One thread for a child's first call, if that has a limit.
 

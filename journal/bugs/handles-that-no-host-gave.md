@@ -25,7 +25,16 @@ never confirmed, or holds the variable only because it has written the reference
 every call that reads a handle and uses it.
 
 **Cost.** An element's handle keeps the array's other parts too. A call that writes a handle which its session is not sure of, and then takes it back, waits for one round to the variable's host.
-A call that is parked for two heartbeats, having made handles, enrols its connection at their hosts. COSTS
+A call that is parked for two heartbeats, having made handles, enrols its connection at their hosts.
+Callgrind counted these thousands of instructions for one call from Python, at optimisation level 1. The other clients share the code, and were not measured.
+
+| call | before | after |
+| --- | --- | --- |
+| read a number | 119.6 | 119.6 |
+| read a handle | 148.3 | 148.9 |
+| write a handle | 131.6 | 132.4 |
+| get an element and read it | 150.3 | 151.5 |
+| take a handle by `take_later` | 152.5 | 153.7 |
 
 **Tests.** `python/tests/test_handle_sources.py` gets a handle in each of 14 ways, under five arrangements of connections and closes. `crates/tessel/tests/library/handles.rs` has Rust's cases,
 and `lab/sim/tests/reclaiming/adoptions.rs` has the heartbeat's.

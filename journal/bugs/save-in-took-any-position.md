@@ -6,7 +6,7 @@
 
 **Cause.** It went to the consumer's variable without the check that `save` makes first.
 
-**Fix.** It makes the same check, for all five clients.
+**Fix.** It makes the same check, for all five clients. That check may now be made inside a body.
 
 **Cost.** None for a position that this reader has returned. Any other takes one round to the hosts.
 

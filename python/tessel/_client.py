@@ -18,7 +18,7 @@ from abc import abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
-from . import _arrival, _native
+from . import _arrival, _greenlets, _native
 from ._attempt import Attempt, Then
 from ._errors import Closed, Error, InDoubt, Misuse, Stopped, Timeout, Unreachable
 from ._handle import Handle, reference_of
@@ -147,7 +147,7 @@ class Client(Variables):
                 raise Misuse("another process opened this node; have it pass `listen=` to `open`")
             # Several threads may get here at once. All use the first connection, and the others
             # stay idle.
-            self._add(_native.Connection.connect(self._routes))
+            self._add(_greenlets.connect(self._routes))
             _close_when_child_exits(self)
         return self._open[0]
 

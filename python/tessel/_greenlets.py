@@ -26,6 +26,23 @@ def is_patched() -> bool:
     return monkey is not None and monkey.is_module_patched("threading")
 
 
+def connect(routes: list[str]) -> _native.Connection:
+    """Connects, on one of the hub's real threads if there is a hub."""
+    if not is_patched():
+        return _native.Connection.connect(routes)
+
+    def run() -> _native.Connection | Exception:
+        try:
+            return _native.Connection.connect(routes)
+        except Exception as error:  # The pool would print it.
+            return error
+
+    ended = sys.modules["gevent"].get_hub().threadpool.apply(run)
+    if isinstance(ended, Exception):
+        raise ended
+    return ended
+
+
 class _Bell:
     def __init__(self, hub: Any) -> None:
         self.native = _native.Bell()

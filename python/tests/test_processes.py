@@ -150,8 +150,10 @@ def test_a_child_that_makes_no_call_takes_over_from_its_parent(lone):
         ("t.resolve_with_results(id, timeout=0.1)", "InDoubt"),
     ],
 )
-def test_a_childs_first_call_keeps_to_its_limit_while_no_node_answers(lone, call, error):
+@pytest.mark.parametrize("first", ["", "from gevent import monkey; monkey.patch_all()"])
+def test_a_childs_first_call_keeps_to_its_limit_while_no_node_answers(lone, first, call, error):
     script = f"""if True:
+        {first}
         import os, sys, tessel
         t = tessel.connect(sys.argv[1])
         total = t.counter()
@@ -165,6 +167,8 @@ def test_a_childs_first_call_keeps_to_its_limit_while_no_node_answers(lone, call
                 {call}
             except Exception as error:
                 print(type(error).__name__, flush=True)
+            input()
+            print(t.atomically(total.get, timeout=90), flush=True)
             os._exit(0)
     """
     words, pipe = [sys.executable, "-c", script, lone.address], subprocess.PIPE
@@ -173,6 +177,8 @@ def test_a_childs_first_call_keeps_to_its_limit_while_no_node_answers(lone, call
         with lone.paused():
             print(file=program.stdin, flush=True)
             assert program.stdout.readline() == error + "\n"
+        print(file=program.stdin, flush=True)
+        assert program.stdout.readline() == "1\n"
 
 
 def outlast_garbage(cluster, t):
