@@ -118,8 +118,8 @@ class Trial:
         def is_obeyed():
             for flags in orders:
                 said = self.order("override", *flags).stderr
-                for processes in re.findall(r"--stopped ([0-9a-f,]{8,})", said):
-                    self.order("override", *flags, "--stopped", processes)
+                if words := re.findall(r"--stopped(?:-nodes [0-9,]+| [0-9a-f,]{8,})", said):
+                    self.order("override", *flags, *" ".join(words).split())
             return self.commits() and self.cluster.says("served")
 
         self.until("overridden", is_obeyed)

@@ -10,6 +10,9 @@
 //!
 //! A host that has lost the folders of a quorum waits for no node, but for the operator to accept the loss.
 //!
+//! A host that does not hear of an override goes on serving its old copies of copied variables. So no order is given while a
+//! node is silent, unless the operator says that it has stopped, nor while a waiting node cannot reach a host that is served.
+//!
 //! No loss is accepted while a running node has release 0.4, which does not follow overrides (`host/src/overrides.rs`).
 
 use std::collections::BTreeSet;
@@ -18,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use tessel_launch::{Probe, Survey};
+use tessel_launch::{Probe, Survey, in_parallel};
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId};
 
@@ -44,6 +47,10 @@ pub struct Override {
     /// is running. Without it, the command says which processes need that
     #[arg(long, value_name = "PROCESS", value_delimiter = ',')]
     stopped: Vec<PredecessorId>,
+    /// Your word that these nodes, which do not answer, have stopped and are not merely cut off.
+    /// Without it, the command says which nodes need that
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    stopped_nodes: Vec<u32>,
     #[command(flatten)]
     client: Client,
 }
@@ -80,7 +87,8 @@ impl Override {
         check_releases(survey)?;
         let nodes: BTreeSet<_> = waiting.iter().map(|&(node, _)| node).collect();
         let predecessors = self.predecessors(survey, &nodes)?;
-        self.check_consent(gone, &nodes, &predecessors)?;
+        self.check_consent(gone, &nodes, &predecessors, survey)?;
+        self.check_reach(survey, &waiting)?;
         for &node in &nodes {
             if predecessors.iter().any(|(of, _)| *of == node) {
                 self.give_word(self.probe(survey, node))?;
@@ -138,9 +146,11 @@ impl Override {
                 listed("host", BTreeSet::from_iter(lost.iter().map(|&(_, host)| host)))
             ));
         }
+        risks.extend(self.silent(survey).filter(|_| !lost.is_empty()));
         // The ids for --stopped come last, where they are easy to copy.
         risks.reverse();
         ensure!(risks.is_empty(), "nothing was changed: {}", risks.join(". Also, "));
+        self.check_reach(survey, &lost)?;
         for node in nodes {
             self.give_word(self.probe(survey, node))?;
             for &(_, host) in lost.iter().filter(|(on, _)| *on == node) {
@@ -223,14 +233,54 @@ impl Override {
         ))
     }
 
+    /// What the nodes that do not answer could do, unless the operator has said that all have stopped.
+    fn silent(&self, survey: &Survey) -> Option<String> {
+        let is_silent = |&node: &NodeId| {
+            survey.report(node).is_none()
+                && !survey.map.has_dismissed(node)
+                && self.gone != Some(node.0)
+        };
+        let silent = Vec::from_iter(survey.map.members.keys().copied().filter(is_silent));
+        silent.iter().find(|node| !self.stopped_nodes.contains(&node.0))?;
+        Some(format!(
+            "{} did not answer, and a node that is only cut off would go on serving values that \
+             the override takes back. Start each such node and mend any split of the network, or \
+             else make sure that it has stopped and repeat this with --stopped-nodes {}",
+            listed("node", &silent),
+            Vec::from_iter(silent.iter().map(NodeId::to_string)).join(",")
+        ))
+    }
+
+    /// Fails if a host is served where the news from some of these `waiting` replicas would not reach it.
+    /// This command may reach both sides of a split.
+    fn check_reach(&self, survey: &Survey, waiting: &[(NodeId, HostId)]) -> Result<()> {
+        let served = survey.map.hosts.keys().filter(|&&host| survey.leader(host).is_some());
+        let served = Vec::from_iter(served.copied());
+        for node in BTreeSet::from_iter(waiting.iter().map(|&(node, _)| node)) {
+            let probe = self.probe(survey, node);
+            let missed = in_parallel(&served, |&host| (!probe.reaches(host)).then_some(host));
+            let missed = Vec::from_iter(missed.into_iter().flatten());
+            ensure!(
+                missed.is_empty(),
+                "nothing was changed: node {node} cannot reach {}, which would go on serving values \
+                 that the override takes back. Mend the split of the network, or stop the nodes \
+                 beyond it, and repeat this",
+                listed("host", missed)
+            );
+        }
+        Ok(())
+    }
+
     /// Fails unless the operator has accepted each risk, and says which are left.
     fn check_consent(
         &self,
         gone: NodeId,
         nodes: &BTreeSet<NodeId>,
         predecessors: &[(NodeId, Predecessor)],
+        survey: &Survey,
     ) -> Result<()> {
-        let mut risks = Vec::from_iter(self.unstopped(predecessors, &format!("node {gone}")));
+        let mut risks = Vec::from_iter(self.silent(survey));
+        risks.extend(self.unstopped(predecessors, &format!("node {gone}")));
         if !self.accept_data_loss {
             risks.push(format!(
                 "if the disk of {} is old or was emptied, transactions that only node {gone} still \

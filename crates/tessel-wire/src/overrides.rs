@@ -22,16 +22,28 @@ pub struct OverrideRecord {
     pub followed: Overrides,
     /// The stamps of the last few copies with ordinary ids that the host has dropped.
     pub replaced: Vec<VarId>,
+    /// Whether every gateway has enrolled its workers again since those overrides. Only since format 0.6 is that
+    /// set, and it is then stored as one byte after the other fields.
+    #[serde(skip)]
+    pub is_reenrolled: bool,
 }
 
 impl OverrideRecord {
     pub fn stored_in(mark: &Cell) -> Self {
         let Content::Value(value) = &mark.content else { return Self::default() };
-        frame::decode(value.bytes()).unwrap_or_default()
+        let (record, rest) = postcard::take_from_bytes(value.bytes()).unwrap_or_default();
+        Self { is_reenrolled: !rest.is_empty(), ..record }
     }
 
     pub fn to_content(&self) -> Content {
-        Content::Value(Value::from(&frame::encode(self)[..]))
+        let mut bytes = frame::encode(self);
+        bytes.extend(self.is_reenrolled.then_some(1));
+        Content::Value(Value::from(&bytes[..]))
+    }
+
+    /// Whether the logs may still lack the enrolment of some worker.
+    pub fn awaits_gateways(&self) -> bool {
+        !self.followed.is_empty() && !self.is_reenrolled
     }
 }
 

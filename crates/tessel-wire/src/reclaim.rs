@@ -146,6 +146,9 @@ pub enum Request {
     Fate(CollectionId, HostId),
     /// Asks a host whether any of the collection's dooms are left there.
     HasDooms(CollectionId),
+    /// Gets `Done` from a gateway that has enrolled all its workers again since it heard of these overrides.
+    /// Since format 0.6.
+    Reenrolled(crate::overrides::Overrides),
 }
 
 /// What becomes of the variables that a collection has left doomed at one host.

@@ -89,7 +89,6 @@ impl Request {
             Self::Commit { .. } | Self::Resolve { .. } | Self::Release(_) | Self::NewHost(_) => {
                 Role::Worker
             }
-            // A node records none of a reader's holds. See `tessel_node::read_only`.
             Self::Cancel
             | Self::Leave(_)
             | Self::Return(..)

@@ -276,10 +276,10 @@ class Cluster:
         self.override(*["--accept-data-loss"] * is_loss_due(self.swapped, self.started))
 
     def override(self, *flags: object) -> None:
-        """Gives an override, and the word that each process which it names has stopped."""
+        """Gives an override, and the word that each process or node which it names has stopped."""
         order = ["override", *flags]
-        for processes in re.findall(r"--stopped ([\w,]+)", self.command(*order).stderr):
-            self.command(*order, "--stopped", processes)
+        if words := re.findall(r"--stopped(?:-nodes)? [\w,]+", self.command(*order).stderr):
+            self.command(*order, *" ".join(words).split())
 
     def is_ready(self, node, page):
         command = [*node.machine.enter, TESSEL, "health", "--ready", "--http", page]

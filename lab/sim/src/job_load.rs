@@ -29,6 +29,8 @@ pub struct JobLoad {
     queues: [WorkQueue; 2],
     /// A counter on each of two hosts. Every transaction adds to one, so that it gets a timestamp.
     counters: [Key; 2],
+    /// How many more calls add several jobs to the second queue. They come first, and close together.
+    bursts: Cell<u32>,
     numbers: Cell<u64>,
     /// The ids that have been generated, each with its job. Any task may use them, or any of the leases.
     ids: RefCell<Vec<(u64, String)>>,
@@ -73,6 +75,7 @@ impl JobLoad {
     pub fn create(world: &mut World, dice: &mut Dice) -> Verdict<Rc<Self>> {
         let all = world.map().name_hosts.clone();
         let hosts: [HostId; 3] = std::array::from_fn(|_| dice.pick(&all));
+        let bursts = dice.pick(&[0, 0, 30]);
         complete(world, 0, async move |tx: &Tx, _: &_| {
             let queue = |host| WorkQueue::create(tx, host, MAX_TRIES);
             let counter = |host| tx.create(host, Shape::One(Content::Count(0)));
@@ -86,6 +89,7 @@ impl JobLoad {
             Ok(Rc::new(Self {
                 queues,
                 counters: counters.map(VarId::head),
+                bursts: bursts.into(),
                 numbers: FIRST_JOB.into(),
                 ids,
                 leases,
@@ -102,6 +106,11 @@ impl JobLoad {
             // A host reserves jobs ahead only for a long run of claims.
             if let [claim @ JobOp::Claim { is_try: true, .. }, other] = &ops[..] {
                 ops = [claim, other].repeat(6).into_iter().cloned().collect();
+            }
+            let is_burst = self.bursts.get() > 0;
+            if is_burst {
+                self.bursts.update(|it| it - 1);
+                ops.extend(burst(&mut dice));
             }
             let counter = dice.pick(&self.counters);
             let body = async |tx: &Tx, events: &Events| {
@@ -124,22 +133,25 @@ impl JobLoad {
                     self.ids.borrow_mut().extend(generated.map(|id| (number(&claim.job), id)));
                 }
             }
-            context.sleep(dice.span(us(100), ms(60))).await;
+            context.sleep(dice.span(us(100), if is_burst { ms(10) } else { ms(60) })).await;
         }
     }
 
-    /// Counts what is left, judges the events, and drops the name. No other call may be open or in doubt,
+    /// Counts what is left, claims it, judges the events, and drops the name. No other call may be open or in doubt,
     /// and the last must have ended more than two seconds ago.
     pub fn judge(self: &Rc<Self>, world: &mut World, auditor: usize) -> Verdict {
         let this = self.clone();
         complete(world, auditor, async move |tx: &Tx, events: &Events| {
             this.run_all(tx, &[0, 1].map(|queue| JobOp::Count { queue, is_final: true }), events)
                 .await?;
+            let claim = [JobOp::Claim { length: FOR_EVER, is_try: true }];
+            while !this.run_all(tx, &claim, events).await?.1.is_empty() {}
             tx.write(name(this.queues[0].root.host), Value::default())
         })?;
         let history = world.history();
         let events = timers::committed_events(&history);
-        jobs::check_places(&history, &events).and_then(|()| jobs::check(&events))
+        jobs::check_places(&history, &events)?;
+        jobs::check(&events).and_then(|()| jobs::check_last_claims(&events))
     }
 
     fn choose(&self, dice: &mut Dice) -> JobOp {
@@ -286,6 +298,13 @@ async fn make_change(tx: &Tx, queue: WorkQueue, id: &str, change: JobChange) -> 
         JobChange::Reschedule(delay) => queue.reschedule(tx, id, Due::After(delay)).await,
         JobChange::Revive => queue.revive(tx, id).await,
     }
+}
+
+/// Several jobs for one commit, all put or all submitted.
+fn burst(dice: &mut Dice) -> Vec<JobOp> {
+    let delay = dice.pick(&[Duration::ZERO, ms(1)]);
+    let submit = JobOp::Submit { queue: 1, name: None, group: None, priority: 0, delay };
+    vec![dice.pick(&[JobOp::Put(1), JobOp::Put(1), submit]); dice.pick(&[2, 3, 8])]
 }
 
 fn span(dice: &mut Dice) -> Duration {

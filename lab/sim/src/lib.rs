@@ -106,7 +106,7 @@ pub struct Options {
     pub trees: bool,
     /// Whether a consumer follows the feed. It cannot be combined with `restores`.
     pub feed: bool,
-    /// Whether collections are spread anew. It cannot be combined with `restores` or `upgrades`.
+    /// Whether collections are spread anew. It cannot be combined with `restores`.
     pub spreads: bool,
     /// Whether workers guess their first reads, however often they are wrong.
     pub guesses: bool,

@@ -4,28 +4,34 @@
 //!
 //! - Every worker reads the same value of a copied variable beside every host, before a write and after one.
 //! - A variable that was read through a name after the override is not deleted while a name leads to it.
+//! - Nor is one whose handle a worker got in the lost entries, whether that worker is idle, parked, busy or paused.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tessel_wire::worker::Request;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, Value, VarId};
-use tessel_worker::{Copied, Error, Stop, Tx};
+use tessel_worker::{Copied, Error, Hold, Stop, Tx};
 
 use crate::dice::{Dice, ms};
 use crate::verdict::{Promise, Verdict};
 use crate::work::Context;
-use crate::world::{Comeback, Fault, Hardware, World};
+use crate::world::{Comeback, Fault, Hardware, Order, World};
 
 /// How many names each host has for the variables that are moved about.
 const SHELVES: u64 = 6;
+/// The name for the variables of the [`Bystanders`], and the cell that they read and write.
+const TRINKETS: u64 = SHELVES + 2;
+const PLAIN: u64 = SHELVES + 3;
 
 /// The machines for such a run, with the speeds of these.
 pub fn hardware(like: &Hardware, dice: &mut Dice) -> Hardware {
-    let (nodes, &Hardware { latency, flush, log_limit, pace, .. }) = (dice.pick(&[5, 7, 7]), like);
-    Hardware { latency, flush, log_limit, pace, ..Hardware::plain(nodes, nodes) }
+    let (nodes, &Hardware { latency, flush, log_limit, pace, format, .. }) =
+        (dice.pick(&[5, 7, 7]), like);
+    Hardware { latency, flush, log_limit, pace, format, ..Hardware::plain(nodes, nodes) }
 }
 
 #[derive(Clone)]
@@ -42,14 +48,17 @@ pub fn play(world: &mut World, dice: &mut Dice) -> Verdict {
     let [gone, old @ ..] = &world.map().hosts[&host].clone()[..] else {
         unreachable!("a host has replicas")
     };
+    let trinkets = Bystanders::make_trinkets(world, host)?;
     let [kept, lost] = [dice.span(ms(30), ms(150)), dice.span(ms(1), ms(100))];
     // Some of the load is still under way when the nodes die.
     load.start(world, kept + lost + ms(20), true, dice);
     world.run_for(kept);
     old.iter().for_each(|&node| world.inflict(Fault::BackUp(node)));
+    let bystanders = Bystanders::start(world, host, &trinkets, dice);
     world.run_for(lost);
     let mut down = world.nodes();
-    down.retain(|node| node != gone && !old.contains(node) && dice.chance(0.4));
+    let is_spared = |node: &NodeId| node == gone || old.contains(node) || *node == bystanders.node;
+    down.retain(|node| !is_spared(node) && dice.chance(0.4));
     old.iter().chain(&down).chain([gone]).for_each(|&node| world.inflict(Fault::Kill(node)));
     world.run_for(dice.span(ms(10), ms(2000)));
     old.iter().for_each(|&node| world.inflict(Fault::Restart(node, Comeback::OldAnyway)));
@@ -72,10 +81,19 @@ pub fn play(world: &mut World, dice: &mut Dice) -> Verdict {
     complete(world, 0, async move |tx| {
         (0..SHELVES).try_for_each(|number| tx.write(shelf(host, number), Value::default()))
     })?;
+    complete(world, 0, async move |tx| tx.write(shelf(host, TRINKETS), Value::default()))?;
     load.start(world, dice.span(ms(1), ms(30)), false, dice);
     load.copies_agree(world, dice)?;
+    world.run_for(world.pace().0 * 3);
+    // Nothing that is older than the override is deleted until this has been done.
+    for _ in 0..2 {
+        world.inflict(Fault::Order(Order::Finalise));
+        world.run_for(ms(100));
+    }
+    world.inflict(Fault::Order(Order::GoneAnyway(*gone)));
     world.run_for(world.pace().0 * 8);
-    match load.on_shelves(world)?.1.intersection(&survivors).next() {
+    let missing = load.on_shelves(world)?.1;
+    match missing.intersection(&survivors).next().copied().or(bystanders.first_loss(world)) {
         Some(var) => {
             Promise::Reclaimed.broken(format!("{var} outlived an override, and was deleted"))
         }
@@ -118,6 +136,55 @@ fn complete<T: 'static>(
     world.run_until("a call to end", |_| ended.borrow().is_some())?;
     let last = || format!("a call failed: {:?}", world.history().calls.last());
     ended.take().flatten().map_or_else(|| Promise::Progress.broken(last()), Ok)
+}
+
+/// Workers that start in the part of a host's log that is lost, use only that host, and never read or store a handle.
+struct Bystanders {
+    node: NodeId,
+    holds: Vec<(VarId, Vec<Hold>)>,
+}
+
+impl Bystanders {
+    /// Makes a variable for each.
+    fn make_trinkets(world: &mut World, host: HostId) -> Verdict<Vec<VarId>> {
+        let trinkets = complete(world, 0, async move |tx| {
+            let all = (0..4).map(|_| tx.create(host, Shape::One(Content::Count(0))));
+            let all = all.collect::<Result<Vec<_>, _>>()?;
+            tx.write(shelf(host, TRINKETS), Value::new(b"", all.clone())).map(|()| all)
+        });
+        world.run_for(ms(500));
+        trinkets
+    }
+
+    fn start(world: &mut World, host: HostId, trinkets: &[VarId], dice: &mut Dice) -> Self {
+        let mut nodes = world.nodes();
+        nodes.retain(|node| !world.map().hosts[&host].contains(node));
+        let (node, plain) = (dice.pick(&nodes), shelf(host, PLAIN));
+        let workers @ [_idle, parked, busy, paused] = [(); 4].map(|()| world.start_worker(node));
+        let mut holds = Vec::new();
+        for (worker, &var) in workers.into_iter().zip(trinkets) {
+            world.keep_in_place(worker);
+            holds.push((var, world.adopt(worker, &[var])));
+        }
+        // These calls are left out of the history, in which every call must end.
+        world.spawn(parked, async move |context| {
+            let body = async |tx: &Tx| tx.read(plain).await.and(Err::<(), _>(tx.retry()));
+            _ = context.worker.atomically(body, pending()).await;
+        });
+        world.spawn(busy, async move |context| {
+            loop {
+                let body = async |tx: &Tx| tx.write(plain.var.at(PLAIN + 1), b"busy"[..].into());
+                _ = context.worker.atomically(body, pending()).await;
+                context.sleep(ms(300)).await;
+            }
+        });
+        world.inflict_after(ms(25), Fault::PauseWorker(paused));
+        Self { node, holds }
+    }
+
+    fn first_loss(&self, world: &World) -> Option<VarId> {
+        self.holds.iter().map(|it| it.0).find(|var| world.history().freed.contains_key(var))
+    }
 }
 
 impl Load {

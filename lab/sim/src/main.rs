@@ -87,7 +87,7 @@ struct Arguments {
     #[arg(long)]
     snapshots: bool,
     /// Start in the last release's format, and finalise the upgrade amid the faults
-    #[arg(long, conflicts_with_all = ["restore", "timers", "kinds", "five", "snapshots", "grow", "trees", "feed"])]
+    #[arg(long, conflicts_with = "restore")]
     upgrade: bool,
     /// Start with spare hosts, and make and move hosts as nodes come and go
     #[arg(long, conflicts_with_all = ["hours", "restore"])]
@@ -99,7 +99,7 @@ struct Arguments {
     #[arg(long, conflicts_with_all = ["restore", "hours"])]
     feed: bool,
     /// Spread a map and two arrays anew, while programs and snapshots use them
-    #[arg(long, conflicts_with_all = ["restore", "hours", "upgrade"])]
+    #[arg(long, conflicts_with_all = ["restore", "hours"])]
     spreads: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]

@@ -66,6 +66,14 @@ fn so_do_they_there_with_every_kind_of_call() {
 }
 
 #[test]
+fn so_do_jobs_timers_copies_and_the_feed_while_an_upgrade_is_finalised() {
+    let (upgrades, timers, kinds, feed) = (true, true, true, true);
+    let options = Options { upgrades, timers, kinds, feed, ..Options::default() };
+    let paths = ["upgrade finalised", "job: claimed", "an override lost the end of a log"];
+    check_many_seeds(SEEDS / 20, options, &paths);
+}
+
+#[test]
 fn so_do_they_while_an_upgrade_is_finalised() {
     let options = Options { upgrades: true, deferred: true, reshapes: true, ..Options::default() };
     check_many_seeds(SEEDS / 5, options, &["upgrade finalised", "deferred: run by a host"]);

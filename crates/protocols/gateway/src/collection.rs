@@ -26,6 +26,19 @@ impl Gateway {
         self.holds().roots(holders, hosts, self.coordinator.undecided_refs(), heard, now)
     }
 
+    /// Forgets the closed connections that no host asks about, though all of theirs could.
+    pub fn expire_holds(&mut self, now: Time) {
+        let Self { sessions, transport, .. } = self;
+        let is_away = |host| {
+            // The answer to the probe counts in the next period.
+            transport.map.hosts.contains_key(&host) && {
+                transport.sound_out(host, now);
+                !transport.is_sound(host, now)
+            }
+        };
+        sessions.holds.expire(is_away, now);
+    }
+
     /// Tells a worker that `host` has accepted its enrolment, if it is still on that connection.
     pub fn confirm_enrolment(&mut self, holder: &Holder, host: HostId, now: Time) {
         if let Some(conn) = self.holds().connection_of(holder) {

@@ -77,6 +77,8 @@ tessel_base::rules! {
     CommitsInFlightAreRoots,
     /// A quiet worker keeps what it holds, even with its connection closed.
     QuietKeepsHolds,
+    /// A gateway keeps a closed connection while a host at which it has enrolled is away.
+    HoldsOutlastOutages,
     /// A node that is stopping ends its workers' connections before it deposits their holds.
     DepositEndsConnections,
     /// A node deposits no holds while a commit of its own that stores a reference is undecided.

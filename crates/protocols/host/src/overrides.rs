@@ -15,6 +15,7 @@
 //! 4. **A disposable copy that is older than the mark is void.** No new transaction may use it. It is dropped as soon as no undecided
 //!    transaction does, so dropping it reorders no commits. A later leader finds the same copies void.
 //! 5. **A call that is parked on a dropped copy is woken,** since no later write would reach that copy.
+//! 6. **Every gateway enrols its workers again,** and the host logs when all have (`reclaim/src/reenrolling.rs`).
 //!
 //! The overridden host also voids its horizons and its dooms, and ends the feed's consumers.
 
@@ -78,8 +79,8 @@ impl Leader {
         let mut record = record_of(self.participant.host, step.state());
         record.term = self.term();
         record.followed.insert(name);
-        self.raise_mark(&record, step);
-        let news = Output::Followed { followed: record.followed, is_new: true };
+        let news = Output::Followed { followed: record.followed.clone(), is_new: true };
+        self.raise_mark(record, step);
         self.participant.voiding.news = Some(news);
     }
 
@@ -88,13 +89,22 @@ impl Leader {
         let mut record = record_of(self.participant.host, step.state());
         if !known.is_subset(&record.followed) {
             record.followed.extend(known);
-            self.raise_mark(&record, step);
+            self.raise_mark(record, step);
         }
     }
 
-    fn raise_mark(&mut self, record: &OverrideRecord, step: &mut Step) {
+    /// Logs that every gateway has enrolled its workers again since these overrides, unless there has been another.
+    pub fn note_reenrolled(&mut self, overrides: &Overrides, step: &mut Step) {
+        let record = record_of(self.participant.host, step.state());
+        if record.followed == *overrides {
+            self.participant.save(&OverrideRecord { is_reenrolled: true, ..record }, None, step);
+        }
+    }
+
+    fn raise_mark(&mut self, record: OverrideRecord, step: &mut Step) {
         let version = self.participant.tick(step);
-        self.participant.save(record, Some(version), step);
+        let record = OverrideRecord { is_reenrolled: false, ..record };
+        self.participant.save(&record, Some(version), step);
         // A collection may have been validated by the lost log.
         self.participant.forbid_all_dooms();
         self.void_old_copies(step);

@@ -239,6 +239,10 @@ tessel_base::rules! {
     GroupsAwaitEarlierJobs,
     /// A job's place in its queue is its commit's timestamp, and not the moment at which the host hears of that.
     JobsArePlacedByTimestamp,
+    /// A put is a plain item only if no other commit's job can get a place between its timestamp and its index.
+    IndexesAreNoPlaces,
+    /// Of two commits with one timestamp, the second to be applied numbers its jobs after all the first's.
+    TiedCommitsStayWhole,
     /// A claim waits for the undecided transactions that have only looked its best job up.
     ClaimsAwaitReaders,
     /// A new job waits for the undecided submits to its queue that another host may have shown.

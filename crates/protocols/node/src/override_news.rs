@@ -38,6 +38,7 @@ impl Node {
         if !overrides.is_subset(&news.known) && rules::OverridesArePassedOn.kept() {
             Arc::make_mut(&mut news.known).extend(overrides);
             news.told.clear();
+            self.reclaimer.hear_of_overrides(&news.known, &self.gateway);
             self.replicas.values_mut().for_each(|it| it.set_overrides(news.known.clone()));
         }
     }

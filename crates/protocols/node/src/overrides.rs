@@ -118,6 +118,12 @@ impl Node {
         self.status_response(now)
     }
 
+    /// Whether a replica here has obeyed an override, for a checker.
+    #[cfg(feature = "sabotage")]
+    pub fn has_obeyed_override(&self) -> bool {
+        self.replicas.values().any(|hosted| hosted.replica.has_obeyed_override())
+    }
+
     fn refuse_override(&self) -> Response {
         Response::Invalid(format!(
             "an earlier process of node {} may still be running, and could form a second majority \

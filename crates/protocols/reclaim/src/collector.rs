@@ -2,7 +2,7 @@
 //!
 //! 1. It asks some gateways about the connections that are enrolled here. It ends the enrolments of
 //!    the sessions that have ended, and learns which suspects are held by workers and so need not
-//!    be examined.
+//!    be examined. After an override it also calls [the roll of the gateways](super::reenrolling).
 //! 2. It runs a [collection](super::collection) on the other suspects, if there are any.
 //! 3. It drops the [outcomes](super::outcomes) of sessions that are gone.
 //!
@@ -14,6 +14,7 @@ use std::time::Duration;
 use tessel_base::Time;
 use tessel_state::{HOLDERS_AT_ONCE, State};
 use tessel_wire::log::{Mutation, Suspicion};
+use tessel_wire::overrides::Overrides;
 use tessel_wire::reclaim::{CollectionId, Holder, Progress, Status};
 use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
@@ -21,6 +22,7 @@ use super::collection::Collection;
 use super::exchange::{Exchange, Urgency};
 use super::graph::Mark;
 use super::outcomes::Orphans;
+use super::reenrolling::RollCall;
 use super::roots::{Absentee, RootSet, Turn};
 use super::{Outbox, Pace, Retention, Site, results};
 use crate::timing;
@@ -99,6 +101,7 @@ pub struct Collector {
     /// For each absentee, when it was first missed, and the period in which it was last missed.
     absentees: BTreeMap<Absentee, (Time, u64)>,
     orphans: Orphans,
+    roll_call: RollCall,
     pub unheard: Unheard,
     was_interrupted: bool,
     progress: Option<Progress>,
@@ -130,6 +133,7 @@ impl Collector {
             condemned,
             absentees,
             orphans,
+            roll_call: RollCall::default(),
             unheard,
             was_interrupted: false,
             progress: None,
@@ -157,7 +161,13 @@ impl Collector {
     }
 
     /// Returns whether the period's collection was interrupted, if the period's work has just ended.
-    pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) -> Option<bool> {
+    /// `overrides` are those that the node knows.
+    pub fn poll(
+        &mut self,
+        overrides: &Overrides,
+        site: &mut Site,
+        out: &mut Outbox,
+    ) -> Option<bool> {
         let (now, pace) = (site.now, site.pace());
         self.exchange.poll(self.urgency(pace, now), site, out);
         if now < self.next_work() {
@@ -184,7 +194,7 @@ impl Collector {
             return None;
         }
         (self.has_work, self.looked_at) = (false, 0);
-        while self.looked_at < HOLDERS_AT_ONCE && self.advance(site, out) {}
+        while self.looked_at < HOLDERS_AT_ONCE && self.advance(overrides, site, out) {}
         self.has_work |= self.looked_at >= HOLDERS_AT_ONCE;
         self.exchange.poll(self.urgency(pace, now), site, out);
         matches!(self.stage, Stage::Resting).then(|| std::mem::take(&mut self.was_interrupted))
@@ -210,7 +220,7 @@ impl Collector {
     }
 
     /// Returns whether to go straight on with the next stage.
-    fn advance(&mut self, site: &mut Site, out: &mut Outbox) -> bool {
+    fn advance(&mut self, overrides: &Overrides, site: &mut Site, out: &mut Outbox) -> bool {
         let (now, pace, map) = (site.now, site.pace(), site.gateway.map().clone());
         let (leader, mut step) = site.leader(self.host).expect("the host is led here");
         self.stage = match &mut self.stage {
@@ -250,11 +260,18 @@ impl Collector {
                 if next.is_none() {
                     let holding_gateways = self.holding_gateways.iter().copied().chain([out.me]);
                     roots.ask(holding_gateways, &mut self.exchange);
+                    self.roll_call.ask(
+                        self.host,
+                        step.speculative.state(),
+                        &map,
+                        &mut self.exchange,
+                    );
                 }
                 next.map_or(Stage::AskingGateways, Stage::ListingHolders)
             }
             Stage::AskingGateways => {
                 if let Some(response) = self.exchange.take() {
+                    self.roll_call.handle(&response);
                     self.looked_at += self.survey.roots.handle(response, &mut self.exchange);
                     return true;
                 }
@@ -273,6 +290,7 @@ impl Collector {
                     self.stage = Stage::NotingHolders(next);
                     return true;
                 }
+                self.roll_call.end(&map, leader, &mut step);
                 let mut survey = std::mem::take(&mut self.survey);
                 std::mem::swap(&mut self.unheard, &mut survey.unheard);
                 let heap = step.speculative.state().heap().clone();
@@ -308,6 +326,7 @@ impl Collector {
                     *period = self.periods;
                     if now - *since >= pace.absence() { Mark::PossiblyLive } else { Mark::Unsure }
                 };
+                collection.doubt = self.roll_call.doubt(overrides);
                 self.has_work = collection.work(&mut self.exchange, mark_for);
                 let rest = collection.cleared.len().saturating_sub(CLEARED_AT_ONCE);
                 if !collection.cleared.is_empty() {

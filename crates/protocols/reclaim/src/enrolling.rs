@@ -40,7 +40,7 @@ impl Enrolling {
         let Unsent { ready, waiting } = &mut site.gateway.holds_mut().unsent;
         if self.next_round <= site.now && !waiting.0.is_empty() {
             self.next_round = after_pause;
-            std::mem::take(waiting).0.into_iter().for_each(|((host, _), it)| ready.add(host, it));
+            ready.append(std::mem::take(waiting));
         }
         loop {
             self.ask(site);

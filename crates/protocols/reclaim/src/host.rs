@@ -204,7 +204,10 @@ impl Server {
                 leader.participant().log_time(step);
                 Some(Reply::Done)
             }
-            Request::Roots(..) | Request::NodesOn(_) | Request::Deposit(..) => None,
+            Request::Roots(..)
+            | Request::NodesOn(_)
+            | Request::Deposit(..)
+            | Request::Reenrolled(_) => None,
         };
         match reply {
             Some(reply) => self.replies.push((step.speculative.head(), caller, reply)),

@@ -40,6 +40,8 @@
 //! - **Sponsored.** Instead of enrolling the connection, the accepting host may log the
 //!   connection's two *sponsors*, which are hosts that have both enrolled it already. After taking
 //!   its snapshots, a collection asks either sponsor what the sponsored connections hold.
+//! - **Enrolled again.** An override may lose enrolments. Each gateway then repeats those of its connections, and
+//!   until all have, a collection keeps whatever an unenrolled worker could hold (`reenrolling.rs`).
 //! - **Horizon.** A connection's *horizon* at a host is that host's clock at the connection's
 //!   latest acceptance there. So the connection has obtained no reference there to a variable that
 //!   was born (created) after its horizon. A variable that is adopted before it has been created
@@ -126,6 +128,7 @@ mod graph;
 mod host;
 mod machines;
 mod outcomes;
+mod reenrolling;
 mod results;
 mod roots;
 pub mod rules;
@@ -143,6 +146,7 @@ use tessel_io::Effect;
 use tessel_io::disk::{DiskJob, Litter};
 use tessel_replica::Lead;
 use tessel_state::HOLDERS_AT_ONCE;
+use tessel_wire::overrides::Overrides;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::{Body, Holder, Message, Party, Progress, Reply, Request, Status};
 use tessel_wire::{HostId, NodeId, RequestId, SessionId, Term};
@@ -155,6 +159,7 @@ use self::goodbyes::Goodbyes;
 use self::host::{Caller, Server};
 use self::machines::Machines;
 pub use self::outcomes::Retention;
+use self::reenrolling::Reenrolling;
 use self::sentences::Sentences;
 
 /// The parts of a node that garbage collection works on.
@@ -223,6 +228,7 @@ pub struct Reclaimer {
     pub machine: String,
     led: BTreeMap<HostId, Led>,
     enrolling: Enrolling,
+    reenrolling: Reenrolling,
     goodbyes: Goodbyes,
     machines: Machines,
     deposits: Deposits,
@@ -246,6 +252,7 @@ impl Reclaimer {
             machine,
             led,
             enrolling,
+            reenrolling: Reenrolling::default(),
             goodbyes,
             machines,
             deposits,
@@ -261,6 +268,11 @@ impl Reclaimer {
         for &node in gateway.map().members.keys() {
             self.out.send(node, RequestId::default(), declaration.clone());
         }
+    }
+
+    /// Takes in all the overrides that the node knows, of which some are new to it.
+    pub fn hear_of_overrides(&mut self, known: &Overrides, gateway: &Gateway) {
+        self.reenrolling.begin(known, gateway.holds());
     }
 
     pub fn handle(&mut self, from: NodeId, message: Message) {
@@ -281,7 +293,7 @@ impl Reclaimer {
             self.follow_leads(site);
         }
         let is_logging = self.log_horizons(site);
-        site.gateway.holds_mut().expire(site.now);
+        site.gateway.expire_holds(site.now);
         self.machines.poll(&self.machine, site, &mut self.out);
         let mut asked_about = 0;
         loop {
@@ -295,13 +307,16 @@ impl Reclaimer {
             }
             for (&host, Led { server, collector, sentences, .. }) in &mut self.led {
                 server.poll(collector, site, &mut self.out);
-                if let Some(was_interrupted) = collector.poll(site, &mut self.out) {
+                if let Some(was_interrupted) =
+                    collector.poll(&self.reenrolling.known, site, &mut self.out)
+                {
                     self.ended = (self.ended.0 + 1, self.ended.1 + u64::from(was_interrupted));
                     sentences.review(host, site);
                 }
                 sentences.poll(host, site, &mut self.out);
             }
             self.enrolling.poll(site, &mut self.out);
+            self.reenrolling.poll(site, &mut self.out);
             self.goodbyes.poll(site, &mut self.out);
             self.deposits.poll(site, &mut self.out);
             effects.append(&mut self.out.effects);
@@ -328,6 +343,7 @@ impl Reclaimer {
         });
         let others = [
             self.enrolling.next_timer(),
+            self.reenrolling.next_timer(),
             self.goodbyes.next_timer(),
             self.machines.next_timer(),
             self.deposits.next_timer(),
@@ -365,6 +381,7 @@ impl Reclaimer {
         let led = self.led.values_mut();
         led.flat_map(|it| [&mut it.collector.exchange, &mut it.sentences.exchange]).chain([
             &mut self.enrolling.exchange,
+            &mut self.reenrolling.exchange,
             &mut self.goodbyes.exchange,
             &mut self.goodbyes.keeping,
             &mut self.deposits.exchange,
@@ -435,6 +452,9 @@ impl Reclaimer {
                         Some(Reply::NodesOn(self.machines.nodes_on(&machine)))
                     }
                     Request::Deposit(owner, it) => self.deposits.accept(me, owner, it, site),
+                    Request::Reenrolled(them) => {
+                        self.reenrolling.is_done(&them).then_some(Reply::Done)
+                    }
                     _ => None,
                 };
                 self.out.reply(caller, reply);

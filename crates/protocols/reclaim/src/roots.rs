@@ -24,7 +24,7 @@ use crate::rules;
 /// How many nodes are asked whether an unheard connection's process is gone.
 pub const INSPECTORS: usize = 3;
 /// The horizon of an absentee that may hold anything.
-const UNBOUNDED: Timestamp = Timestamp(u64::MAX);
+pub const UNBOUNDED: Timestamp = Timestamp(u64::MAX);
 
 /// A set of variables, built up from the bitmaps that several nodes have sent.
 #[derive(Default)]
@@ -53,6 +53,8 @@ impl Union {
 pub enum Absentee {
     Host(HostId),
     Session(SessionId),
+    /// The workers whose enrolments an override may have lost.
+    Unenrolled,
 }
 
 /// Which host is asking, and in which period. These decide which nodes are asked first, so that all

@@ -33,6 +33,12 @@ tessel_base::rules! {
     SnapshotsWaitForRecounts,
     /// After an operator's override, any host may refer to an older variable without being listed.
     OverridesVoidLists,
+    /// On news of an override, a gateway enrols all its connections again.
+    OverridesReenrol,
+    /// Nothing that is older than an override is deleted until every gateway has done so.
+    DeletionsAwaitReenrolment,
+    /// A collection during which its node hears of an override deletes nothing.
+    OverridesSpoilCollections,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
     /// A host that is lost before the sentence may have had any of its garbage revived.

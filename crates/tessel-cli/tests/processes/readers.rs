@@ -155,7 +155,7 @@ fn read_item(key: Key) -> Query {
 
 /// A worker makes the same requests, to show that they would be seen.
 #[test]
-fn a_reader_gets_no_lock_and_holds_no_variable() {
+fn a_reader_gets_no_lock_and_holds_its_variables() {
     let cluster = Guarded::new();
     for (role, is_given) in [("reader", false), ("worker", true)] {
         let (key, identity) = (make(&cluster, role), cluster.certs.identity(role));
@@ -170,7 +170,7 @@ fn a_reader_gets_no_lock_and_holds_no_variable() {
             matches!(&enrolled, Response::Answers(it) if matches!(it[..], [Answer::Holds { .. }]))
         );
         let Response::Why(why) = raw.ask(Request::Why(key.var)) else { panic!("no answer") };
-        assert_eq!(!why.holders.is_empty(), is_given, "{why:?}");
+        assert_eq!(why.holders.len(), 1, "{why:?}");
 
         // A lock is taken from a worker that falls silent, so a slow run has to ask again.
         let mut has_lock = || {
@@ -183,6 +183,23 @@ fn a_reader_gets_no_lock_and_holds_no_variable() {
             false => assert!((0..20).all(|_| !has_lock())),
         }
     }
+}
+
+#[test]
+fn a_readers_handle_keeps_its_variable_until_the_reader_exits() {
+    let cluster = Guarded::with_flags(&["--reclaim-every", "0.5"]);
+    let [held, garbage] = ["held", "garbage"].map(|it| format!("var:{}", make(&cluster, it).var));
+    let mut reader = cluster.run("reader", &["watch", &held, "--latest"]);
+    assert_eq!(reader.line(), "1");
+    let state = |id: &str| cluster.run("operator", &["why", "--json", id]).json()["state"].take();
+    for name in ["held", "garbage"] {
+        cluster.run("worker", &["unset", name]).ok();
+    }
+    eventually("the garbage has gone", || (state(&garbage) == "gone").then_some(()));
+    cluster.run("worker", &["set", &held, "2"]).ok();
+    assert_eq!(reader.line(), "2");
+    drop(reader);
+    eventually("the reader's variable has gone", || (state(&held) == "gone").then_some(()));
 }
 
 /// These commands are not kept on TCP, and the node's own user runs them.

@@ -161,6 +161,29 @@ fn status_says_who_is_waited_for_and_only_an_explicit_override_ends_the_wait() {
     rig.tessel(&["set", "stock", "8"]).ok();
 }
 
+#[test]
+fn an_override_needs_the_word_that_each_silent_node_has_stopped() {
+    let mut rig = Rig::new(5);
+    for index in [2, 4] {
+        rig.node_mut(index).kill();
+    }
+    rig.node_mut(1).restart().unwrap();
+    let is_waiting = || {
+        let survey = rig.survey().unwrap();
+        let role = survey.replica(HostId(1), NodeId(2)).map(|it| &it.replica.role);
+        matches!(role, Some(Role::Waiting(on)) if on[..] == [NodeId(3)])
+    };
+    eventually("node 2 waits for node 3", || is_waiting().then_some(()));
+
+    let order = ["override", "--gone", "3", "--accept-data-loss"];
+    rig.tessel(&order).fails_with("node 5 did not answer");
+    let with_word = |nodes| rig.tessel(&[&order[..], &["--stopped-nodes", nodes]].concat());
+    with_word("4").fails_with("--stopped-nodes 5");
+    assert!(is_waiting());
+    with_word("5").ok();
+    eventually("host 1 is served", || rig.survey().ok()?.leader(HostId(1)));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn snapshots_bound_the_log_and_rebuild_a_replica_that_it_has_left_behind() {
     let mut rig = Rig::with_flags(3, &["--log-limit", "2MiB"]);

@@ -4,10 +4,10 @@
 //! shows that it is, and holds it to that from then on. Every answer must then be the model's.
 //!
 //! A claim may pass over a job that another transaction is using, so its order is checked only where that
-//! is promised without exception: in a group whose limit is one.
+//! is promised without exception: in a group whose limit is one, and for the auditor, which claims all that is left.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessel_wire::Timestamp;
@@ -116,13 +116,74 @@ pub fn check_places(history: &History, events: &[CommittedEvent]) -> Verdict {
     Ok(())
 }
 
+/// The last call has the queues to itself. Of equals with no group, it must get each commit's jobs together and in their order,
+/// and the commits in the order of their timestamps. A failure, a reschedule and a new priority leave a job its place.
+pub fn check_last_claims(events: &[CommittedEvent]) -> Verdict {
+    let mut events = events.to_vec();
+    events.retain(|it| matches!(it.timer_event, TimerEvent::Job(_)));
+    events.sort_by_key(|it| (it.timestamp, it.call));
+    let auditor = events.iter().map(|it| it.call).max();
+    // Each job that has no group has its priority, and the timestamp, call and number of the event that placed it.
+    let (mut jobs, mut leases, mut claimed) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    for (number, it) in events.iter().enumerate() {
+        let (TimerEvent::Job(event), place) = (it.timer_event, (it.timestamp, it.call, number))
+        else {
+            continue;
+        };
+        match event {
+            JobEvent::Submitted { job, group: None, priority, is_new: true, .. } => {
+                jobs.insert(job, (priority, place));
+            }
+            JobEvent::Claimed { job, .. } if Some(it.call) == auditor => {
+                claimed.extend(jobs.get(&job).map(|&(priority, place)| (job, priority, place)))
+            }
+            JobEvent::Claimed { job, lease, .. } => _ = leases.insert(lease, job),
+            JobEvent::Stepped { lease, step: LeaseStep::PutOff(_), was_held: true } => {
+                leases.get(&lease).map(|&job| jobs.entry(job).and_modify(|it| it.1 = place));
+            }
+            JobEvent::Changed { job, change: JobChange::Revive, is_done: true } => {
+                jobs.entry(job).and_modify(|it| it.1 = place);
+            }
+            JobEvent::Changed { job, change: JobChange::Prioritise(priority), is_done: true } => {
+                jobs.entry(job).and_modify(|it| it.0 = priority);
+            }
+            _ => {}
+        }
+    }
+    let mut ended = BTreeSet::new();
+    for pair in claimed.windows(2).filter(|it| it[0].0 % 2 == it[1].0 % 2) {
+        let [(job, priority, place), (_, next_priority, next)] = [pair[0], pair[1]];
+        let is_in_order = match (priority == next_priority, place.1 == next.1) {
+            (false, _) => priority > next_priority,
+            (true, true) => place < next,
+            (true, false) => {
+                ended.insert((job % 2, priority, place.1));
+                place.0 <= next.0 && !ended.contains(&(job % 2, priority, next.1))
+            }
+        };
+        if !is_in_order {
+            return Promise::InOrder.broken(format!("jobs were claimed out of order: {pair:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// Whether the event puts a job in its queue's order, at a new place or back at its old one.
 fn gives_a_place(event: TimerEvent) -> bool {
     matches!(
         event,
         TimerEvent::Job(
             JobEvent::Submitted { is_new: true, .. }
-                | JobEvent::Stepped { step: LeaseStep::PutOff(_), was_held: true, .. }
-                | JobEvent::Changed { change: JobChange::Revive, is_done: true, .. }
+                | JobEvent::Stepped {
+                    step: LeaseStep::PutOff(_) | LeaseStep::Fail(_),
+                    was_held: true,
+                    ..
+                }
+                | JobEvent::Changed {
+                    change: JobChange::Revive | JobChange::Reschedule(_),
+                    is_done: true,
+                    ..
+                }
         )
     )
 }

@@ -244,6 +244,7 @@ impl World {
             loan.run();
         }
         process.node.take_back(loans, local);
+        self.has_overridden |= self.has_ordered_override && process.node.has_obeyed_override();
         let lends = self.hardware.lending.is_on(id, now);
         process.node.set_lending(lends);
         process.polled = local;

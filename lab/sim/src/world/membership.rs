@@ -267,7 +267,7 @@ impl World {
 
     /// Gives one node an operator's request.
     pub fn tell_node(&mut self, node: NodeId, request: &Request) {
-        self.has_overridden |= matches!(request, Request::Override { .. });
+        self.has_ordered_override |= matches!(request, Request::Override { .. });
         let message = FromWorker { id: RequestId::default(), request: request.clone() };
         self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator, String::new()));
         self.feed(node, Input::Worker(OPERATOR, message));

@@ -107,7 +107,8 @@ pub struct World {
     paired: BTreeSet<HostId>,
     /// Whether two folders have ever been in doubt at once: with a machine, or as one was taken back.
     has_lost_two: bool,
-    /// Whether an operator has ever given an override.
+    /// Whether an override has been sent, and whether any replica has obeyed one.
+    has_ordered_override: bool,
     pub(crate) has_overridden: bool,
     /// Whether half of the nodes that start read a wall clock of zero.
     pub(crate) loses_clocks: bool,
@@ -163,6 +164,7 @@ impl World {
             mended: false,
             paired: BTreeSet::new(),
             has_lost_two: false,
+            has_ordered_override: false,
             has_overridden: false,
             loses_clocks: false,
             stay_stopped: false,

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use tessel_sim::rules;
 use tessel_wire::deferred::Update;
-use tessel_wire::{Bounds, Format, Value};
+use tessel_wire::host::{Decision, ToHost};
+use tessel_wire::{Bounds, Due, Format, Value};
 use tessel_worker::{JobOptions, Stop, Supply, Tx, WorkQueue};
 
 use super::jobs::*;
@@ -279,6 +280,69 @@ fn a_job_stays_ahead_of_one_that_depends_on_its_commit() {
         let with_and_without = || [first(), rules::VotesAreLogged.broken_in(first)];
         assert_eq!(rules::JobsAwaitExposedSubmits.broken_in(with_and_without), [1, 2]);
     }
+}
+
+/// Two commits each add five jobs, and write on a host of their own. Their decisions then give them timestamps that are
+/// `gap` apart, and reach the queue's host in the order of `arrivals`. Returns the jobs as a lone consumer gets them.
+fn claims_of_two_commits(options: [Options; 2], gap: u64, arrivals: [usize; 2]) -> Vec<u8> {
+    let (mut world, queue) = queue_among_nine();
+    world.hold(|it| it.to.0 <= 3 && matches!(it.request(), Some(Request::Decide(..))));
+    for (nth, options) in (0..).zip(options) {
+        begin(&mut world, 7 + usize::from(nth), async move |tx| {
+            for number in 0..5 {
+                add(queue, tx, 10 * nth + number, options).await?;
+            }
+            tx.write(VarId::root(HostId(5 + u32::from(nth))).at(101), job(1))
+        });
+        world.run_for(ms(10));
+    }
+    let mut decisions = std::mem::take(world.held());
+    assert_eq!(decisions.len(), 2);
+    // The other hosts' clocks could have given any timestamps that are above both votes.
+    let mut timestamps = Vec::from_iter(decisions.iter_mut().map(|it| match &mut it.message {
+        PeerMessage::ToHost(ToHost {
+            request: Request::Decide(_, Decision::Commit(at)), ..
+        }) => at,
+        other => panic!("{other:?}"),
+    }));
+    let first = timestamps[0].0.max(timestamps[1].0) + 100_000;
+    (timestamps[0].0, timestamps[1].0) = (first, first + gap);
+    for nth in arrivals {
+        world.pass(decisions[nth].clone());
+        world.run_for(ms(2));
+    }
+    world.release();
+    world.run_for(ms(1_000));
+    let claim = async move |tx: &Tx| queue.claim(tx, HOUR).await;
+    (0..10).map(|_| transact(&mut world, claim).job.bytes()[0]).collect()
+}
+
+const IN_TURN: [u8; 10] = [0, 1, 2, 3, 4, 10, 11, 12, 13, 14];
+
+fn briefly_delayed() -> JobOptions {
+    JobOptions { due: Some(Due::After(ms(100))), ..JobOptions::default() }
+}
+
+const WAYS_TO_ADD: [Options; 3] = [None, Some(JobOptions::default), Some(briefly_delayed)];
+
+#[test]
+fn no_job_lands_amid_those_of_an_earlier_commit() {
+    for (later, arrivals) in WAYS_TO_ADD.into_iter().flat_map(|it| [(it, [0, 1]), (it, [1, 0])]) {
+        assert_eq!(claims_of_two_commits([None, later], 2, arrivals), IN_TURN);
+    }
+    for (later, arrivals) in [(None, [0, 1]), (WAYS_TO_ADD[2], [1, 0])] {
+        let claims = || claims_of_two_commits([None, later], 2, arrivals);
+        assert_ne!(rules::IndexesAreNoPlaces.broken_in(claims), IN_TURN);
+    }
+}
+
+#[test]
+fn two_commits_with_one_timestamp_keep_their_jobs_together() {
+    for options in WAYS_TO_ADD.into_iter().flat_map(|it| WAYS_TO_ADD.map(|other| [it, other])) {
+        assert_eq!(claims_of_two_commits(options, 0, [0, 1]), IN_TURN);
+    }
+    let claims = || claims_of_two_commits([WAYS_TO_ADD[1]; 2], 0, [0, 1]);
+    assert_ne!(rules::TiedCommitsStayWhole.broken_in(claims), IN_TURN);
 }
 
 #[test]

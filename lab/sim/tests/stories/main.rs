@@ -23,6 +23,7 @@ mod locks;
 mod machines;
 mod old_copies;
 mod outages;
+mod overridden_holds;
 mod overrides;
 mod passed_over;
 mod preloading;

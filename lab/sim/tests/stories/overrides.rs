@@ -181,6 +181,7 @@ fn a_variable_that_outlives_an_override_is_kept_for_a_name_on_another_host() {
             world.run_for(ms(500));
         });
         give_override(world, gone);
+        world.inflict(Fault::Order(Order::GoneAnyway(gone)));
         transact_as(world, 4, async move |tx| tx.write(name, Value::default()));
         world.run_for(ms(120_000));
         let kept = world.residence(var);

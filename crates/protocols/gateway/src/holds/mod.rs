@@ -5,7 +5,8 @@
 //! that connection and still has, whether it is running, paused or cut off.
 //!
 //! - Holds outlive their connection. The gateway forgets a closed connection's holds once no host
-//!   asks about them any more. That is always safe, since the connection then counts as silent.
+//!   asks about them any more. The connection then counts as silent, which is safe while its enrolments last. An
+//!   override may lose those, so the gateway keeps a connection whose host is away, to enrol it again.
 //! - One answer reports a connection's holds as of one moment.
 
 // A method is documented when its name leaves something unsaid.
@@ -22,7 +23,7 @@ use tessel_wire::reclaim::{
 };
 use tessel_wire::{Block, HostId, SessionId, VarId, limits};
 
-pub use self::unsent::Unsent;
+pub use self::unsent::{Queue, Unsent};
 use crate::rules;
 
 /// How many ended sessions are remembered. A node can prove again that an older one is gone.
@@ -38,8 +39,9 @@ struct Held {
     vars: VarSet,
     holder: Option<Holder>,
     is_sponsored: bool,
-    /// The hosts that the connection has asked to enrol it directly, while it is open.
+    /// The hosts that the connection has asked to enrol it directly, and the sponsors among those.
     hosts: BTreeSet<HostId>,
+    sponsors: Option<Sponsors>,
     /// Once the connection has closed: when it was last heard, and when a host last asked about it.
     heard: Time,
     asked: Time,
@@ -108,11 +110,25 @@ impl Holds {
         }
     }
 
-    /// Notes that `host` may have to be told of the connection's goodbye.
+    /// Notes that `host` may have to be told of the connection's goodbye, or to enrol it again.
     pub fn note_enrolment(&mut self, conn: ConnId, host: HostId, enrolment: &Enrolment) {
         if let Some(held) = self.open.get_mut(&conn).filter(|_| enrolment.is_direct_at(host)) {
             held.hosts.insert(host);
+            held.sponsors = held.sponsors.or(enrolment.sponsors);
         }
+    }
+
+    /// Every direct enrolment that a connection has asked for, whether it is open or closed.
+    pub fn direct_enrolments(&self) -> Queue {
+        let mut all = Queue::default();
+        for held in self.open.values().chain(self.closed.values()) {
+            for (holder, &host) in held.holder.iter().cycle().zip(&held.hosts) {
+                let sponsors = held.sponsors.filter(|it| it.includes(host));
+                let (holder, adopted) = (holder.clone(), Vec::new());
+                all.add(host, Enrolment { holder, adopted, sponsors, is_firm: false });
+            }
+        }
+        all
     }
 
     fn detach(&mut self, conn: ConnId) -> Option<Held> {
@@ -143,6 +159,8 @@ impl Holds {
             let closed = self.closed.entry((session, connection)).or_default();
             (closed.holder, closed.heard, closed.asked) = (held.holder, heard, heard);
             closed.vars.append(held.vars);
+            closed.hosts.extend(held.hosts);
+            closed.sponsors = closed.sponsors.or(held.sponsors);
         }
     }
 
@@ -245,9 +263,17 @@ impl Holds {
         }
     }
 
-    pub fn expire(&mut self, now: Time) {
+    pub fn expire(&mut self, mut is_away: impl FnMut(HostId) -> bool, now: Time) {
         if now >= self.next_expiry {
             self.next_expiry = now + self.pace.0;
+            for held in
+                self.closed.values_mut().filter(|it| now - it.asked >= self.pace.expiry() / 2)
+            {
+                // A host that is away cannot ask.
+                if held.hosts.iter().any(|&it| is_away(it)) && rules::HoldsOutlastOutages.kept() {
+                    held.asked = now;
+                }
+            }
             self.closed.retain(|_, held| now - held.asked < self.pace.expiry());
         }
     }

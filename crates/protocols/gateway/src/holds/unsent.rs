@@ -35,6 +35,10 @@ impl Queue {
         }
     }
 
+    pub fn append(&mut self, other: Self) {
+        other.0.into_iter().for_each(|((host, _), it)| self.add(host, it));
+    }
+
     /// Takes one request's worth of enrolments for the first host from `first` on, wrapping round.
     pub fn take(&mut self, first: HostId) -> Option<(HostId, Vec<Enrolment>)> {
         let (&(host, _), _) =

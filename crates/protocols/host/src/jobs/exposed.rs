@@ -74,7 +74,7 @@ impl Exposed {
 }
 
 /// The variables in which a part gives jobs places, if they are work queues.
-fn targets(part: &Part) -> Vec<VarId> {
+pub(super) fn targets(part: &Part) -> Vec<VarId> {
     let placing = part.writes.iter().filter(|it| it.may_place_job());
     let mut vars = Vec::from_iter(placing.map(|it| it.cell().var));
     vars.sort();

@@ -3,22 +3,30 @@
 //! The leader turns each write into plain assignments of cells, so followers evaluate nothing. Those leave out
 //! [a payload that is stored already](tessel_state::whole).
 //!
-//! - A job's place is the timestamp of its commit, however late the decision reaches this host.
+//! - A job's place is the timestamp of its commit, however late the decision reaches this host, and then its number in
+//!   that commit. So no commit's jobs are split by another's.
+//! - A plain item stores no place, and its index stands in for one. So a put becomes a record wherever another commit's
+//!   place is, or may come to be, between its timestamp and its index. That commit has been applied, or is a [rival](super::rivals).
+//! - Two commits may share a timestamp. A part's numbers start from the distance between its timestamp and the queue's
+//!   version, and beside a rival it leaves that version past its last number. So the second goes behind all of the first.
 //! - Jobs die, and are put off, in the order of the part's writes.
 //! - A dead letter and its job's record come and go in one commit. Whoever reads that record reads the dead
 //!   letters too, so a push or a pop needs no access to it.
-//! - A part gives one version to all that it changes in a queue. That is above every version there.
+//! - A part gives one version to all the records that it changes in a queue. That is above every version there.
 //! - After each part, the head is the number of jobs that can be claimed.
 //! - A stage ends by a commit of the leader's own, as a timer [fires](crate::timers::firing). So a lease is either
 //!   finished or lost, and never both.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_shapes::{Behaviour, Jobs};
 use tessel_state::{State, TimerClock, Variable};
 use tessel_wire::jobs::*;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Access, Content, Delivery, Key, Timestamp, Value, VarId, Write};
+use tessel_wire::{Access, Content, Delivery, Key, Timestamp, Value, VarId, Write, limits};
 
 use crate::jobs::access::Transition;
+use crate::jobs::rivals::Rivals;
 use crate::participant::{Participant, View};
 use crate::{Step, rules};
 
@@ -27,18 +35,20 @@ struct Opened {
     var: VarId,
     version: Timestamp,
     changes_head: bool,
+    /// The least version from which the next part's numbers would follow all of this one's.
+    past_numbers: Timestamp,
 }
 
 /// What one part has done to work queues so far.
 pub struct JobWrites {
-    /// The commit's timestamp, and the least version that it may give.
-    timestamp: Timestamp,
+    /// The timestamp of the commit or of the batch's current member, and the least version that it may give.
+    pub timestamp: Timestamp,
     version: Timestamp,
     opened: Vec<Opened>,
     /// The highest number that a job has been given within the commit.
     last_number: u32,
-    /// The queues that the part puts plain items in, and that a later commit has changed already.
-    overtaken: Vec<VarId>,
+    /// The queues in which the part's puts become records.
+    as_records: BTreeSet<VarId>,
 }
 
 fn jobs_of(var: VarId, state: &State) -> Option<&Jobs> {
@@ -79,18 +89,33 @@ fn record_for_letter(write: &Write, state: &State) -> Option<(Key, Value)> {
 
 impl JobWrites {
     pub fn new(timestamp: Timestamp, version: Timestamp) -> Self {
-        Self { timestamp, version, opened: Vec::new(), last_number: 0, overtaken: Vec::new() }
+        Self { timestamp, version, opened: Vec::new(), last_number: 0, as_records: BTreeSet::new() }
     }
 
-    /// Finds the work queues in which a decided part's plain items would come after later commits' jobs.
-    pub fn find_overtaken(&mut self, writes: &[Write], state: &State) {
+    /// Finds the work queues in which the indexes of a part's puts could not stand in for their places.
+    pub fn choose_records(&mut self, writes: &[Write], rivals: &Rivals, state: &State) {
+        let mut counts = BTreeMap::new();
         for write in writes.iter().filter(|_| rules::JobsArePlacedByTimestamp.kept()) {
             if let Write::Put(var, _) | Write::PutResult(var, _) = *write
-                && (state.version(var.head()) >= self.timestamp || self.version > self.timestamp)
+                && !counts.contains_key(&var)
                 && is_work_queue(var, state)
-                && !self.overtaken.contains(&var)
             {
-                self.overtaken.push(var);
+                counts.insert(var, 0);
+            }
+        }
+        if counts.is_empty() {
+            return;
+        }
+        // Each of the part's writes to a queue may move the next index on by one.
+        for write in writes {
+            counts.entry(write.cell().var).and_modify(|count| *count += 1);
+        }
+        for (var, count) in counts {
+            let has_changed = |key| state.version(key) >= self.timestamp;
+            let is_overtaken = has_changed(var.head()) || self.version > self.timestamp;
+            let may_be_split = count > 1 && (rivals.any_at(var) || has_changed(var.at(TALLY)));
+            if is_overtaken || may_be_split && rules::IndexesAreNoPlaces.kept() {
+                self.as_records.insert(var);
             }
         }
     }
@@ -101,7 +126,7 @@ impl JobWrites {
             let latest = step.state().version(var.head()).max(step.state().version(var.at(TALLY)));
             let version = self.version.max(latest.next());
             set(var.at(TALLY), Content::Count(0), version, step);
-            self.opened.push(Opened { var, version, changes_head: false });
+            self.opened.push(Opened { var, version, changes_head: false, past_numbers: version });
             self.opened.len() - 1
         });
         &mut self.opened[at]
@@ -113,6 +138,20 @@ impl JobWrites {
         if let Some(bag) = bags.find(|&var| jobs_of(var, step.state()).is_some()) {
             self.open(bag, step);
         }
+    }
+}
+
+impl Opened {
+    /// The number to store for a job that has `number` within a commit at `timestamp`.
+    fn number(&mut self, timestamp: Timestamp, number: u32) -> u32 {
+        if !rules::TiedCommitsStayWhole.kept() {
+            return number;
+        }
+        let first = self.version.0.saturating_sub(timestamp.0).min(u64::from(u32::MAX / 2));
+        // A worker chooses its numbers, and may move the clock no further than its puts could.
+        let last = first + u64::from(number).min(limits::KEYS as u64);
+        self.past_numbers = self.past_numbers.max(Timestamp(timestamp.0 + last));
+        number.saturating_add(first as u32)
     }
 }
 
@@ -132,9 +171,8 @@ impl Participant {
     ) -> bool {
         match (write, write.job()) {
             (_, Some((key, value))) => self.change_job(key, value, writes, changed, step),
-            // A plain item's place is its index, which would be too late.
-            (&Write::Put(var, ref item), _) if writes.overtaken.contains(&var) => {
-                let index = step.state().version(var.head()).next();
+            (&Write::Put(var, ref item), _) if writes.as_records.contains(&var) => {
+                let index = step.state().version(var.head()).next().max(writes.timestamp);
                 let job = Job { place: (Timestamp::NEVER, 0), ..Job::of_item(index.0, item) };
                 let key = var.at(JobKey::Generated.at(index.0));
                 self.change_job(key, &job.to_value(), writes, changed, step);
@@ -166,7 +204,7 @@ impl Participant {
         changed: &mut Vec<Key>,
         step: &mut Step,
     ) {
-        let (timestamp, var) = (writes.timestamp, written.var);
+        let (timestamp, last_number, var) = (writes.timestamp, writes.last_number, written.var);
         let queue = writes.open(var, step);
         let jobs = jobs_of(var, step.state()).expect("its tally has just been written");
         let Ok(transition) = Transition::of(written, value, jobs) else {
@@ -187,9 +225,10 @@ impl Participant {
             job.ready_since = jobs.ready_since(key.index, job);
             if job.place.0 == Timestamp::NEVER {
                 // A worker numbers only the records that it writes itself.
-                job.place.1 =
-                    if key == written { job.place.1 } else { writes.last_number.saturating_add(1) };
-                writes.last_number = writes.last_number.max(job.place.1);
+                let is_numbered = key == written && job.place.1 > 0;
+                let number = if is_numbered { job.place.1 } else { last_number.saturating_add(1) };
+                job.place.1 = queue.number(timestamp, number);
+                writes.last_number = last_number.max(number);
             }
             let by_timestamp = rules::JobsArePlacedByTimestamp.kept();
             *job = job.placed_at(if by_timestamp { timestamp } else { version });
@@ -251,12 +290,15 @@ impl Participant {
         changed: &mut Vec<Key>,
         step: &mut Step,
     ) {
-        for Opened { var, version, changes_head } in writes.opened {
-            self.clock.raise(version, step);
+        for Opened { var, version, changes_head, past_numbers } in writes.opened {
+            let last = if self.rivals.any_at(var) { past_numbers } else { version };
+            self.clock.raise(last, step);
             changed.push(var.at(TALLY));
             if changes_head {
-                self.recount(var, version, step);
+                self.recount(var, last, step);
                 changed.push(var.head());
+            } else if last > version {
+                set(var.at(TALLY), Content::Count(0), last, step);
             }
         }
     }
@@ -291,7 +333,7 @@ impl Participant {
         });
         let (mut writes, mut busy, mut bytes) = (Vec::new(), Vec::new(), 0);
         for (index, is_over) in due.chain(taken) {
-            if writes.len() == most || bytes >= tessel_wire::limits::VALUE_BYTES / 4 {
+            if writes.len() == most || bytes >= limits::VALUE_BYTES / 4 {
                 break;
             }
             let job = jobs.job(index).expect("the order follows the records");

@@ -67,7 +67,7 @@ impl Participant {
         if is_exposed && needs_log {
             self.exposed.add(&prepared, step.state());
         }
-        self.add_prepared(prepared);
+        self.add_prepared(prepared, step);
         self.owe_vote(OwedVote { id, asker, needs_log }, step)
     }
 
@@ -84,7 +84,8 @@ impl Participant {
         timestamp
     }
 
-    pub(super) fn add_prepared(&mut self, prepared: Prepared) {
+    pub(super) fn add_prepared(&mut self, prepared: Prepared, step: &Step) {
+        self.rivals.add(&prepared.proposal, step.state());
         self.members.add(&prepared.proposal);
         self.note_undecided_freeze(&prepared);
         self.recover_at = self.recover_at.min(prepared.recovery.first_check());
@@ -120,8 +121,8 @@ impl Participant {
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         let mut jobs = JobWrites::new(timestamp, version);
-        if proposal.hosts.len() > 1 {
-            jobs.find_overtaken(&proposal.part.writes, step.state());
+        if proposal.hosts.len() > 1 || !self.rivals.is_empty() {
+            jobs.choose_records(&proposal.part.writes, &self.rivals, step.state());
         }
         for (var, shape) in &proposal.part.creates {
             if let Shape::Timer(cell) = shape {
@@ -149,6 +150,7 @@ impl Participant {
             let timestamp = Timestamp(timestamp.0 + u64::from(member.place));
             self.clock.raise(timestamp, step);
             step.mark(|| Edit::Member(member.place));
+            jobs.timestamp = timestamp;
             for write in writes.by_ref().take(member.writes as usize).filter(has_effect) {
                 self.apply_write(write, version.max(timestamp), &mut jobs, &mut changed, step);
             }

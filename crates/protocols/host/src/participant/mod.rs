@@ -62,6 +62,7 @@ pub use self::vote::OwedVote;
 use crate::Step;
 use crate::freezing::Frozen;
 use crate::jobs::exposed::Exposed;
+use crate::jobs::rivals::Rivals;
 use crate::overrides::Voiding;
 use crate::reclaiming::barrier::Barrier;
 use crate::reclaiming::doom::Dooms;
@@ -92,6 +93,7 @@ pub struct Participant {
     pub(crate) frozen: Frozen,
     pub(crate) intents: Intents,
     pub(crate) exposed: Exposed,
+    pub(crate) rivals: Rivals,
     members: BatchMembers,
     decisions: Decisions,
     extremes: Extremes,
@@ -138,6 +140,7 @@ impl Participant {
             frozen: Frozen::of(host, step.state(), step.now),
             intents: Intents::default(),
             exposed: Exposed::default(),
+            rivals: Rivals::default(),
             members: BatchMembers::default(),
             decisions: Decisions::default(),
             extremes: Extremes::default(),
@@ -175,7 +178,7 @@ impl Participant {
                     let prepared = Prepared::inherited(proposal.clone(), accesses, step.now);
                     self.exposed.add(&prepared, step.state());
                     self.exposed.on_yes(id, Time(0));
-                    self.add_prepared(prepared);
+                    self.add_prepared(prepared, step);
                     self.inherit_vote(id, step);
                 }
                 Outcome::Committed(_) | Outcome::Returned(_) | Outcome::Holding(_) => {}

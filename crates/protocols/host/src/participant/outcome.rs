@@ -175,6 +175,7 @@ impl Participant {
     fn remove_prepared(&mut self, id: TxId, step: &mut Step) -> Option<Box<Prepared>> {
         let prepared = self.intents.remove(id)?;
         self.exposed.on_decided(id);
+        self.rivals.on_decided(id);
         assert!(
             matches!(step.state().outcome(id), Some(Outcome::Prepared(_)))
                 || !rules::MembersAreFenced.kept(),

@@ -4,7 +4,7 @@
 //! the end of a delay depend on the moment at which the decision arrives. That moment is the part's **placing**.
 //!
 //! - A snapshot's image is settled only once the leader that took it has durably placed each such part.
-//! - The image then applies those parts in the same order, by the same clocks, and after the same versions.
+//! - The image then applies those parts in the same order, by the same clocks, after the same versions and beside the same rivals.
 //!   So it shows them exactly as the live state does.
 //! - A backup waits only if some part has jobs, since their ids and their order outlast a restore. Otherwise, if
 //!   any placing is unknown, it commits every transaction at this host's vote.
@@ -21,6 +21,7 @@ use tessel_wire::{Cell, HostId, Key, Part, Shape, Term, Timestamp, TxId, Write, 
 
 use super::clock::HostClock;
 use super::{Participant, Prepared};
+use crate::jobs::rivals::Rivals;
 use crate::jobs::writes::is_work_queue;
 use crate::timers::clocks::TimerClocks;
 use crate::{Step, rules};
@@ -35,6 +36,7 @@ pub struct Placing {
     timers: TimerClocks,
     /// The versions that the heads and tallies of the part's bags and queues had.
     versions: BTreeMap<Key, Timestamp>,
+    rivals: Rivals,
 }
 
 /// Where a leader leaves a part's placing for the images, with the position at which that is durable.
@@ -73,6 +75,7 @@ impl Participant {
     pub(super) fn placing(&self, part: &Part, timestamp: Timestamp, state: &State) -> Placing {
         let written = part.writes.iter().map(|write| write.cell().var);
         let bags = written.filter(|&var| state.variable(var).and_then(Variable::items).is_some());
+        let rivals = self.rivals.frozen_at(bags.clone());
         let keys = bags.flat_map(|var| [var.head(), var.at(TALLY), dead_letters_of(var).head()]);
         Placing {
             order: self.commits,
@@ -80,6 +83,7 @@ impl Participant {
             clock: self.clock.clone(),
             timers: self.timer_clocks.clone(),
             versions: keys.map(|key| (key, state.version(key))).collect(),
+            rivals,
         }
     }
 
@@ -109,6 +113,7 @@ impl Participant {
     /// Gives an image the clocks and versions of a placing.
     fn go_to(&mut self, placing: &Placing, step: &mut Step) {
         (self.clock, self.timer_clocks) = (placing.clock.clone(), placing.timers.clone());
+        self.rivals = placing.rivals.clone();
         self.clock.raise(placing.clock.last(), step);
         for (&key, &version) in &placing.versions {
             if let Some(cell) = step.state().cell(key).filter(|cell| cell.version < version) {

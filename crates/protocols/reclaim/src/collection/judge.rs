@@ -9,7 +9,8 @@ use tessel_wire::{HostId, Timestamp};
 use super::{Collection, Page, Stage};
 use crate::exchange::Exchange;
 use crate::graph::{Index, Mark, Vertex};
-use crate::roots::{Absentee, RootSet, Turn};
+use crate::reenrolling::Doubt;
+use crate::roots::{Absentee, RootSet, Turn, UNBOUNDED};
 use crate::rules;
 
 /// The most variables that one collection hands on to the next as its starting points. Any others
@@ -173,6 +174,24 @@ impl Collection {
             if peer.is_lost && rules::AbsentReferrerKeeps.kept() {
                 peer.horizons.insert(mark_for(Absentee::Host(host)), Timestamp(u64::MAX));
             }
+        }
+    }
+
+    /// Keeps what a worker may hold, if an override has lost its enrolment. A variable that is older than the
+    /// override has no birth.
+    pub(super) fn set_horizons_of_unenrolled(
+        &mut self,
+        mut mark_for: impl FnMut(Absentee) -> Mark,
+    ) {
+        for peer in self.peers.values_mut() {
+            let lists_sponsors = peer.enrolled.iter().any(|page| !page.sponsors.is_empty());
+            let horizon = match self.doubt {
+                Doubt::None => return,
+                Doubt::Older if !lists_sponsors => Timestamp::NEVER,
+                Doubt::Older | Doubt::All => UNBOUNDED,
+            };
+            let known = peer.horizons.entry(mark_for(Absentee::Unenrolled)).or_default();
+            *known = horizon.max(*known);
         }
     }
 

@@ -20,6 +20,7 @@ use tessel_wire::{ClusterMap, HostId, Timestamp, VarId};
 use self::peer::{Peer, next_slice};
 use super::exchange::{Exchange, Response};
 use super::graph::{Graph, Index, Mark};
+use super::reenrolling::Doubt;
 use super::roots::{Absentee, RootSet, Union};
 use crate::rules;
 
@@ -91,6 +92,8 @@ pub struct Collection {
     is_closed: bool,
     /// Whether a host was lost after it had responded.
     pub is_interrupted: bool,
+    /// How far an override has put the hosts' enrolments in doubt.
+    pub doubt: Doubt,
     /// Three queues of vertices in scope. `described` has those that their hosts have just
     /// described. `deferred` has those that wait for other hosts' counts. `expanding` has those
     /// whose edges are being followed, each with its next edge.
@@ -143,6 +146,7 @@ impl Collection {
             is_partial: false,
             is_closed: true,
             is_interrupted: false,
+            doubt: Doubt::None,
             described,
             deferred,
             expanding,
@@ -237,7 +241,7 @@ impl Collection {
     fn next_stage(
         &mut self,
         exchange: &mut Exchange,
-        mark_for: impl FnMut(Absentee) -> Mark,
+        mut mark_for: impl FnMut(Absentee) -> Mark,
     ) -> Stage {
         match self.stage {
             Stage::Examine if !self.deferred.is_empty() => {
@@ -262,7 +266,8 @@ impl Collection {
                 Stage::Validate
             }
             Stage::Validate => {
-                self.set_horizons_of_lost(mark_for);
+                self.set_horizons_of_lost(&mut mark_for);
+                self.set_horizons_of_unenrolled(mark_for);
                 Stage::Horizons
             }
             Stage::Horizons => Stage::MarkRoots,

@@ -553,6 +553,11 @@ impl Replica {
         self.rejoin.is_overridden && self.rejoin.phase != Phase::CaughtUp
     }
 
+    /// Whether this replica has obeyed an override since it started.
+    pub fn has_obeyed_override(&self) -> bool {
+        self.rejoin.is_overridden
+    }
+
     /// The next leader takes any such gap for an override, so nothing else may make one.
     fn skip_terms(&mut self) {
         if rules::OverridesSkipTerms.kept() {
