@@ -9,6 +9,7 @@ The scenario `pairs` is for three nodes, and `five` for five or more.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from cluster import SetupFailed
 from faults import Trouble
 
 LOGGED_OUT_AFTER, SERVED_WITHIN = 47, 30
@@ -79,6 +80,30 @@ def blackout_but_one(f: Trouble) -> None:
         blackout(f, "O31", old, overrides=True)
 
 
+def override_in_a_split(f: Trouble) -> None:
+    """The operator reaches both sides, and the far side could not hear of an override."""
+    set_replicas(f, 3)
+    f.severe = True
+    hosts = [{it["node"] for it in host["copies"]} for host in f.cluster.ask("status")["hosts"]]
+    dead, restarted, _ = near = [it for it in f.nodes if it.number in hosts[0]]
+    far = [it for it in f.nodes if it not in near]
+    if not any(len(nodes - hosts[0]) >= 2 for nodes in hosts):
+        raise SetupFailed("no host has a majority beyond the split")
+    said = ""
+
+    def is_refused() -> bool:
+        nonlocal said
+        said = f.cluster.command("override", "--gone", dead.number, "--accept-data-loss").stderr
+        return "cannot reach host" in said
+
+    with f.cluster.dropping([it.machine for it in near], [it.machine for it in far]):
+        with f.killed([dead]):
+            with f.killed([restarted]):
+                f.wait(3, 4)
+            f.run.expect("O10", f.comes_true(is_refused, SERVED_WITHIN), f"override said: {said}")
+    f.await_health()
+
+
 def kill_two_of_five(f: Trouble) -> None:
     """Every host keeps its majority, so no limit is excused."""
     set_replicas(f, 5)
@@ -97,5 +122,5 @@ def resize_beside_a_restart(f: Trouble) -> None:
 
 SCENARIOS = {
     "pairs": [stop_both_beside_dead, stop_and_lose_folder_beside_dead, blackout_of_a_pair],
-    "five": [blackout_but_one, kill_two_of_five, resize_beside_a_restart],
+    "five": [blackout_but_one, kill_two_of_five, resize_beside_a_restart, override_in_a_split],
 }

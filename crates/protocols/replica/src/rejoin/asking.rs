@@ -548,11 +548,6 @@ impl Replica {
         }
     }
 
-    /// Whether this replica has been given an override, and has yet to catch up.
-    pub fn is_obeying_override(&self) -> bool {
-        self.rejoin.is_overridden && self.rejoin.phase != Phase::CaughtUp
-    }
-
     /// Whether this replica has obeyed an override since it started.
     pub fn has_obeyed_override(&self) -> bool {
         self.rejoin.is_overridden
