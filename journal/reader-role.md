@@ -41,3 +41,5 @@ the request arrives, since an outcome may never come back to that connection.
 Since copies have disposable ids, it seemed that `set` could stop searching for the root of a copy. But the copy beside the root has an
 ordinary id, and those of 0.3 have a session's ids. Refusing every unnamed variable that comes just after a counter was tried instead.
 An existing test makes exactly that pair in ordinary use, so the search stays.
+
+**Since 0.6** a reader holds as a worker does, since [P5 has no exception for it](bugs/readers-handle-kept-nothing.md).
