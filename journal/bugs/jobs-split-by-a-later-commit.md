@@ -16,7 +16,9 @@ The leader logs only what 0.5 could, so replicas of both releases agree, and not
 | Items store their places. | It is a new format, so the bug would last until finalising, and every item would grow. |
 | A hash of the commit's id breaks ties. | A number has too few spare bits to make that exact. |
 
-**What it cost.** COSTS
+**What it cost.** Such puts now take a record's memory and log, as a `submit` does. On the outside test's load, three nodes used 1.95, 0.93 and 2.02 s of CPU before, and 1.68, 1.71 and 1.79 s after.
+Those were development builds in turn on a very busy machine, so they rule out only a large cost. A commit on one host, with no rival anywhere on that host, does no more work.
 
 **The tests** are `no_job_lands_amid_those_of_an_earlier_commit` and `two_commits_with_one_timestamp_keep_their_jobs_together`. Seeds had checked order only within groups of limit one. With `--timers` they now have commits
-of several jobs, and a last consumer checks all that is left. Failures and reschedules must also have one timestamp.
+of several jobs, and a last consumer checks all that is left. Of 300 seeds, 14 failed without `IndexesAreNoPlaces` and 18 without `TiedCommitsStayWhole`, when such commits
+were more frequent than they are now. Failures and reschedules must also have one timestamp.

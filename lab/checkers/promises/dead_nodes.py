@@ -85,9 +85,9 @@ def override_in_a_split(f: Trouble) -> None:
     set_replicas(f, 3)
     f.severe = True
     hosts = [{it["node"] for it in host["copies"]} for host in f.cluster.ask("status")["hosts"]]
-    dead, restarted, _ = near = [it for it in f.nodes if it.number in hosts[0]]
+    dead, restarted, _ = near = [it for it in f.nodes if it.number in hosts[-1]]
     far = [it for it in f.nodes if it not in near]
-    if not any(len(nodes - hosts[0]) >= 2 for nodes in hosts):
+    if not any(len(nodes - hosts[-1]) >= 2 for nodes in hosts):
         raise SetupFailed("no host has a majority beyond the split")
     said = ""
 
