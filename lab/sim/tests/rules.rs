@@ -762,6 +762,7 @@ fn an_override_that_loses_data_needs_its_rules() {
     {
         seeds_with_options_need(rule, Options { kinds: true, ..Options::default() });
     }
+    seeds_with_options_need(OverridesReenrol, Options { kinds: true, ..Options::default() });
 }
 
 /// Without the rule, a follower that is lent fetches the same variables for ever, and garbage stays.

@@ -109,7 +109,7 @@ fn a_pair_needs_an_operator_after_a_crash_in_which_one_loses_its_folder() {
     fs::remove_dir_all(rig.node(1).dir()).unwrap();
     [0, 1].into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
     expect_refusal(&rig);
-    override_until_served(&rig, &[]);
+    override_until_served(&rig, &["--stopped-nodes", "3"]);
     assert_eq!(rig.tessel(&["get", "stock"]).ok(), "7");
 }
 
@@ -136,7 +136,7 @@ fn a_retired_folder_does_not_rebuild_its_partner_in_a_pair() {
     fs::remove_dir_all(rig.node(0).dir()).unwrap();
     fs::rename(&latest, rig.node(0).dir()).unwrap();
     rig.node_mut(0).restart().unwrap();
-    override_until_served(&rig, &[]);
+    override_until_served(&rig, &["--stopped-nodes", "3"]);
     assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8");
 }
 

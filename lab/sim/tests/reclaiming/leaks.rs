@@ -341,6 +341,8 @@ fn an_absent_host_that_is_forced_back_finds_what_it_once_referred_to() {
     for host in (0..=6).map(HostId) {
         world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: lost });
     }
+    world.run_for(ms(5000));
+    world.inflict(Fault::Order(tessel_sim::Order::GoneAnyway(lost)));
     world.run_for(PROMISED);
     let state = world.node(FOUR).and_then(|node| node.state(key.host())).unwrap().state();
     assert_eq!(state.cell(key).unwrap().content.refs(), [var]);

@@ -8,8 +8,13 @@ fn cut_off(world: &mut World, node: NodeId) {
     world.inflict(Fault::PauseWorker(node.0 as usize - 1));
 }
 
-/// An operator's override loses the end of host 1's log, with the enrolment of a worker on node 4. No
-/// promise covers that, but what the worker reads there afterwards is still kept for it.
+/// Runs a story in which gateways do nothing about overrides, so that only the story's own rule keeps its variable.
+fn without_reenrolling<T>(story: impl FnOnce() -> T) -> T {
+    rules::OverridesReenrol.broken_in(|| rules::DeletionsAwaitReenrolment.broken_in(story))
+}
+
+/// An operator's override loses the end of host 1's log, with the enrolment of a worker on node 4.
+/// What the worker reads there afterwards is kept for it, even before its gateway has enrolled it again.
 #[test]
 fn enrol_in_each_term() {
     let story = || {
@@ -32,6 +37,7 @@ fn enrol_in_each_term() {
         world.run_for(2 * MINUTE);
         Verdict::Ok(world.residence(var))
     };
+    let story = || without_reenrolling(story);
     assert_eq!(story().unwrap(), Residence::Live);
     assert_eq!(rules::EnrolInEachTerm.broken_in(story).unwrap(), Residence::Gone);
 }
@@ -81,6 +87,7 @@ fn overrides_void_horizons() {
         world.run_for(2 * MINUTE);
         Verdict::Ok(world.residence(var))
     };
+    let story = |case| without_reenrolling(|| story(case));
     for case in [(false, false), (true, false), (true, true)] {
         assert_eq!(story(case).unwrap(), Residence::Dormant, "{case:?}");
         let broken = rules::OverridesSkipTerms.broken_in(|| story(case));

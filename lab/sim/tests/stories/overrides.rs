@@ -208,6 +208,7 @@ fn pass_on_and_lose() -> Residence {
     let cell = Store::Cell(VarId::root(HostId(6)).at(1));
     let gone = roll_back(world, B.host(), |world| take(world, vec![cell]));
     give_override(world, gone);
+    world.inflict(Fault::Order(Order::GoneAnyway(gone)));
     take(world, Vec::new());
     world.run_for(ms(300_000));
     world.residence(var)
