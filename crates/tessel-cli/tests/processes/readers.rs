@@ -187,7 +187,7 @@ fn a_reader_gets_no_lock_and_holds_its_variables() {
 
 #[test]
 fn a_readers_handle_keeps_its_variable_until_the_reader_exits() {
-    let cluster = Guarded::with_flags(&["--reclaim-every", "0.5"]);
+    let cluster = Guarded::with_settings(&[("TESSEL_RECLAIM_EVERY", "0.5")]);
     let [held, garbage] = ["held", "garbage"].map(|it| format!("var:{}", make(&cluster, it).var));
     let mut reader = cluster.run("reader", &["watch", &held, "--latest"]);
     assert_eq!(reader.line(), "1");

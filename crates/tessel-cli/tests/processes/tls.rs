@@ -55,14 +55,14 @@ pub struct Guarded {
 
 impl Guarded {
     pub fn new() -> Self {
-        Self::with_flags(&[])
+        Self::with_settings(&[])
     }
 
-    pub fn with_flags(flags: &[&str]) -> Self {
+    pub fn with_settings(env: &[(&str, &str)]) -> Self {
         let certs = Certs::new();
         let (data, node) = (certs.folder("data"), certs.folder("node"));
         let args = ["up", "--json", "--dir", text(&data), "--tls", text(&node)];
-        let mut up = tessel(&[&args, flags].concat());
+        let mut up = Process::start(command(&args).envs(env.iter().copied()));
         let mut ready: serde_json::Value = serde_json::from_str(&up.line()).unwrap();
         Self { _up: up, nodes: serde_json::from_value(ready["nodes"].take()).unwrap(), certs }
     }
