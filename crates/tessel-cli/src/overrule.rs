@@ -127,7 +127,6 @@ impl Override {
         let predecessors = self.predecessors(survey, &nodes)?;
         let mut risks = Vec::from_iter(self.unstopped(&predecessors, "a peer that loses its disk"));
         let lost = self.waiting_replicas(survey, |_, it| waits_for_node(it, Role::OPERATOR));
-        if !lost.is_empty() {}
         if !lost.is_empty() && !self.accept_data_loss {
             risks.push(format!(
                 "{} would go on from a minority of the replicas, and commits that no running node has \

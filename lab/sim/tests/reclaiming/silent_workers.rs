@@ -8,11 +8,6 @@ fn cut_off(world: &mut World, node: NodeId) {
     world.inflict(Fault::PauseWorker(node.0 as usize - 1));
 }
 
-/// Runs a story in which gateways do nothing about overrides, so that only the story's own rule keeps its variable.
-fn without_reenrolling<T>(story: impl FnOnce() -> T) -> T {
-    rules::OverridesReenrol.broken_in(|| rules::DeletionsAwaitReenrolment.broken_in(story))
-}
-
 /// An operator's override loses the end of host 1's log, with the enrolment of a worker on node 4.
 /// What the worker reads there afterwards is kept for it, even before its gateway has enrolled it again.
 #[test]
@@ -32,12 +27,13 @@ fn enrol_in_each_term() {
             world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: THREE });
         }
         world.run_for(ms(5000));
+        world.inflict(Fault::Order(tessel_sim::Order::GoneAnyway(THREE)));
         transact(&mut world, 3, [Grab(A)])?;
         transact(&mut world, 4, [Set(A)])?;
         world.run_for(2 * MINUTE);
         Verdict::Ok(world.residence(var))
     };
-    let story = || without_reenrolling(story);
+    let story = || rules::OverridesReenrol.broken_in(story);
     assert_eq!(story().unwrap(), Residence::Live);
     assert_eq!(rules::EnrolInEachTerm.broken_in(story).unwrap(), Residence::Gone);
 }
@@ -87,9 +83,11 @@ fn overrides_void_horizons() {
         world.run_for(2 * MINUTE);
         Verdict::Ok(world.residence(var))
     };
-    let story = |case| without_reenrolling(|| story(case));
     for case in [(false, false), (true, false), (true, true)] {
-        assert_eq!(story(case).unwrap(), Residence::Dormant, "{case:?}");
+        // Either of these rules would keep the variable too.
+        let alone = || rules::OverridesReenrol.broken_in(|| story(case));
+        let alone = rules::DeletionsAwaitReenrolment.broken_in(alone);
+        assert_eq!(alone.unwrap(), Residence::Dormant, "{case:?}");
         let broken = rules::OverridesSkipTerms.broken_in(|| story(case));
         assert_eq!(broken.unwrap(), Residence::Gone);
     }
