@@ -29,7 +29,8 @@ pub struct JobLoad {
     queues: [WorkQueue; 2],
     /// A counter on each of two hosts. Every transaction adds to one, so that it gets a timestamp.
     counters: [Key; 2],
-    /// How many more calls add several jobs to the second queue. They come first, and close together.
+    /// How many more calls add several jobs to the second queue. They come last and close together, so
+    /// their jobs are left for the auditor, and faults have had time to set the clocks apart.
     bursts: Cell<u32>,
     numbers: Cell<u64>,
     /// The ids that have been generated, each with its job. Any task may use them, or any of the leases.
@@ -75,7 +76,7 @@ impl JobLoad {
     pub fn create(world: &mut World, dice: &mut Dice) -> Verdict<Rc<Self>> {
         let all = world.map().name_hosts.clone();
         let hosts: [HostId; 3] = std::array::from_fn(|_| dice.pick(&all));
-        let bursts = dice.pick(&[0, 0, 30]);
+        let bursts = dice.pick(&[0, 80]);
         complete(world, 0, async move |tx: &Tx, _: &_| {
             let queue = |host| WorkQueue::create(tx, host, MAX_TRIES);
             let counter = |host| tx.create(host, Shape::One(Content::Count(0)));
@@ -107,7 +108,7 @@ impl JobLoad {
             if let [claim @ JobOp::Claim { is_try: true, .. }, other] = &ops[..] {
                 ops = [claim, other].repeat(6).into_iter().cloned().collect();
             }
-            let is_burst = self.bursts.get() > 0;
+            let is_burst = self.bursts.get() > 0 && context.now() + ms(300) > end;
             if is_burst {
                 self.bursts.update(|it| it - 1);
                 ops.extend(burst(&mut dice));
