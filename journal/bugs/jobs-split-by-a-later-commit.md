@@ -20,5 +20,5 @@ The leader logs only what 0.5 could, so replicas of both releases agree, and not
 Those were development builds in turn on a very busy machine, so they rule out only a large cost. A commit on one host, with no rival anywhere on that host, does no more work.
 
 **The tests** are `no_job_lands_amid_those_of_an_earlier_commit` and `two_commits_with_one_timestamp_keep_their_jobs_together`. Seeds had checked order only within groups of limit one. With `--timers` they now have commits
-of several jobs, and a last consumer checks all that is left. Of 300 seeds, 14 failed without `IndexesAreNoPlaces` and 18 without `TiedCommitsStayWhole`, when such commits
-were more frequent than they are now. Failures and reschedules must also have one timestamp.
+of several jobs, and a last consumer checks all that is left. Of 150 seeds, 5 fail without `IndexesAreNoPlaces` and 7 without `TiedCommitsStayWhole`. With those commits at the
+start of a run, and not at its end, none of 120 failed without the first rule. Failures and reschedules must also have one timestamp.
