@@ -13,15 +13,23 @@ const (
 	checkedChunk = 1000
 )
 
+// A foundValue is the value of one of several keys, with the position of that key.
+type foundValue[V any] struct {
+	at    int
+	value V
+}
+
+func (it *foundValue[V]) fields() tuple { return tuple{&it.at, &it.value} }
+
 // GetMany returns the value for each of keys, and whether there is one, in one round trip.
 func (m Map[K, V]) GetMany(tx *Tx, keys []K) (values []V, found []bool, err error) {
-	present, err := get[[]Entry[int, V]](tx, "map.get_many", m.Handle, mapKey{spread(keys)})
+	present, err := get[[]foundValue[V]](tx, "map.get_many", m.Handle, mapKey{spread(keys)})
 	if err != nil {
 		return nil, nil, err
 	}
 	values, found = make([]V, len(keys)), make([]bool, len(keys))
 	for _, it := range present {
-		values[it.Key], found[it.Key] = it.Value, true
+		values[it.at], found[it.at] = it.value, true
 	}
 	return values, found, nil
 }
@@ -30,7 +38,7 @@ func (m Map[K, V]) GetMany(tx *Tx, keys []K) (values []V, found []bool, err erro
 // For more than fit in a transaction, use [Map.Load].
 func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
 	keys, values := keysAndValues(entries)
-	replaced, err := get[[]Entry[int, V]](tx, "map.insert_many", m.Handle, keys, values)
+	replaced, err := get[[]foundValue[V]](tx, "map.insert_many", m.Handle, keys, values)
 	if err != nil {
 		return 0, err
 	}
@@ -65,7 +73,7 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 		}
 	}
 	for key, value := range entries {
-		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(value).held()}
+		entry := Entry[encoded, encoded]{encodeNow(mapKey{declared[K]{key}}).held(), encodeNow(declared[V]{value}).held()}
 		if err := cmp.Or(entry.Key.err, entry.Value.err); err != nil {
 			return loaded, err
 		}
@@ -93,7 +101,7 @@ func closeHandles(chunk []Entry[encoded, encoded]) {
 // store stores one chunk of a load, and returns how many entries the next should have.
 func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[encoded, encoded]) (next int, err error) {
 	var asked *int
-	var records []*layout
+	var records []record
 	for _, entry := range chunk {
 		records = append(records, entry.Value.records...)
 	}
@@ -129,7 +137,7 @@ func (*overwritten[V]) fields() tuple { return tuple{new(int), ifItFits{new(V)}}
 func keysAndValues[K, V any](entries []Entry[K, V]) (mapKey, []any) {
 	keys, values := make([]any, len(entries)), make([]any, len(entries))
 	for i, entry := range entries {
-		keys[i], values[i] = entry.Key, entry.Value
+		keys[i], values[i] = declared[K]{entry.Key}, declared[V]{entry.Value}
 	}
 	return mapKey{keys}, values
 }

@@ -234,7 +234,7 @@ func (c *Client) exchange(e *exchange, token uint64, submitted func(), result an
 	if err := e.write(verb, ids, arguments); err != nil {
 		return err
 	}
-	reply, err := e.submit(c.number, token)
+	reply, err := e.submit(c.number, token, e.room[:])
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ func (Copied[T]) kind() string { return "copied" }
 // NewCopied makes a variable with a copy on each of hosts. Any other host gets its copy when a
 // transaction there first reads the variable, up to 1,000 copies in all.
 func NewCopied[T any](tx *Tx, hosts []Host, value T) (Copied[T], error) {
-	return create[Copied[T]](tx, "copied", hosts, value)
+	return create[Copied[T]](tx, "copied", hosts, declared[T]{value})
 }
 
 // Read returns its value. The first attempt after a change may get the old value, and is then rerun.
@@ -19,5 +19,5 @@ func (c Copied[T]) Read(tx *Tx) (T, error) {
 
 // Write sets every copy, if the transaction commits.
 func (c Copied[T]) Write(tx *Tx, value T) error {
-	return tx.do(nil, "copied.write", c.Handle, value)
+	return tx.do(nil, "copied.write", c.Handle, declared[T]{value})
 }

@@ -58,9 +58,14 @@ func (e *exchange) decode(result any) error {
 
 func (e *exchange) decodeValue(v reflect.Value) error {
 	code, err := e.decoder.PeekCode()
-	switch kind := v.Kind(); {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	// Of the structs, only this package's own are read from an array.
+	if kind := v.Kind(); !e.isInRecord && (kind == reflect.Float32 || kind == reflect.Struct && !isArray(code) && !isHandle(v.Type())) {
+		return e.decodeAndCompare(v)
+	}
+	switch kind := v.Kind(); {
 	case code == msgpcode.Nil:
 		if kind == reflect.Slice || kind == reflect.Map {
 			// It would be written back as an empty one.
@@ -105,11 +110,7 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 	if err != nil {
 		return err
 	}
-	err = assign(v, scalar)
-	if stored, ok := scalar.(float64); ok && err == nil && v.Kind() == reflect.Float32 && v.Float() != stored && !math.IsNaN(stored) {
-		e.losses = append(e.losses, loss{e.place, stored})
-	}
-	return err
+	return assign(v, scalar)
 }
 
 // decodeScalar gives an integer as an int64, or as a uint64 if it is too large for that.
@@ -235,14 +236,16 @@ func (e *exchange) decodeMap(v reflect.Value) error {
 	v.Set(reflect.MakeMapWithSize(v.Type(), count))
 	for range count {
 		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
-		if err := e.decodeValue(key); err != nil {
-			return err
+		if key.Type() == reflect.TypeFor[any]() {
+			err = e.decodeUntypedKey(key)
+		} else {
+			err = e.decodeValue(key)
 		}
-		if err := e.decodeValue(value); err != nil {
-			return err
+		if err == nil {
+			err = e.decodeValue(value)
 		}
-		if key.Kind() == reflect.Interface && !key.IsNil() {
-			key = asKey(key.Elem())
+		if err != nil {
+			return err
 		}
 		if !key.Comparable() {
 			return errors.New("found a key that Go cannot hash; give the map a type of key")
@@ -255,22 +258,40 @@ func (e *exchange) decodeMap(v reflect.Value) error {
 	return err
 }
 
-// asKey turns a slice into an array, which can be the key of a Go map.
-func asKey(v reflect.Value) reflect.Value {
-	if content, ok := v.Interface().([]byte); ok {
-		return v.Convert(reflect.ArrayOf(len(content), reflect.TypeFor[byte]()))
+// A KeyEntry is an entry of a map or struct that is the key of a map[any]any. Go cannot hash a map, so
+// such a key is read as an array of these. An array of them is stored as a map.
+type KeyEntry struct{ Key, Value any }
+
+// decodeUntypedKey is decodeAny, but it gives arrays, which Go can hash, in place of slices and maps.
+func (e *exchange) decodeUntypedKey(v reflect.Value) error {
+	newArray := func(length int, of reflect.Type) reflect.Value {
+		return reflect.New(reflect.ArrayOf(length, of)).Elem()
 	}
-	items, ok := v.Interface().([]any)
-	if !ok {
-		return v
-	}
-	array := reflect.New(reflect.ArrayOf(len(items), reflect.TypeFor[any]())).Elem()
-	for i, item := range items {
-		if item != nil {
-			array.Index(i).Set(asKey(reflect.ValueOf(item)))
+	var key reflect.Value
+	code, err := e.decoder.PeekCode()
+	switch {
+	case msgpcode.IsBin(code):
+		var content []byte
+		content, err = e.decoder.DecodeBytes()
+		key = newArray(len(content), reflect.TypeFor[byte]())
+		copy(key.Bytes(), content)
+	case isArray(code):
+		count, _ := e.decoder.DecodeArrayLen()
+		key = newArray(count, reflect.TypeFor[any]())
+		for i := 0; i < count && err == nil; i++ {
+			err = e.decodeUntypedKey(key.Index(i))
 		}
+	case isMap(code):
+		count, _ := e.decoder.DecodeMapLen()
+		key = newArray(count, reflect.TypeFor[KeyEntry]())
+		for i := 0; i < 2*count && err == nil; i++ {
+			err = e.decodeUntypedKey(key.Index(i / 2).Field(i % 2))
+		}
+	default:
+		return e.decodeValue(v)
 	}
-	return array
+	v.Set(key)
+	return err
 }
 
 // isNilable reports whether a field of this type may be missing from a stored record.
@@ -286,15 +307,18 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 		return layout.flaw
 	}
 	count, err := e.decoder.DecodeMapLen()
-	fields, outer := layout.fields, e.place
-	found, hasLost := make([]bool, len(fields)), false
+	fields := layout.fields
+	found := make([]bool, len(fields))
 	for left := count; left > 0 && err == nil; left-- {
+		if code, _ := e.decoder.PeekCode(); !msgpcode.IsString(code) {
+			return fmt.Errorf("found a map with a key that is not text in place of a %v", v.Type())
+		}
 		var name string
 		if name, err = e.decoder.DecodeString(); err != nil {
 			break
 		}
 		if i := slices.IndexFunc(fields, func(f field) bool { return f.name == name }); i >= 0 && name != unknownTag {
-			found[i], e.place = true, place{layout, name}
+			found[i] = true
 			if err = e.decodeValue(v.FieldByIndex(fields[i].index)); err != nil {
 				err = fmt.Errorf("in the field %q: %w", name, err)
 			}
@@ -305,13 +329,10 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 			}
 			unknown.Interface().(map[string]any)[name], err = decodeAs[any](e)
 		} else {
-			if !hasLost {
-				e.losses, hasLost = append(e.losses, loss{place{layout, name}, 0}), true
-			}
 			err = e.decoder.Skip()
 		}
 	}
-	if e.place = outer; err != nil {
+	if err != nil {
 		return err
 	}
 	if layout.isOpaque || count > 0 && len(fields) > 0 && layout.unknown == nil && !slices.Contains(found, true) {

@@ -2,13 +2,14 @@ package tessel
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"fmt"
-	"maps"
 	"reflect"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -39,10 +40,15 @@ type field struct {
 // A mapKey is encoded with marks on its times and decimals. See docs/abi.md.
 type mapKey struct{ key any }
 
+// A declared is a value that its handle would read back as a T. It is refused if that could not work.
+type declared[T any] struct{ Value T }
+
+func (declared[T]) isDeclared() {}
+
 // An encoded is a value as it was at one moment. Later changes to the value do not reach it.
 type encoded struct {
 	bytes   []byte
-	records []*layout
+	records []record
 	handles []Handle
 	err     error
 }
@@ -84,11 +90,14 @@ type layout struct {
 	of          reflect.Type
 	fields      []field
 	embedded    []*layout
-	flaw        error // Why it cannot be stored by its fields.
-	unknown     []int // The index of the field that has the unknownTag, if there is one.
+	flaw        error   // Why it cannot be stored by its fields.
+	unknown     []int   // The index of the field that has the unknownTag, if there is one.
+	sorted      []field // If there is, the other fields, in the order in which they are stored.
 	isOpaque    bool
 	isMarshaler bool
-	lost        objections
+	isDeclared  bool
+	readsText   bool
+	objection   atomic.Pointer[string] // Why it may not be written. It is nil until there is a loss.
 }
 
 var layouts sync.Map
@@ -103,9 +112,18 @@ func layoutOf(t reflect.Type) *layout {
 			l.unknown = f.index
 		}
 	}
+	if l.unknown != nil {
+		l.sorted = slices.DeleteFunc(slices.Clone(l.fields), func(f field) bool { return f.name == unknownTag })
+		slices.SortFunc(l.sorted, func(a, b field) int { return compareNames(a.name, b.name) })
+	}
+	l.isDeclared = t.Implements(reflect.TypeFor[interface{ isDeclared() }]())
+	l.readsText = reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
 	known, _ := layouts.LoadOrStore(t, l)
 	return known.(*layout)
 }
+
+// compareNames orders names as their stored forms sort.
+func compareNames(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
 // fieldsOf lists a struct's fields. Those of an embedded struct count as its own.
 func fieldsOf(t reflect.Type) []field {
@@ -261,6 +279,8 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 			return fmt.Errorf("%w: a %v that points to nil would be read back as nil", ErrBadValue, v.Type())
 		}
 		return err
+	case kind == reflect.Interface && e.isDeclared && !v.IsNil():
+		return e.encodeUntyped(v, depth+1)
 	case kind == reflect.Pointer || kind == reflect.Interface:
 		return e.encodeValue(v.Elem(), depth+1)
 	case kind == reflect.Bool:
@@ -272,7 +292,7 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 	case v.CanUint():
 		return e.encoder.EncodeUint(v.Uint())
 	case v.CanFloat():
-		if kind == reflect.Float32 && e.place.owner == nil {
+		if kind == reflect.Float32 && !e.isInRecord {
 			e.noteWritten(looseFloats)
 		}
 		return e.encoder.EncodeFloat64(v.Float())
@@ -286,6 +306,12 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		content := make([]byte, v.Len())
 		reflect.Copy(reflect.ValueOf(content), v)
 		return e.encodeValue(reflect.ValueOf(content), depth)
+	case kind == reflect.Array && v.Type().Elem() == reflect.TypeFor[KeyEntry]():
+		err := e.encoder.EncodeMapLen(v.Len())
+		for i := 0; i < 2*v.Len() && err == nil; i++ {
+			err = e.encodeValue(v.Index(i/2).Field(i%2), depth+1)
+		}
+		return err
 	case kind == reflect.Slice || kind == reflect.Array:
 		err := e.encoder.EncodeArrayLen(v.Len())
 		for i := 0; i < v.Len() && err == nil; i++ {
@@ -300,6 +326,18 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 	return fmt.Errorf("%w: a %v cannot be stored", ErrBadValue, v.Type())
 }
 
+// encodeUntyped encodes what an interface holds. Nothing of its type is stored, so it is read with none.
+func (e *exchange) encodeUntyped(v reflect.Value, depth int) error {
+	if v.NumMethod() > 0 && !(isHandle(v.Elem().Type()) && reflect.TypeFor[Handle]().Implements(v.Type())) {
+		return fmt.Errorf("%w: a %v could not be read back as a %v, since its type is not stored; "+
+			"declare a struct with a pointer for each case", ErrBadValue, v.Elem().Type(), v.Type())
+	}
+	e.isDeclared = false
+	err := e.encodeValue(v.Elem(), depth)
+	e.isDeclared = true
+	return err
+}
+
 // isBytes reports whether t is stored as bytes, and not as a list.
 func isBytes(t reflect.Type) bool {
 	return t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8 ||
@@ -307,7 +345,7 @@ func isBytes(t reflect.Type) bool {
 }
 
 func (e *exchange) encodeText(text string) error {
-	if !utf8.ValidString(text) {
+	if !e.isComparing && !utf8.ValidString(text) {
 		return fmt.Errorf("%w: a string must be UTF-8; store other bytes as a []byte", ErrBadValue)
 	}
 	return e.encoder.EncodeString(text)
@@ -316,26 +354,34 @@ func (e *exchange) encodeText(text string) error {
 // encodeMap sorts the entries, so that the same map is always the same bytes and wakes no one.
 func (e *exchange) encodeMap(v reflect.Value, depth int) error {
 	e.encoder.EncodeMapLen(v.Len())
-	start := e.request.Len()
-	entries := make([][]byte, 0, v.Len())
+	type entry struct {
+		from, to int    // Its place in the request.
+		records  [2]int // The same in e.written.
+	}
+	start, entries := e.request.Len(), make([]entry, 0, v.Len())
 	for key, value := range v.Seq2() {
-		from := e.request.Len()
+		from, first := e.request.Len(), len(e.written)
 		for _, part := range []reflect.Value{key, value} {
 			if err := e.encodeValue(part, depth); err != nil {
 				return err
 			}
 		}
-		entries = append(entries, bytes.Clone(e.request.Bytes()[from:]))
+		entries = append(entries, entry{from, e.request.Len(), [2]int{first, len(e.written)}})
 	}
-	slices.SortFunc(entries, bytes.Compare)
+	unsorted := bytes.Clone(e.request.Bytes()[start:])
+	bytesOf := func(it entry) []byte { return unsorted[it.from-start : it.to-start] }
+	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(bytesOf(a), bytesOf(b)) })
 	e.request.Truncate(start)
-	for _, entry := range entries {
-		e.request.Write(entry)
+	for _, it := range entries {
+		for i := it.records[0]; i < it.records[1]; i++ {
+			e.written[i].start += e.request.Len() - it.from
+		}
+		e.request.Write(bytesOf(it))
 	}
 	return nil
 }
 
-func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
+func (e *exchange) encodeStruct(v reflect.Value, depth int) (err error) {
 	if v.Type() == reflect.TypeFor[encoded]() {
 		it := v.Interface().(encoded)
 		e.request.Write(it.bytes)
@@ -346,37 +392,60 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		return e.encodeHandle(v.Interface().(Variable).Untyped())
 	}
 	layout := layoutOf(v.Type())
-	e.noteWritten(layout)
-	if layout.isMarshaler {
-		return e.encodeMarshaled(v)
+	if layout.isDeclared {
+		e.isDeclared = true
+		err = e.encodeValue(v.Field(0), depth)
+		e.isDeclared = false
+		return err
 	}
-	if layout.flaw != nil {
-		return fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)
+	start, first := e.request.Len(), len(e.written)
+	if !e.isInRecord || layout.of != reflect.TypeFor[time.Time]() { // A time's loss is its record's.
+		e.noteWritten(layout)
 	}
-	outer, fields := e.place, layout.fields
-	defer func() { e.place = outer }()
-	e.place.owner = layout
-	if layout.isOpaque {
-		return fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
+	switch {
+	case layout.isMarshaler && e.isDeclared && !e.isInKey && !layout.readsText:
+		err = fmt.Errorf("%w: a %v is stored as its text, and needs UnmarshalText to be read back", ErrBadValue, v.Type())
+	case layout.isMarshaler:
+		err = e.encodeMarshaled(v)
+	case layout.flaw != nil:
+		err = fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)
+	case layout.isOpaque:
+		err = fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
+	default:
+		wasInRecord := e.isInRecord
+		e.isInRecord = true
+		err = e.encodeFields(v, layout, depth)
+		e.isInRecord = wasInRecord
 	}
+	if err != nil && e.isComparing {
+		return e.encodeAsLost(start, e.written[first:])
+	}
+	return err
+}
+
+func (e *exchange) encodeFields(v reflect.Value, layout *layout, depth int) error {
+	fields, unknown := layout.fields, map[string]any(nil)
 	if layout.unknown != nil {
-		all := map[string]any{}
-		maps.Copy(all, v.FieldByIndex(layout.unknown).Interface().(map[string]any))
-		for _, f := range fields {
-			if f.name != unknownTag {
-				all[f.name] = v.FieldByIndex(f.index).Interface()
-			}
-		}
-		return e.encodeMap(reflect.ValueOf(all), depth)
+		fields, unknown = layout.sorted, v.FieldByIndex(layout.unknown).Interface().(map[string]any)
 	}
-	e.encoder.EncodeMapLen(len(fields))
-	for _, f := range fields {
-		e.encoder.EncodeString(f.name)
-		if err := e.encodeValue(v.FieldByIndex(f.index), depth); err != nil {
-			return err
+	var others []string
+	for name := range unknown {
+		if !slices.ContainsFunc(fields, func(f field) bool { return f.name == name }) {
+			others = append(others, name)
 		}
 	}
-	return nil
+	slices.SortFunc(others, compareNames)
+	err := e.encoder.EncodeMapLen(len(fields) + len(others))
+	for err == nil && len(fields)+len(others) > 0 {
+		if len(others) == 0 || len(fields) > 0 && compareNames(fields[0].name, others[0]) < 0 {
+			e.encoder.EncodeString(fields[0].name)
+			err, fields = e.encodeValue(v.FieldByIndex(fields[0].index), depth), fields[1:]
+		} else if err = e.encodeText(others[0]); err == nil {
+			value := unknown[others[0]]
+			err, others = e.encodeValue(reflect.ValueOf(&value).Elem(), depth), others[1:]
+		}
+	}
+	return err
 }
 
 // encodeMarshaled stores a TextMarshaler as its text.

@@ -54,7 +54,6 @@ func (c *Change) fields() tuple {
 func KeyOf[K any](c Change) (K, error) {
 	key, err := decodeChanged[K](c.key)
 	if err == nil && !hasNoType[K]() {
-		const replyHeader = 2
 		err = askProcess(nil, "check_listed", c.Variable, encoded{bytes: c.key[replyHeader:]}, mapKey{key})
 	}
 	if err != nil {

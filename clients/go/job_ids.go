@@ -85,7 +85,7 @@ type JobCursor string
 // Submit adds a job, and returns its id. If options gives an id that is taken, it does nothing and
 // returns false.
 func (q WorkQueue[T]) Submit(tx *Tx, job T, options JobOptions) (id string, isNew bool, err error) {
-	found, err := get[*string](tx, "work-queue.submit", q.Handle, job, options.argument())
+	found, err := get[*string](tx, "work-queue.submit", q.Handle, declared[T]{job}, options.argument())
 	return orEmpty(found), found != nil, err
 }
 

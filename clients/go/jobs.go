@@ -48,7 +48,7 @@ func (Queue[T]) accepts(T)      {}
 // Arm has timer put item in target when it is due, in place of whatever it was armed to do. The
 // two must be on one host.
 func Arm[T any](tx *Tx, timer Timer, target Target[T], item T, due Due) error {
-	return tx.do(nil, "timer.arm", timer.Handle, target, item, due.argument())
+	return tx.do(nil, "timer.arm", timer.Handle, target, declared[T]{item}, due.argument())
 }
 
 // Cancel disarms it, and reports whether it was still armed. If so, its item is never delivered.
@@ -83,12 +83,12 @@ func NewWorkQueue[T any](tx *Tx, maxTries int) (WorkQueue[T], error) {
 
 // Put adds a job that has no options. See [WorkQueue.Submit].
 func (q WorkQueue[T]) Put(tx *Tx, job T) error {
-	return tx.do(nil, "work-queue.put", q.Handle, job)
+	return tx.do(nil, "work-queue.put", q.Handle, declared[T]{job})
 }
 
 // PutLater adds a job when it is due, by a new timer.
 func (q WorkQueue[T]) PutLater(tx *Tx, job T, due Due) (Timer, error) {
-	return get[Timer](tx, "work-queue.put_later", q.Handle, job, due.argument())
+	return get[Timer](tx, "work-queue.put_later", q.Handle, declared[T]{job}, due.argument())
 }
 
 // Claim claims the next job until duration after the commit, or retries if there is none.

@@ -20,7 +20,7 @@ func (Var[T]) kind() string { return "var" }
 
 // NewVar makes a variable.
 func NewVar[T any](tx *Tx, value T) (Var[T], error) {
-	return create[Var[T]](tx, "var", value)
+	return create[Var[T]](tx, "var", declared[T]{value})
 }
 
 // Read returns a copy of its value.
@@ -30,7 +30,7 @@ func (v Var[T]) Read(tx *Tx) (T, error) {
 
 // Write sets it, if the transaction commits.
 func (v Var[T]) Write(tx *Tx, value T) error {
-	return tx.locked(v.Handle, func() error { return tx.do(nil, "var.write", v.Handle, value) })
+	return tx.locked(v.Handle, func() error { return tx.do(nil, "var.write", v.Handle, declared[T]{value}) })
 }
 
 // Modify writes what change makes of its value. Other goroutines' writes to it come before or after,
@@ -42,7 +42,7 @@ func (v Var[T]) Modify(tx *Tx, change func(T) T) error {
 			return err
 		}
 		runChange(func() { value = change(value) })
-		return tx.do(nil, "var.write", v.Handle, value)
+		return tx.do(nil, "var.write", v.Handle, declared[T]{value})
 	})
 }
 
@@ -101,7 +101,7 @@ func (VarArray[T]) kind() string { return "var-array" }
 
 // NewVarArray makes length variables that each hold fill, in the time that it takes to make one.
 func NewVarArray[T any](tx *Tx, length int, fill T) (VarArray[T], error) {
-	return create[VarArray[T]](tx, "array", length, fill)
+	return create[VarArray[T]](tx, "array", length, declared[T]{fill})
 }
 
 // Len returns its length, which never changes.
@@ -140,7 +140,7 @@ func (SpreadVarArray[T]) kind() string { return "spread-var-array" }
 
 // NewSpreadVarArray makes length variables that each hold fill, spread over hosts.
 func NewSpreadVarArray[T any](tx *Tx, hosts []Host, length int, fill T) (SpreadVarArray[T], error) {
-	return create[SpreadVarArray[T]](tx, "spread_array", hostsOrAll(hosts), length, fill)
+	return create[SpreadVarArray[T]](tx, "spread_array", hostsOrAll(hosts), length, declared[T]{fill})
 }
 
 // Len returns its length, which never changes.
@@ -182,12 +182,12 @@ func NewBag[T any](tx *Tx) (Bag[T], error) {
 
 // Put adds an item.
 func (b Bag[T]) Put(tx *Tx, item T) error {
-	return tx.do(nil, "bag.put", b.Handle, item)
+	return tx.do(nil, "bag.put", b.Handle, declared[T]{item})
 }
 
 // PutLater adds an item when it is due, by a new timer.
 func (b Bag[T]) PutLater(tx *Tx, item T, due Due) (Timer, error) {
-	return get[Timer](tx, "bag.put_later", b.Handle, item, due.argument())
+	return get[Timer](tx, "bag.put_later", b.Handle, declared[T]{item}, due.argument())
 }
 
 // Take removes the oldest free item, or retries if there is none.
@@ -212,12 +212,12 @@ func NewBoundedBag[T any](tx *Tx, capacity int) (BoundedBag[T], error) {
 
 // Put adds an item, or retries if the bag is full.
 func (b BoundedBag[T]) Put(tx *Tx, item T) error {
-	return tx.do(nil, "bounded-bag.put", b.Handle, item)
+	return tx.do(nil, "bounded-bag.put", b.Handle, declared[T]{item})
 }
 
 // PutLater adds an item when it is due and there is room, by a new timer.
 func (b BoundedBag[T]) PutLater(tx *Tx, item T, due Due) (Timer, error) {
-	return get[Timer](tx, "bounded-bag.put_later", b.Handle, item, due.argument())
+	return get[Timer](tx, "bounded-bag.put_later", b.Handle, declared[T]{item}, due.argument())
 }
 
 // Take removes the oldest free item, or retries if there is none.
@@ -250,12 +250,12 @@ func NewBoundedQueue[T any](tx *Tx, capacity int) (Queue[T], error) {
 
 // Push adds an item at the back, or retries if the queue is full.
 func (q Queue[T]) Push(tx *Tx, item T) error {
-	return tx.do(nil, "queue.push", q.Handle, item)
+	return tx.do(nil, "queue.push", q.Handle, declared[T]{item})
 }
 
 // PutLater adds an item at the back when it is due and there is room, by a new timer.
 func (q Queue[T]) PutLater(tx *Tx, item T, due Due) (Timer, error) {
-	return get[Timer](tx, "queue.put_later", q.Handle, item, due.argument())
+	return get[Timer](tx, "queue.put_later", q.Handle, declared[T]{item}, due.argument())
 }
 
 // Pop removes the item at the front, or retries if there is none.
@@ -312,7 +312,7 @@ func (m Map[K, V]) WaitFor(tx *Tx, key K) (V, error) {
 
 // Insert sets the value for key, and returns the value that it replaces, if there was one.
 func (m Map[K, V]) Insert(tx *Tx, key K, value V) (V, bool, error) {
-	return optional(get[[]V](tx, "map.insert", m.Handle, mapKey{key}, value))
+	return optional(get[[]V](tx, "map.insert", m.Handle, mapKey{declared[K]{key}}, declared[V]{value}))
 }
 
 // Remove removes key, and returns the value that it had, if there was one.
@@ -355,8 +355,6 @@ type Entry[K, V any] struct {
 	Value V
 }
 
-func (e *Entry[K, V]) fields() tuple { return tuple{&e.Key, &e.Value} }
-
 // A Cursor is where a page of a [Map] starts.
 type Cursor uint64
 
@@ -374,7 +372,7 @@ func (MVar[T]) kind() string { return "mvar" }
 
 // NewMVar makes a full box.
 func NewMVar[T any](tx *Tx, value T) (MVar[T], error) {
-	return create[MVar[T]](tx, "mvar", value)
+	return create[MVar[T]](tx, "mvar", declared[T]{value})
 }
 
 // NewEmptyMVar makes an empty box.
@@ -384,7 +382,7 @@ func NewEmptyMVar[T any](tx *Tx) (MVar[T], error) {
 
 // Put fills it, or retries if it is full.
 func (m MVar[T]) Put(tx *Tx, value T) error {
-	return tx.do(nil, "mvar.put", m.Handle, value)
+	return tx.do(nil, "mvar.put", m.Handle, declared[T]{value})
 }
 
 // Take empties it and returns what it held, or retries if it is empty.
@@ -399,7 +397,7 @@ func (m MVar[T]) Read(tx *Tx) (T, error) {
 
 // Write fills it, in place of whatever it holds.
 func (m MVar[T]) Write(tx *Tx, value T) error {
-	return tx.do(nil, "mvar.write", m.Handle, value)
+	return tx.do(nil, "mvar.write", m.Handle, declared[T]{value})
 }
 
 // IsEmpty reports whether it holds nothing.
@@ -425,7 +423,7 @@ func NewBroadcastChan[T any](tx *Tx) (Chan[T], error) {
 
 // Write adds an item for every reader.
 func (c Chan[T]) Write(tx *Tx, item T) error {
-	return tx.do(nil, "chan.write", c.Handle, item)
+	return tx.do(nil, "chan.write", c.Handle, declared[T]{item})
 }
 
 // Read returns this reader's next item, or retries if it has read them all.

@@ -2,7 +2,6 @@ package tessel
 
 import (
 	"fmt"
-	"math"
 	"reflect"
 	"time"
 )
@@ -92,22 +91,16 @@ func AddLater[N Integer](tx *Tx, v Var[N], amount int64, guard Guard) (Later[N],
 }
 
 // AddToFieldLater is like [AddLater], for a field of type N in the record that v holds. The path has
-// the field's stored name, after those of any fields that lead to it.
+// the field's stored name, after those of any fields that lead to it. The sum must also fit the type
+// that a T declares for that field.
 func AddToFieldLater[N Integer, T any](tx *Tx, v Var[T], path []string, amount int64, guard Guard) (sum Later[N], err error) {
-	least, most := rangeOf[N]()
+	given, field := reflect.TypeFor[N](), typeAt[T](path...)
+	least, most := max(leastIn(given), leastIn(field)), min(mostIn(given), mostIn(field))
 	err = tx.locked(v.Handle, func() (err error) {
 		sum, err = later(tx, itemOf[N], "var.add_later", v.Handle, amount, spread(path), guard.min, guard.max, least, most)
 		return err
 	})
 	return sum, err
-}
-
-func rangeOf[N Integer]() (least, most int64) {
-	spare := 64 - reflect.TypeFor[N]().Bits()
-	if ^N(0) < 0 {
-		return math.MinInt64 >> spare, math.MaxInt64 >> spare
-	}
-	return 0, math.MaxInt64 >> max(spare-1, 0)
 }
 
 // WriteResult sets it to the result of one of this attempt's operations.

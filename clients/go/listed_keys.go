@@ -32,9 +32,7 @@ type listedEntry[K, V any] struct {
 }
 
 func (it *listedEntry[K, V]) fields() tuple {
-	parts := it.entry.fields()
-	parts[0] = listedKey{&it.stored, parts[0]}
-	return parts
+	return tuple{listedKey{&it.stored, &it.entry.Key}, &it.entry.Value}
 }
 
 // hasNoType reports whether keys of this type are listed as they are stored.

@@ -5,6 +5,7 @@ import (
 	"embed"
 	"fmt"
 	"os"
+	"reflect"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -20,6 +21,8 @@ const (
 	abiVersion = 2
 	noClient   = -1
 	replyRoom  = 1024
+	// A reply starts with a byte for its array, and one for nil if it has a value.
+	replyHeader = 2
 )
 
 //go:embed native
@@ -70,18 +73,26 @@ func openLibrary() (uintptr, error) {
 
 // An exchange has the buffers for one request and its reply.
 type exchange struct {
-	request bytes.Buffer
-	encoder *msgpack.Encoder
-	isInKey bool
-	room    [replyRoom]byte
-	reply   bytes.Reader
-	decoder *msgpack.Decoder
-	place   place
-	written []*layout // The types of struct that the request stores.
-	losses  []loss    // Those of the reply.
-	handles []Handle  // Those of the request.
+	request  bytes.Buffer
+	encoder  *msgpack.Encoder
+	room     [replyRoom]byte
+	wideRoom []byte // For a reply that must come at once, and may be longer.
+	replied  []byte // The bytes that reply reads.
+	reply    bytes.Reader
+	decoder  *msgpack.Decoder
+	walk
+	written []record // The structs that the request stores.
+	losses  []loss   // Those of the reply.
+	handles []Handle // Those of the request.
 	// The pump sends the reply here if the request has to wait.
 	completed chan []byte
+}
+
+// A walk says where the encoder or the decoder is.
+type walk struct {
+	isInKey, isInRecord bool
+	isDeclared          bool // It is in a [declared], and in no interface.
+	isComparing         bool // It is encoding what has just been decoded.
 }
 
 var exchanges = sync.Pool{New: func() any {
@@ -92,7 +103,7 @@ var exchanges = sync.Pool{New: func() any {
 
 func (e *exchange) release() {
 	clear(e.handles)
-	e.handles, e.written, e.losses = e.handles[:0], e.written[:0], nil
+	e.handles, e.written, e.losses, e.replied, e.walk = e.handles[:0], e.written[:0], nil, nil, walk{}
 	exchanges.Put(e)
 }
 
@@ -112,22 +123,25 @@ func (e *exchange) write(verb string, ids []uint64, arguments []any) error {
 	return nil
 }
 
-// submit returns the reply, or nil if the pump will deliver it.
-func (e *exchange) submit(client, token uint64) ([]byte, error) {
+// submit returns the reply, which is in room, or nil if the pump will deliver it.
+func (e *exchange) submit(client, token uint64, room []byte) ([]byte, error) {
 	request := e.request.Bytes()
 	result, _, _ := purego.SyscallN(abi.submit, uintptr(client), uintptr(token),
 		uintptr(unsafe.Pointer(&request[0])), uintptr(len(request)),
-		uintptr(unsafe.Pointer(&e.room[0])), replyRoom)
+		uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)))
 	if length := int(result); length < 0 {
 		return nil, statusError(length)
 	} else if length > 0 {
-		return e.room[:length], nil
+		return room[:length], nil
 	}
 	return nil, nil
 }
 
 // read decodes a reply into the value that result points to, unless result is nil.
-func (e *exchange) read(reply []byte, result any) error {
+//
+// A type's own code may panic. That is [ErrWrongType] too, so that a take is undone, or keeps its item.
+func (e *exchange) read(reply []byte, result any) (err error) {
+	e.replied = reply
 	e.reply.Reset(reply[1:])
 	if code, _ := e.decoder.PeekCode(); code != msgpcode.Nil {
 		kind, _ := e.decoder.DecodeString()
@@ -137,18 +151,29 @@ func (e *exchange) read(reply []byte, result any) error {
 	if e.decoder.DecodeNil(); result == nil {
 		return nil
 	}
-	err := e.decode(result)
-	if err == nil { // Otherwise the program gets no struct that it could write back.
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%w: the code of the value's type panicked: %v", ErrWrongType, failure)
+		}
+	}()
+	if err = e.decode(result); err == nil { // Otherwise the program gets no struct that it could write back.
 		remember(e.losses)
 	}
 	return err
 }
 
-// readReply decodes a reply that came inside another.
-func readReply(reply []byte, result any) error {
+// readReply decodes a reply that came inside another. Nothing is left of what pointer pointed to,
+// and a failure leaves a zero there.
+func readReply(reply []byte, pointer any) error {
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	return e.read(reply, result)
+	target := reflect.ValueOf(pointer).Elem()
+	target.SetZero()
+	err := e.read(reply, pointer)
+	if err != nil {
+		target.SetZero()
+	}
+	return err
 }
 
 // askProcess makes a request that needs no connection.
@@ -162,7 +187,7 @@ func askProcess(result any, verb string, arguments ...any) error {
 		return err
 	}
 	defer runtime.KeepAlive(arguments) // An array keeps its variable until its element is held.
-	reply, err := e.submit(0, 0)
+	reply, err := e.submit(0, 0, e.room[:])
 	if err != nil {
 		return err
 	}

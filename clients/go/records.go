@@ -43,28 +43,55 @@ func namesOf[V any]() any {
 // Add raises a counter field. A first attempt leaves it to the commit to find a missing record.
 // It fails with [ErrOverflow] if the field's type could not hold the sum.
 func (m RecordMap[K, V]) Add(tx *Tx, key K, field string, amount int64) error {
-	return tx.do(nil, "map.add", m.Handle, mapKey{key}, field, amount, mostIn[V](field))
+	return tx.do(nil, "map.add", m.Handle, mapKey{key}, field, amount, mostIn(typeAt[V](field)))
 }
 
-// mostIn returns the largest count that this field of a V can hold.
-func mostIn[V any](name string) int64 {
-	t := pointee(reflect.TypeFor[V]())
-	if record := t; record.Kind() == reflect.Map {
-		t = record.Elem()
-	} else if record.Kind() == reflect.Struct {
+// typeAt returns the type of the field of a V that these stored names lead to. It is int64 if a V does
+// not declare one.
+func typeAt[V any](path ...string) reflect.Type {
+	t := reflect.TypeFor[V]()
+	for _, name := range path {
+		t = typeOfField(t, name)
+	}
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	return t
+}
+
+func typeOfField(record reflect.Type, name string) reflect.Type {
+	switch record.Kind() {
+	case reflect.Pointer:
+		return typeOfField(record.Elem(), name)
+	case reflect.Map:
+		return record.Elem()
+	case reflect.Struct:
 		for _, f := range layoutOf(record).fields {
 			if f.name == name {
-				t = record.FieldByIndex(f.index).Type
+				return record.FieldByIndex(f.index).Type
 			}
 		}
 	}
-	switch t = pointee(t); t.Kind() {
+	return reflect.TypeFor[int64]()
+}
+
+// mostIn returns the largest integer that can be stored and then read as a t.
+func mostIn(t reflect.Type) int64 {
+	switch t.Kind() {
 	case reflect.Int8, reflect.Int16, reflect.Int32:
 		return 1<<(t.Bits()-1) - 1
 	case reflect.Uint8, reflect.Uint16, reflect.Uint32:
 		return 1<<t.Bits() - 1
 	}
 	return math.MaxInt64
+}
+
+// leastIn returns the smallest such integer.
+func leastIn(t reflect.Type) int64 {
+	if reflect.Zero(t).CanUint() {
+		return 0
+	}
+	return -mostIn(t) - 1
 }
 
 // Take lowers a counter field, or retries if it is less than amount.

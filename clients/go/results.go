@@ -1,6 +1,7 @@
 package tessel
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"reflect"
@@ -21,7 +22,7 @@ type Result struct {
 	handles []Handle // They keep the item's variables until it is decoded.
 }
 
-// Decode stores the item, job or sum in what pointer points to, or returns an [*UndecodableError].
+// Decode replaces what pointer points to with the item, job or sum, or returns an [*UndecodableError].
 func (r Result) Decode(pointer any) error {
 	if v := reflect.ValueOf(pointer); r.item == nil || v.Kind() != reflect.Pointer || v.IsNil() {
 		return fmt.Errorf("%w: Decode needs a transaction's result, and a pointer", ErrMisuse)
@@ -31,6 +32,9 @@ func (r Result) Decode(pointer any) error {
 	}
 	return nil
 }
+
+// Bytes returns the item, job or sum as MessagePack, for a value that Go cannot hold.
+func (r Result) Bytes() []byte { return bytes.Clone(r.item[min(replyHeader, len(r.item)):]) }
 
 func (r Result) decodeInto(pointer any) error {
 	defer runtime.KeepAlive(r.handles)

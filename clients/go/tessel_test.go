@@ -134,7 +134,7 @@ func TestAValueThatDoesNotFitIsAnError(t *testing.T) {
 		errorOf(readAs[error](t, c, "text")),
 		errorOf(readAs[Counter](t, c, map[string]int{})),
 		errorOf(readAs[struct{ A int }](t, c, []int{1})),
-		errorOf(readAs[map[any]int](t, c, map[struct{ A int }]int{{1}: 1})),
+		errorOf(readAs[map[struct{ A any }]int](t, c, map[struct{ A [1]int }]int{{[1]int{1}}: 1})),
 	} {
 		expectError(t, err, ErrWrongType)
 	}

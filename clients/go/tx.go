@@ -262,8 +262,10 @@ func (tx *Tx) send(result any, verb string, arguments ...any) error {
 }
 
 func get[T any](tx *Tx, verb string, arguments ...any) (result T, err error) {
-	err = tx.do(&result, verb, arguments...)
-	return result, err
+	if err = tx.do(&result, verb, arguments...); err != nil {
+		return *new(T), err // No one has noted what a partly decoded value has lost.
+	}
+	return result, nil
 }
 
 func into[T any](result *T, body func(*Tx) (T, error)) func(*Tx) error {

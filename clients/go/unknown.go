@@ -1,19 +1,23 @@
 package tessel
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
-	"sync/atomic"
+	"slices"
+	"strings"
 )
 
 // Once this process has read a type of struct with a loss, it writes no struct of that type. A loss is
-// a stored field that the struct lacks, or a float that it rounds. See docs/values.md.
+// whatever was stored and does not survive decoding and encoding again. See docs/values.md.
+//
+// Only a struct or a float32 can lose anything. Every other type reads a value exactly, or not at all.
 
 // DropUnknownFields lets the rest of this attempt write the types that this process has read with a loss.
 //
 // A newer program may have added fields to a record. A program can read it without them, but any later
 // write of that type by the process fails its call with [ErrMisuse]. So it does once the type has
-// rounded a stored float to 32 bits.
+// changed anything else that was stored, as by rounding a float to 32 bits.
 //
 // Call this first to remove a field on purpose. To keep such fields, give the struct a map[string]any
 // with the tag `tessel:"*"`.
@@ -21,71 +25,128 @@ func (tx *Tx) DropUnknownFields() {
 	_ = tx.do(nil, "drop_unknown_fields") // If this fails, so does any write through tx.
 }
 
-// objections say why a type of struct may not be written. Each is nil until there is a loss.
-type objections struct {
-	// The type itself has been read with a loss, so no struct that embeds it may be written either.
-	itself atomic.Pointer[string]
-	// A struct that embeds it has been. Many types may embed it, and the others are not refused.
-	asPart atomic.Pointer[string]
-}
-
 // looseFloats stands in for the struct of a float32 that is in none.
-var looseFloats = new(layout)
+var looseFloats = &layout{of: reflect.TypeFor[float32]()}
 
-// A place is the innermost struct that is being read or written, if there is one, and its field.
-type place struct {
-	owner *layout
-	field string
+// A record is a struct in a request, and the offset at which it starts.
+type record struct {
+	*layout
+	start int
 }
 
-// A loss is a stored field that was skipped, or else a stored float that was rounded.
+// A loss is what a write of a type could do to a value that it has read, such as to drop a field.
 type loss struct {
-	place
-	rounded float64 // Zero is never rounded.
+	owner  *layout
+	change string
+}
+
+// decodeAndCompare decodes a struct or a float32 that is in no struct, and notes what it has lost.
+func (e *exchange) decodeAndCompare(v reflect.Value) error {
+	rest := e.replied[len(e.replied)-e.reply.Len():]
+	e.isInRecord = true
+	err := e.decodeValue(v)
+	if e.isInRecord = false; err != nil {
+		return err
+	}
+	again := exchanges.Get().(*exchange)
+	defer again.release()
+	again.request.Reset()
+	again.isComparing = true
+	if err := again.encodeValue(v, 0); err != nil {
+		return err
+	}
+	stored := rest[:len(rest)-e.reply.Len()]
+	if bytes.Equal(stored, again.request.Bytes()) {
+		return nil
+	}
+	losses, err := lossesOf(stored, again.request.Bytes(), again.written)
+	e.losses = append(e.losses, losses...)
+	return err
+}
+
+// encodeAsLost stands in for a struct that was decoded, but cannot be encoded. The records are that
+// struct and those inside it. No struct is read from a boolean, so the comparison blames them all.
+func (e *exchange) encodeAsLost(start int, records []record) error {
+	for i := range records {
+		records[i].start = start
+	}
+	e.request.Truncate(start)
+	return e.encoder.EncodeBool(false)
+}
+
+// A foundLoss is the first loss of one type. Its owner is the type's number.
+type foundLoss struct {
+	owner  int
+	change string
+}
+
+func (it *foundLoss) fields() tuple { return tuple{&it.owner, new(bool), &it.change} }
+
+// lossesOf has the native library compare a value with its rewrite, which is itself one of records.
+func lossesOf(stored, again []byte, records []record) (losses []loss, err error) {
+	var types []*layout
+	numbered, isNews := make([]int, 0, 2*len(records)), false
+	for _, it := range records {
+		number := slices.Index(types, it.layout)
+		if number < 0 {
+			number, types = len(types), append(types, it.layout)
+			isNews = isNews || it.objection.Load() == nil
+		}
+		numbered = append(numbered, it.start, number)
+	}
+	if !isNews {
+		return nil, nil
+	}
+	e := exchanges.Get().(*exchange)
+	defer e.release()
+	if err := e.write("losses", nil, []any{stored, again, numbered}); err != nil {
+		return nil, err
+	}
+	e.wideRoom = slices.Grow(e.wideRoom, (2+len(types))*replyRoom)
+	reply, err := e.submit(0, 0, e.wideRoom[:cap(e.wideRoom)])
+	var found []foundLoss
+	if err == nil {
+		err = e.read(reply, &found)
+	}
+	for _, it := range found {
+		losses = append(losses, loss{types[it.owner], it.change})
+	}
+	return losses, err
 }
 
 func (it loss) objection() string {
-	const orDrop = ", or call tx.DropUnknownFields() first"
-	if it.rounded == 0 {
-		return fmt.Sprintf("this process has read a %v without its stored field %q, so a write of that type could "+
-			"drop it; add the field Unknown map[string]any `tessel:\"*\"` to it"+orDrop, it.owner.of, it.field)
+	what, remedy := it.owner.of.String(), "use a type that keeps the value, such as a float64 for a float32"
+	if it.owner == looseFloats {
+		what += " outside any struct"
+	} else if it.owner.unknown == nil && !it.owner.isMarshaler && strings.HasPrefix(it.change, "drop the stored field") {
+		remedy = "add the field Unknown map[string]any `tessel:\"*\"` to it"
 	}
-	what := "a float32 outside any struct"
-	if it.owner != nil {
-		what = fmt.Sprintf("the field %q of a %v", it.field, it.owner.of)
-	}
-	return fmt.Sprintf("this process has rounded the stored %v to read it as %s, so a write of that type could "+
-		"change it; declare it as a float64"+orDrop, it.rounded, what)
+	return fmt.Sprintf("this process has read a %s with a loss, so a write of that type could %s; %s, "+
+		"or call tx.DropUnknownFields() first", what, it.change, remedy)
 }
 
-// remember notes the losses of a value that the program gets.
+// remember notes the losses of a value that the program gets. A stored field does not say whether it
+// belongs to a struct or to one that it embeds, so a loss counts for them all.
 func remember(losses []loss) {
 	for _, it := range losses {
-		owner := it.owner
-		if owner == nil {
-			owner = looseFloats
-		}
-		if owner.lost.itself.Load() == nil {
+		if it.owner.objection.Load() == nil {
 			why := it.objection()
-			for _, inner := range owner.embedded {
-				inner.lost.asPart.Store(&why)
+			for _, inner := range it.owner.embedded {
+				inner.objection.CompareAndSwap(nil, &why)
 			}
-			owner.lost.itself.Store(&why)
+			it.owner.objection.Store(&why) // This is last, since later reads of the type stop at it.
 		}
 	}
 }
 
-// objectionTo says why structs of these types may not be written. It is nil if they may.
-func objectionTo(written []*layout) *string {
+// objectionTo says why these structs may not be written. It is nil if they may.
+func objectionTo(written []record) *string {
 	for _, it := range written {
-		if why := it.lost.itself.Load(); why != nil {
-			return why
-		}
-		if why := it.lost.asPart.Load(); why != nil {
+		if why := it.objection.Load(); why != nil {
 			return why
 		}
 		for _, inner := range it.embedded {
-			if why := inner.lost.itself.Load(); why != nil {
+			if why := inner.objection.Load(); why != nil {
 				return why
 			}
 		}
@@ -104,9 +165,9 @@ func embeddedLayouts(t reflect.Type) (found []*layout) {
 	return found
 }
 
-// noteWritten lists a type of struct that the request stores.
+// noteWritten lists a struct that starts here. Only the comparison needs every one of a type.
 func (e *exchange) noteWritten(it *layout) {
-	if last := len(e.written) - 1; !e.isInKey && (last < 0 || e.written[last] != it) {
-		e.written = append(e.written, it)
+	if last := len(e.written) - 1; !e.isInKey && (e.isComparing || last < 0 || e.written[last].layout != it) {
+		e.written = append(e.written, record{it, e.request.Len()})
 	}
 }

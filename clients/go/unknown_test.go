@@ -95,7 +95,7 @@ func TestATypeThatHasRoundedAFloatIsNotWritten(t *testing.T) {
 	expectWords(t, store(t, c, read(0.1)), ErrMisuse, "0.1", `"Weights"`, "float64")
 	expectError(t, store(t, c, []any{label{0.1}, float32(0.1)}), nil)
 
-	t.Cleanup(func() { looseFloats.lost.itself.Store(nil) })
+	t.Cleanup(func() { looseFloats.objection.Store(nil) })
 	expectWords(t, store(t, c, must(readAs[[]float32](t, c, []any{0.1}))), ErrMisuse, "outside any struct")
 	expectError(t, store(t, c, []any{label{0.1}, 0.1}), nil)
 }
@@ -105,7 +105,7 @@ func TestAStructThatEntersOrLeavesAnEmbeddingKeepsUnknownFields(t *testing.T) {
 	type order struct{ pick }
 	type invoice struct{ pick }
 	c := connect(t)
-	expectError(t, move(t, c, func(it order) invoice { return invoice(it) }), nil)
+	expectError(t, move(t, c, func(it order) invoice { return invoice(it) }), ErrMisuse)
 	expectError(t, move(t, c, func(it order) pick { return it.pick }), ErrMisuse)
 	expectError(t, move(t, c, func(it pick) invoice { return invoice{it} }), ErrMisuse)
 }
