@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Turns MessagePack into the Java type that the reader asks for, or fails if it does not fit. */
 final class Decoder {
@@ -47,10 +46,10 @@ final class Decoder {
   private final Unpacker unpacker;
   private final List<UnknownFields.Loss> losses = new ArrayList<>();
 
-  /** The innermost record that is being read, and its field. */
-  private Class<?> owner = UnknownFields.LOOSE_FLOATS;
+  /** Where the latest value starts. */
+  private int start;
 
-  private String field;
+  private boolean isInRecord;
 
   private Decoder(byte[] bytes) {
     unpacker = new Unpacker(bytes);
@@ -64,7 +63,7 @@ final class Decoder {
     if (decoder.unpacker.next() instanceof String kind) {
       throw TesselException.of(kind, (String) decoder.unpacker.next());
     }
-    T value = (T) decoder.value(type);
+    T value = (T) decoder.whole(type);
     // Had that failed, the program would have no record that it could write back.
     decoder.losses.forEach(UnknownFields.Loss::remember);
     return value;
@@ -72,9 +71,11 @@ final class Decoder {
 
   /** One of a generic type's arguments, or {@code Object} if it has none. */
   static Type argument(Type type, int index) {
-    return type instanceof ParameterizedType generic
-        ? generic.getActualTypeArguments()[index]
-        : Object.class;
+    return switch (type) {
+      case ParameterizedType generic -> generic.getActualTypeArguments()[index];
+      case WildcardType wildcard -> argument(wildcard.getUpperBounds()[0], index);
+      default -> Object.class;
+    };
   }
 
   static Class<?> raw(Type type) {
@@ -86,15 +87,50 @@ final class Decoder {
     };
   }
 
-  /** The largest whole number that a type holds. */
-  static long mostIn(Type type) {
-    return switch (raw(type).getSimpleName()) {
-      case "Optional" -> mostIn(argument(type, 0));
+  /** Whether an array can be read as this class. */
+  static boolean holdsItems(Class<?> type) {
+    return type.isAssignableFrom(ArrayList.class) || type.isAssignableFrom(LinkedHashSet.class);
+  }
+
+  /** Whether a map can be read as this class, which is not a record. */
+  static boolean holdsEntries(Class<?> type) {
+    return type.isAssignableFrom(LinkedHashMap.class);
+  }
+
+  /** The largest whole number that fits in the field of a type that these stored names lead to. */
+  static long mostIn(Type type, List<String> path) {
+    Class<?> raw = raw(type);
+    if (raw == Optional.class) {
+      return mostIn(argument(type, 0), path);
+    }
+    if (!path.isEmpty()) {
+      Type field = Map.class.isAssignableFrom(raw) ? argument(type, 1) : Object.class;
+      int index = raw.isRecord() ? RecordShape.of(raw).names().indexOf(path.getFirst()) : -1;
+      return mostIn(
+          index < 0 ? field : component(type, RecordShape.of(raw), index),
+          path.subList(1, path.size()));
+    }
+    return switch (raw.getSimpleName()) {
       case "byte", "Byte" -> Byte.MAX_VALUE;
       case "short", "Short" -> Short.MAX_VALUE;
       case "int", "Integer" -> Integer.MAX_VALUE;
       default -> Long.MAX_VALUE;
     };
+  }
+
+  /**
+   * A type's own code may throw anything. That is {@code WRONG_TYPE} too, so that a take is undone,
+   * or keeps its item.
+   */
+  private Object whole(Type type) {
+    try {
+      return value(type);
+    } catch (TesselException e) {
+      throw e;
+    } catch (Throwable e) {
+      String why = "the code of the value's type threw a " + e.getClass().getName();
+      throw (TesselException) new TesselException(WRONG_TYPE, why).initCause(e);
+    }
   }
 
   private Object value(Type type) {
@@ -103,12 +139,13 @@ final class Decoder {
       return new ListedKey<>(stored, value(argument(type, 0)));
     }
     if (raw(type) != IfItFits.class) {
+      start = unpacker.position();
       return convert(unpacker.next(), type);
     }
     Runnable rewind = unpacker.mark();
     int earlier = losses.size();
     try {
-      return value(argument(type, 0));
+      return whole(argument(type, 0));
     } catch (TesselException e) {
       losses.subList(earlier, losses.size()).clear();
       rewind.run();
@@ -131,6 +168,9 @@ final class Decoder {
     if (raw == Optional.class) {
       return Optional.ofNullable(found == null ? null : convert(found, argument(type, 0)));
     }
+    if (found != null && !isInRecord && UnknownFields.mayLose(raw)) {
+      return convertAndCompare(found, type);
+    }
     if (found != null && Codec.of(raw) instanceof Codec<?, ?> codec) {
       return codec.fromStored(convert(found, codec.stored()));
     }
@@ -147,15 +187,23 @@ final class Decoder {
           case Unpacker.Extension _ -> throw mismatch("an unknown MessagePack extension", type);
           case null, default -> found;
         };
-    if (value instanceof Float narrow
-        && found instanceof Double stored
-        && Double.compare(narrow, stored) != 0) {
-      losses.add(new UnknownFields.Loss(owner, field, stored));
-    }
     if (value == null ? raw.isPrimitive() : !boxed.isInstance(value)) {
       throw mismatch("%.40s".formatted(value), type);
     }
     return value;
+  }
+
+  /** Converts a value that is in no record, and notes what it has lost. */
+  private Object convertAndCompare(Object found, Type type) {
+    int from = start;
+    isInRecord = true;
+    try {
+      Object value = convert(found, type);
+      losses.addAll(UnknownFields.lossesOf(unpacker.since(from), value));
+      return value;
+    } finally {
+      isInRecord = false;
+    }
   }
 
   /** The number as the class that is wanted, if it fits, and otherwise as it is. */
@@ -199,10 +247,11 @@ final class Decoder {
         throw key instanceof ListedKey<?> listed ? listed.blame(e) : e;
       }
     }
-    if (!raw(type).isAssignableFrom(List.class) && raw(type) != Set.class) {
+    if (!holdsItems(raw(type))) {
       throw mismatch("an array", type);
     }
-    Collection<Object> items = raw(type) == Set.class ? new LinkedHashSet<>() : new ArrayList<>();
+    Collection<Object> items =
+        raw(type).isAssignableFrom(ArrayList.class) ? new ArrayList<>() : new LinkedHashSet<>();
     for (int i = 0; i < count; i++) {
       items.add(value(argument(type, 0)));
     }
@@ -213,7 +262,7 @@ final class Decoder {
   }
 
   private Object entries(int count, Type type) {
-    if (!raw(type).isAssignableFrom(LinkedHashMap.class)) {
+    if (!holdsEntries(raw(type))) {
       throw mismatch("a map", type);
     }
     Map<Object, Object> entries = new LinkedHashMap<>();
@@ -232,26 +281,15 @@ final class Decoder {
     Map<Object, Object> found = new LinkedHashMap<>();
     Map<Object, Object> unknown = new LinkedHashMap<>();
     found.put(Field.UNKNOWN, unknown);
-    String skipped = null;
-    Class<?> outerOwner = owner;
-    String outerField = field;
     for (int i = 0; i < count; i++) {
       Object name = value(String.class);
       int index = name == null || name.equals(Field.UNKNOWN) ? -1 : shape.names().indexOf(name);
       if (index < 0 && shape.names().contains(Field.UNKNOWN)) {
         unknown.put(name, value(Object.class));
       } else if (index < 0) {
-        skipped = String.valueOf(name);
         unpacker.skip();
       } else {
-        owner = raw(type);
-        field = (String) name;
-        try {
-          found.put(name, value(within(type, shape.accessors().get(index).getGenericReturnType())));
-        } finally {
-          owner = outerOwner;
-          field = outerField;
-        }
+        found.put(name, value(component(type, shape, index)));
       }
     }
     boolean hasFields = !shape.names().isEmpty() && !shape.names().contains(Field.UNKNOWN);
@@ -267,18 +305,19 @@ final class Decoder {
       values[i] = found.getOrDefault(name, Optional.empty());
     }
     try {
-      Record record = (Record) shape.constructor().newInstance(values);
-      if (skipped != null) {
-        losses.add(new UnknownFields.Loss(raw(type), skipped, null));
-      }
-      return record;
+      return shape.constructor().newInstance(values);
     } catch (ReflectiveOperationException | IllegalArgumentException e) {
       throw (TesselException) mismatch(found.toString(), type).initCause(e);
     }
   }
 
   /** The type of a component, with the type variables of its record replaced. */
-  static Type within(Type owner, Type type) {
+  static Type component(Type record, RecordShape shape, int index) {
+    Type declared = shape.accessors().get(index).getGenericReturnType();
+    return shape.isGeneric() ? within(record, declared) : declared;
+  }
+
+  private static Type within(Type owner, Type type) {
     return switch (type) {
       case TypeVariable<?> variable ->
           argument(owner, Arrays.asList(raw(owner).getTypeParameters()).indexOf(variable));

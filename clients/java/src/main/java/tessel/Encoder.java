@@ -3,13 +3,14 @@ package tessel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessel.TesselException.Kind.BAD_VALUE;
 
+import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,22 @@ final class Encoder {
   /** A map's key. It is encoded with marks on its sets, times and decimals. See docs/abi.md. */
   record Key(Object value) {}
 
+  /** A value that its handle would read back as this type. It is refused if that could not work. */
+  record Declared(Object value, Type type) {}
+
+  /**
+   * What a value would be stored as. {@code records} has each record's offset, and then the index
+   * of its class.
+   */
+  record Rewrite(byte[] bytes, List<Class<?>> classes, List<Integer> records) {
+    static Rewrite of(Object value) {
+      Encoder encoder = new Encoder(new ArrayList<>());
+      encoder.starts = new ArrayList<>();
+      encoder.value(value, Object.class, 0);
+      return new Rewrite(encoder.packer.toBytes(), encoder.records, encoder.starts);
+    }
+  }
+
   /** Several keys. */
   static List<Key> keys(Collection<?> keys) {
     return keys.stream().map(Key::new).toList();
@@ -43,7 +60,7 @@ final class Encoder {
 
     static Encoded of(Object value) {
       Encoder encoder = new Encoder(new ArrayList<>());
-      encoder.value(value, 0);
+      encoder.value(value, Object.class, 0);
       // The program may close its own handles meanwhile.
       encoder.handles.replaceAll(it -> it.as(new TypeOf<Handle>() {}));
       return new Encoded(encoder.packer.toBytes(), encoder.records, encoder.handles);
@@ -57,6 +74,9 @@ final class Encoder {
 
   /** Gets the class of each record that is not part of a key. It may be null. */
   private final List<Class<?>> records;
+
+  /** Only a {@link Rewrite} has these. */
+  private List<Integer> starts;
 
   private Encoder(List<Class<?>> records) {
     this.records = records;
@@ -73,11 +93,12 @@ final class Encoder {
 
   private static byte[] encode(Object value, int depth, List<Class<?>> records) {
     Encoder encoder = new Encoder(records);
-    encoder.value(value, depth);
+    encoder.value(value, Object.class, depth);
     return encoder.packer.toBytes();
   }
 
-  private void value(Object value, int depth) {
+  /** {@code type} is what it would be read back as. */
+  private void value(Object value, Type type, int depth) {
     if (depth > MAX_DEPTH) {
       throw new TesselException(BAD_VALUE, "the value holds itself, or is nested too deeply");
     }
@@ -87,7 +108,7 @@ final class Encoder {
       case String text -> string(text);
       case Handle handle -> {
         handles.add(handle);
-        value(handle.packed(), depth);
+        packer.handle(handle.packed().bytes());
       }
       case Encoded encoded -> {
         packer.item(encoded.bytes);
@@ -95,12 +116,13 @@ final class Encoder {
       }
       case Packed(byte[] bytes) -> packer.handle(bytes);
       case Key(Object key) -> key(key, depth);
+      case Declared(Object inner, Type declared) -> value(inner, declared, depth);
       case Boolean truth -> packer.bool(truth);
       case Integer _, Short _, Byte _ -> packer.signed(((Number) value).longValue());
       case Double number -> packer.real(number);
       case Float number -> {
         if (!isInRecord) {
-          note(UnknownFields.LOOSE_FLOATS);
+          note(Float.class);
         }
         packer.real(number);
       }
@@ -109,23 +131,20 @@ final class Encoder {
       case BigInteger number when number.signum() > 0 && number.bitLength() == Long.SIZE ->
           packer.unsigned(number.longValue());
       case byte[] bytes -> packer.binary(bytes);
-      case Enum<?> constant -> string(constant.name());
+      case Enum<?> constant -> {
+        refuseUnless(Decoder.raw(type) == constant.getDeclaringClass(), value, type);
+        string(constant.name());
+      }
       case Optional<?> outer when outer.equals(Optional.of(Optional.empty())) ->
           throw new TesselException(
               BAD_VALUE, "an Optional of an empty one would be read back as empty");
-      case Optional<?> optional -> value(optional.orElse(null), depth + 1);
-      case Set<?> set when isInKey -> marked('s', sorted(set, item -> item, depth + 1), depth + 1);
-      case Set<?> set -> items(sorted(set, item -> item, depth + 1), depth + 1);
-      case Collection<?> items -> items(items, depth + 1);
-      case Map<?, ?> map -> entries(map, depth + 1);
-      case Record fields -> fields(fields, depth + 1);
-      case Object _ when Codec.of(value.getClass()) instanceof Codec<?, ?> codec -> {
-        if (isInKey && codec.stored() == String.class) {
-          marked(value instanceof BigDecimal ? 'd' : 't', List.of(codec.toStored(value)), depth);
-        } else {
-          value(codec.toStored(value), depth);
-        }
-      }
+      case Optional<?> optional ->
+          value(optional.orElse(null), Decoder.argument(type, 0), depth + 1);
+      case Collection<?> items -> items(items, type, depth + 1);
+      case Map<?, ?> map -> entries(map, type, depth + 1);
+      case Record fields -> fields(fields, type, depth + 1);
+      case Object _ when Codec.of(value.getClass()) instanceof Codec<?, ?> codec ->
+          coded(value, codec, type, depth);
       default ->
           throw new TesselException(
               BAD_VALUE,
@@ -135,9 +154,19 @@ final class Encoder {
     }
   }
 
+  /** Nothing of a value's class is stored, so its reader must know that from {@code type} alone. */
+  private static void refuseUnless(boolean isKnown, Object value, Type type) {
+    if (!isKnown && Decoder.raw(type) != Object.class && type != Decoder.Unknown.class) {
+      throw new TesselException(
+          BAD_VALUE,
+          "this %s could not be read back as a %s, since its class is not stored; declare a record's own class, or a List, Set or Map"
+              .formatted(value.getClass().getSimpleName(), Decoder.raw(type).getSimpleName()));
+    }
+  }
+
   private void key(Object key, int depth) {
     isInKey = true;
-    value(key, depth);
+    value(key, Object.class, depth);
     isInKey = false;
   }
 
@@ -149,56 +178,95 @@ final class Encoder {
     packer.utf8(bytes);
   }
 
+  private void coded(Object value, Codec<?, ?> codec, Type type, int depth) {
+    refuseUnless(Decoder.raw(type) == codec.type(), value, type);
+    if (!isInRecord) {
+      note(codec.type());
+    }
+    if (isInKey && codec.stored() == String.class) {
+      packer.array(2);
+      packer.mark(value instanceof BigDecimal ? 'd' : 't');
+    }
+    value(codec.toStored(value), Object.class, depth);
+  }
+
   /** The length comes from a copy, since another thread may change a concurrent collection. */
-  private void items(Collection<?> collection, int depth) {
-    Object[] items = collection.toArray();
-    packer.array(items.length);
+  private void items(Collection<?> collection, Type type, int depth) {
+    refuseUnless(Decoder.holdsItems(Decoder.raw(type)), collection, type);
+    boolean isSet = collection instanceof Set;
+    Object[] items = (isSet ? sorted(collection, item -> item, depth) : collection).toArray();
+    if (isSet && isInKey) {
+      packer.array(1 + items.length);
+      packer.mark('s');
+    } else {
+      packer.array(items.length);
+    }
     for (Object item : items) {
-      value(item, depth);
+      value(item, Decoder.argument(type, 0), depth);
     }
   }
 
-  private void marked(char mark, List<?> items, int depth) {
-    packer.array(1 + items.size());
-    packer.mark(mark);
-    items.forEach(item -> value(item, depth));
-  }
-
-  private void entries(Map<?, ?> map, int depth) {
+  private void entries(Map<?, ?> map, Type type, int depth) {
+    refuseUnless(Decoder.holdsEntries(Decoder.raw(type)), map, type);
     List<Map.Entry<?, ?>> entries = new ArrayList<>();
     map.forEach((key, value) -> entries.add(new SimpleEntry<>(key, value)));
     packer.map(entries.size());
     boolean isOrdered = map instanceof SequencedMap;
     for (var entry : isOrdered ? entries : sorted(entries, e -> e.getKey(), depth)) {
-      value(entry.getKey(), depth);
-      value(entry.getValue(), depth);
+      value(entry.getKey(), Decoder.argument(type, 0), depth);
+      value(entry.getValue(), Decoder.argument(type, 1), depth);
     }
   }
 
+  /** Notes a record that starts here. */
   private void note(Class<?> type) {
     if (records != null && !isInKey && !records.contains(type)) {
       records.add(type);
     }
+    if (starts != null) {
+      starts.add(packer.position());
+      starts.add(records.indexOf(type));
+    }
   }
 
-  private void fields(Record fields, int depth) {
+  private void fields(Record fields, Type type, int depth) {
+    boolean isDeclared = Decoder.raw(type) == fields.getClass();
+    refuseUnless(isDeclared, fields, type);
     note(fields.getClass());
     RecordShape shape = RecordShape.of(fields.getClass());
-    Map<Object, Object> stored = new LinkedHashMap<>();
-    for (int i = 0; i < shape.names().size(); i++) {
-      try {
-        stored.put(shape.names().get(i), shape.accessors().get(i).invoke(fields));
-      } catch (ReflectiveOperationException e) {
-        throw new TesselException(BAD_VALUE, "cannot read a " + fields.getClass() + ": " + e);
-      }
+    List<String> names = shape.names();
+    int place = names.indexOf(Field.UNKNOWN);
+    List<Object> unknown = new ArrayList<>(); // Each name, and then its value.
+    if (place >= 0 && component(fields, shape, place) instanceof Map<?, ?> all) {
+      all.forEach(
+          (name, value) -> {
+            if (name == null || name.equals(Field.UNKNOWN) || !names.contains(name)) {
+              Collections.addAll(unknown, name, value);
+            }
+          });
     }
-    if (stored.remove(Field.UNKNOWN) instanceof Map<?, ?> unknown) {
-      unknown.forEach(stored::putIfAbsent);
-    }
+    packer.map(names.size() - (place < 0 ? 0 : 1) + unknown.size() / 2);
     boolean wasInRecord = isInRecord;
     isInRecord = true;
-    entries(stored, depth);
+    for (int i = 0; i < names.size(); i++) {
+      if (i != place) {
+        string(names.get(i));
+        Type declared = isDeclared ? Decoder.component(type, shape, i) : Object.class;
+        value(component(fields, shape, i), declared, depth);
+      }
+    }
+    for (Object it : unknown) {
+      value(it, Object.class, depth);
+    }
     isInRecord = wasInRecord;
+  }
+
+  private static Object component(Record fields, RecordShape shape, int index) {
+    try {
+      return shape.accessors().get(index).invoke(fields);
+    } catch (ReflectiveOperationException e) {
+      throw new TesselException(BAD_VALUE, "cannot read a " + fields.getClass() + ": " + e);
+    }
   }
 
   /** In an order that every process agrees on, so that equal values are equal bytes. */

@@ -150,11 +150,16 @@ public abstract sealed class Handle implements AutoCloseable
     return Decoder.argument(type, index);
   }
 
-  /** Returns {@code value}, unless this handle would read it back as another class. */
+  /** {@code value} as an argument, which is refused unless this handle could read it back. */
   Object checked(Object value) {
+    return checked(value, 0);
+  }
+
+  /** The same, for one of the two types of a map. */
+  Object checked(Object value, int index) {
     if (value == null
-        || fits(value instanceof Handle it ? it.type : value.getClass(), content(0))) {
-      return value;
+        || fits(value instanceof Handle it ? it.type : value.getClass(), content(index))) {
+      return new Encoder.Declared(value, content(index));
     }
     throw new TesselException(
         BAD_VALUE,

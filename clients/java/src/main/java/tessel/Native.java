@@ -55,9 +55,13 @@ final class Native {
 
   /** Returns the reply, or null if the pump will deliver it. */
   static byte[] submit(long client, long token, byte[] request) {
+    return submit(client, token, request, MIN_BUFFER);
+  }
+
+  private static byte[] submit(long client, long token, byte[] request, int room) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment from = arena.allocateFrom(JAVA_BYTE, request);
-      MemorySegment to = arena.allocate(MIN_BUFFER);
+      MemorySegment to = arena.allocate(room);
       Downcall submit =
           () -> (long) SUBMIT.invokeExact(client, token, from, from.byteSize(), to, to.byteSize());
       long length = checked(call(submit));
@@ -67,8 +71,13 @@ final class Native {
 
   /** Makes a request that needs no connection. */
   static <T> T askProcess(Type result, Object... request) {
+    return askProcess(MIN_BUFFER, result, request);
+  }
+
+  /** The same, for a reply of up to {@code room} bytes. */
+  static <T> T askProcess(int room, Type result, Object... request) {
     try {
-      return Decoder.reply(submit(0, 0, Encoder.request(request)), result);
+      return Decoder.reply(submit(0, 0, Encoder.request(request), room), result);
     } finally {
       Reference.reachabilityFence(request); // An array lasts until its element is held.
     }

@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Writes MessagePack. It uses each type's widest form, which the native library then shortens.
+ * Writes MessagePack. It uses each item's shortest form, as the native library does, so most values
+ * that have been read are encoded to the very bytes that are stored.
  *
  * <p>The msgpack-core library would make every program print warnings about {@code sun.misc.Unsafe}
  * as it starts.
@@ -32,7 +33,19 @@ final class Packer {
   }
 
   void signed(long number) {
-    start(0xd3, 8).putLong(number);
+    if (number >= -32 && number < 128) {
+      start((int) number, 0);
+    } else if (number >= 0 && number >>> 32 == 0) {
+      sized(0xcc, (int) number, 0);
+    } else if (number == (byte) number) {
+      start(0xd0, 1).put((byte) number);
+    } else if (number == (short) number) {
+      start(0xd1, 2).putShort((short) number);
+    } else if (number == (int) number) {
+      start(0xd2, 4).putInt((int) number);
+    } else {
+      start(number < 0 ? 0xd3 : 0xcf, 8).putLong(number);
+    }
   }
 
   void unsigned(long bits) {
@@ -44,11 +57,12 @@ final class Packer {
   }
 
   void utf8(byte[] bytes) {
-    start(0xdb, 4L + bytes.length).putInt(bytes.length).put(bytes);
+    int length = bytes.length;
+    (length < 32 ? start(0xa0 + length, length) : sized(0xd9, length, length)).put(bytes);
   }
 
   void binary(byte[] bytes) {
-    start(0xc6, 4L + bytes.length).putInt(bytes.length).put(bytes);
+    sized(0xc4, bytes.length, bytes.length).put(bytes);
   }
 
   void handle(byte[] bytes) {
@@ -65,15 +79,40 @@ final class Packer {
   }
 
   void array(int items) {
-    start(0xdd, 4).putInt(items);
+    counted(0x90, 0xdc, items);
   }
 
   void map(int entries) {
-    start(0xdf, 4).putInt(entries);
+    counted(0x80, 0xde, entries);
+  }
+
+  int position() {
+    return buffer.position();
   }
 
   byte[] toBytes() {
     return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+
+  /** Starts an array or a map, whose markers for a count of 4 bits and of 16 are given. */
+  private void counted(int tiny, int wider, int count) {
+    if (count < 16) {
+      start(tiny + count, 0);
+    } else if (count < 1 << 16) {
+      start(wider, 2).putShort((short) count);
+    } else {
+      start(wider + 1, 4).putInt(count);
+    }
+  }
+
+  /** Writes an unsigned number in 1, 2 or 4 bytes, for which there are three markers in a row. */
+  private ByteBuffer sized(int firstMarker, int number, long room) {
+    if (number >>> 8 == 0) {
+      return start(firstMarker, 1 + room).put((byte) number);
+    }
+    return number >>> 16 == 0
+        ? start(firstMarker + 1, 2 + room).putShort((short) number)
+        : start(firstMarker + 2, 4 + room).putInt(number);
   }
 
   /** Writes a marker, and makes room for the {@code length} bytes that follow it. */

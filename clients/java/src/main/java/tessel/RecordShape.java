@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.Set;
 
 /** How one class of record is taken apart and made. It is stored as a map from names to values. */
-record RecordShape(List<String> names, List<Method> accessors, Constructor<?> constructor) {
+record RecordShape(
+    List<String> names, List<Method> accessors, Constructor<?> constructor, boolean isGeneric) {
   private static final ClassValue<RecordShape> SHAPES =
       new ClassValue<>() {
         @Override
@@ -28,7 +29,8 @@ record RecordShape(List<String> names, List<Method> accessors, Constructor<?> co
               throw new TesselException(
                   BAD_VALUE, "a " + type.getSimpleName() + " stores two components under one name");
             }
-            return new RecordShape(names, accessors, constructor);
+            return new RecordShape(
+                names, accessors, constructor, type.getTypeParameters().length > 0);
           } catch (NoSuchMethodException e) {
             throw new AssertionError("every record has a canonical constructor", e);
           }

@@ -3,6 +3,7 @@ package tessel;
 import java.lang.ref.Reference;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,6 +45,12 @@ public final class Result {
   /** As {@link #as(Class)}, for a generic type. */
   public <T> T as(TypeOf<T> type) {
     return itemAs(type.type);
+  }
+
+  /** The item, job or sum as MessagePack, for a value that Java cannot hold. */
+  public byte[] bytes() {
+    // The item is a reply, which starts with a byte for its array and one for nil.
+    return Arrays.copyOfRange(item, 2, item.length);
   }
 
   /** Its lease, if it is a claimed job. */

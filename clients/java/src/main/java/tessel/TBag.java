@@ -10,12 +10,12 @@ public final class TBag<T> extends Handle implements Target<T> {
 
   /** Adds an item. */
   public void put(Tx tx, T item) {
-    tx.ask(Object.class, "bag.put", this, item);
+    tx.ask(Object.class, "bag.put", this, checked(item));
   }
 
   @Override
   public TTimer putLater(Tx tx, T item, Due due) {
-    return tx.ask(TTimer.class, "bag.put_later", this, item, due.argument);
+    return tx.ask(TTimer.class, "bag.put_later", this, checked(item), due.argument);
   }
 
   /** Removes the oldest free item, or retries if there is none. */

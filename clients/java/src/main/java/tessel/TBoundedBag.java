@@ -10,12 +10,12 @@ public final class TBoundedBag<T> extends Handle implements Target<T> {
 
   /** Adds an item, or retries if the bag is full. */
   public void put(Tx tx, T item) {
-    tx.ask(Object.class, "bounded-bag.put", this, item);
+    tx.ask(Object.class, "bounded-bag.put", this, checked(item));
   }
 
   @Override
   public TTimer putLater(Tx tx, T item, Due due) {
-    return tx.ask(TTimer.class, "bounded-bag.put_later", this, item, due.argument);
+    return tx.ask(TTimer.class, "bounded-bag.put_later", this, checked(item), due.argument);
   }
 
   /** Removes the oldest free item, or retries if there is none. */

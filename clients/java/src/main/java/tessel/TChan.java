@@ -13,7 +13,7 @@ public final class TChan<T> extends Handle {
 
   /** Adds an item for every reader. */
   public void write(Tx tx, T item) {
-    tx.ask(Object.class, "chan.write", this, item);
+    tx.ask(Object.class, "chan.write", this, checked(item));
   }
 
   /** This reader's next item, or retries if it has read them all. */

@@ -28,14 +28,14 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
 
   /** Sets the value for {@code key}, and returns the value that it replaces. */
   public Optional<V> insert(Tx tx, K key, V value) {
-    return optional(tx, "map.insert", this, new Encoder.Key(key), value);
+    return optional(tx, "map.insert", this, checkedKey(key), checked(value, 1));
   }
 
   /** As {@link #get}, for each of {@code keys}, in one round trip. */
   public List<Optional<V>> getMany(Tx tx, List<? extends K> keys) {
-    List<Map.Entry<Integer, V>> found =
-        tx.ask(foundList(content(1)), "map.get_many", this, Encoder.keys(keys));
-    List<Optional<V>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+    List<Encoder.Key> all = Encoder.keys(keys);
+    List<Map.Entry<Integer, V>> found = tx.ask(foundList(content(1)), "map.get_many", this, all);
+    List<Optional<V>> values = new ArrayList<>(Collections.nCopies(all.size(), Optional.empty()));
     found.forEach(it -> values.set(it.getKey(), Optional.ofNullable(it.getValue())));
     return values;
   }
@@ -45,15 +45,26 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
    * than fit in a transaction, use {@link Tessel#load}.
    */
   public int insertMany(Tx tx, Collection<? extends Map.Entry<K, V>> entries) {
-    List<?> replaced =
-        tx.ask(foundList(content(1)), "map.insert_many", this, keysOf(entries), valuesOf(entries));
-    return entries.size() - replaced.size();
+    // This goes through the entries once, since another thread may change a concurrent collection.
+    List<Object> keys = new ArrayList<>();
+    List<Object> values = new ArrayList<>();
+    entries.forEach(
+        entry -> {
+          keys.add(checkedKey(entry.getKey()));
+          values.add(checked(entry.getValue(), 1));
+        });
+    List<?> replaced = tx.ask(foundList(content(1)), "map.insert_many", this, keys, values);
+    return keys.size() - replaced.size();
+  }
+
+  Encoder.Key checkedKey(Object key) {
+    return new Encoder.Key(new Encoder.Declared(key, content(0)));
   }
 
   /** As {@link #insertMany}, for a load, which may replace values of another type. */
-  Object insertAll(Tx tx, Collection<? extends Map.Entry<?, ?>> entries) {
+  Object insertAll(Tx tx, List<?> keys, List<?> values) {
     Type old = TypeOf.generic(Decoder.IfItFits.class, content(1));
-    return tx.ask(foundList(old), "map.insert_many", this, keysOf(entries), valuesOf(entries));
+    return tx.ask(foundList(old), "map.insert_many", this, keys, values);
   }
 
   /** Removes {@code key}, and returns the value that it had. */
@@ -106,14 +117,6 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   private Optional<V> optional(Tx tx, String verb, Object... arguments) {
     List<V> found = tx.ask(TypeOf.generic(List.class, content(1)), verb, arguments);
     return Optional.ofNullable(found.isEmpty() ? null : found.getFirst());
-  }
-
-  static List<Encoder.Key> keysOf(Collection<? extends Map.Entry<?, ?>> entries) {
-    return Encoder.keys(entries.stream().map(Map.Entry::getKey).toList());
-  }
-
-  static List<?> valuesOf(Collection<? extends Map.Entry<?, ?>> entries) {
-    return entries.stream().map(Map.Entry::getValue).toList();
   }
 
   /** The type of a reply that has some values, each with the position of its key. */

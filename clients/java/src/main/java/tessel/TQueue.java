@@ -11,12 +11,12 @@ public final class TQueue<T> extends Handle implements Target<T> {
 
   /** Adds an item at the back, or retries if the queue is full. */
   public void push(Tx tx, T item) {
-    tx.ask(Object.class, "queue.push", this, item);
+    tx.ask(Object.class, "queue.push", this, checked(item));
   }
 
   @Override
   public TTimer putLater(Tx tx, T item, Due due) {
-    return tx.ask(TTimer.class, "queue.put_later", this, item, due.argument);
+    return tx.ask(TTimer.class, "queue.put_later", this, checked(item), due.argument);
   }
 
   /** Removes the item at the front, or retries if there is none. */

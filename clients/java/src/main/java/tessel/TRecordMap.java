@@ -1,8 +1,8 @@
 package tessel;
 
 import java.lang.reflect.Type;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A map of records in which some fields are counters. Those are plain integers in the record, and
@@ -22,20 +22,8 @@ public sealed class TRecordMap<K, V> extends TMap<K, V> permits TOrderedMap {
    * fails with {@code OVERFLOW} if the field's type could not hold the sum.
    */
   public void add(Tx tx, K key, String field, long amount) {
-    tx.ask(Object.class, "map.add", this, new Encoder.Key(key), field, amount, mostIn(field));
-  }
-
-  /** The largest count that this field's type can hold. */
-  private long mostIn(String field) {
-    Type record = content(1);
-    Type type = Decoder.raw(record) == Map.class ? Decoder.argument(record, 1) : Object.class;
-    if (Decoder.raw(record).isRecord()) {
-      RecordShape shape = RecordShape.of(Decoder.raw(record));
-      int at = shape.names().indexOf(field);
-      type =
-          at < 0 ? type : Decoder.within(record, shape.accessors().get(at).getGenericReturnType());
-    }
-    return Decoder.mostIn(type);
+    long most = Decoder.mostIn(content(1), Collections.singletonList(field));
+    tx.ask(Object.class, "map.add", this, new Encoder.Key(key), field, amount, most);
   }
 
   /** Lowers a counter field, or retries if it is less than {@code amount}. */

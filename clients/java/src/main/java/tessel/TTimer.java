@@ -21,7 +21,7 @@ public final class TTimer extends Handle {
    * armed to do. The two must be on one host.
    */
   public <T> void arm(Tx tx, Target<T> target, T item, Due due) {
-    tx.ask(Object.class, "timer.arm", this, target, item, due.argument);
+    tx.ask(Object.class, "timer.arm", this, target, ((Handle) target).checked(item), due.argument);
   }
 
   /** Disarms it. Returns whether it was still armed, in which case its item is never delivered. */

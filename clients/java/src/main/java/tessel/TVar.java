@@ -1,6 +1,7 @@
 package tessel;
 
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -42,15 +43,16 @@ public final class TVar<T> extends Handle {
 
   /**
    * As {@link #addLater}, for a field of the record that it holds. {@code path} has the field's
-   * stored name, after those of any fields that lead to it.
+   * stored name, after those of any fields that lead to it. The sum must also fit the type that a
+   * {@code T} declares for that field.
    */
   public <N extends Number> Later<N> addToFieldLater(
       Tx tx, List<String> path, Class<N> type, long amount, Guard guard) {
-    return add(tx, path, type, amount, guard);
+    return add(tx, new ArrayList<>(path), type, amount, guard);
   }
 
   private <N> Later<N> add(Tx tx, List<String> path, Type type, long amount, Guard guard) {
-    long most = Decoder.mostIn(type);
+    long most = Math.min(Decoder.mostIn(type, List.of()), Decoder.mostIn(content(0), path));
     return tx.later(
         type, "var.add_later", this, amount, path, guard.min(), guard.max(), -most - 1, most);
   }

@@ -21,18 +21,18 @@ public final class TWorkQueue<T> extends Handle {
 
   /** Adds a job that has no options. */
   public void put(Tx tx, T job) {
-    tx.ask(Object.class, "work-queue.put", this, job);
+    tx.ask(Object.class, "work-queue.put", this, checked(job));
   }
 
   /** Adds a job, and returns its id. If its options give an id that is taken, this does nothing. */
   public Optional<String> submit(Tx tx, T job, JobOptions options) {
     return Optional.ofNullable(
-        tx.ask(Object.class, "work-queue.submit", this, job, options.argument));
+        tx.ask(Object.class, "work-queue.submit", this, checked(job), options.argument));
   }
 
   /** Adds a job when it is due, by a new timer. */
   public TTimer putLater(Tx tx, T job, Due due) {
-    return tx.ask(TTimer.class, "work-queue.put_later", this, job, due.argument);
+    return tx.ask(TTimer.class, "work-queue.put_later", this, checked(job), due.argument);
   }
 
   /** Claims the next job until {@code duration} after the commit, or retries if there is none. */

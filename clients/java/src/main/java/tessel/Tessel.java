@@ -208,7 +208,9 @@ public final class Tessel implements AutoCloseable {
         while (chunk.size() < length && rest.hasNext()) {
           Map.Entry<K, V> entry = rest.next(); // An iterator may refill this, or any part of it.
           chunk.add(
-              Map.entry(Encoded.of(new Encoder.Key(entry.getKey())), Encoded.of(entry.getValue())));
+              Map.entry(
+                  Encoded.of(map.checkedKey(entry.getKey())),
+                  Encoded.of(map.checked(entry.getValue(), 1))));
         }
         Tessel timed =
             timeout == null ? this : within(timeout.minusNanos(System.nanoTime() - start));
@@ -243,17 +245,18 @@ public final class Tessel implements AutoCloseable {
   /** Stores one chunk of a load, and returns how many entries the next should have. */
   private int store(TMap<?, ?> map, List<Map.Entry<Encoded, Encoded>> chunk) {
     try {
-      List<?> values = TMap.valuesOf(chunk);
+      List<?> keys = chunk.stream().map(Map.Entry::getKey).toList();
+      List<?> values = chunk.stream().map(Map.Entry::getValue).toList();
       var records = chunk.stream().flatMap(it -> it.getValue().records().stream()).toList();
       if (UnknownFields.objectionTo(records) == null) {
         String verb = records.isEmpty() ? "load" : "load_new";
-        Integer next = ask(Integer.class, verb, map, TMap.keysOf(chunk), values);
+        Integer next = ask(Integer.class, verb, map, keys, values);
         if (next != null) {
           return next;
         }
       }
       // Only this package can see that a record would replace one that has more fields.
-      atomically(tx -> map.insertAll(tx, chunk));
+      atomically(tx -> map.insertAll(tx, keys, values));
       return CHECKED_CHUNK;
     } catch (TesselException e) {
       if (e.kind() != TesselException.Kind.TOO_LARGE || chunk.size() == 1) {

@@ -16,7 +16,7 @@ import java.util.Optional;
  * the commit. Any method that takes a {@code Tx} composes with any other.
  *
  * <p>A variable is made on the connection's home, and exists once the transaction commits. For
- * contents of a generic type or an interface, follow with {@link Handle#as}.
+ * contents of a generic type, follow with {@link Handle#as}.
  */
 public final class Tx {
   /**
@@ -109,7 +109,7 @@ public final class Tx {
    *
    * <p>A newer program may have added fields to a record. A program can read it without them, but
    * any later write of that class by the process fails its call with {@code MISUSE}. So it does
-   * once the class has rounded a stored float to 32 bits.
+   * once the class has changed anything else that was stored, as by rounding a float to 32 bits.
    *
    * <p>Call this first to remove a field on purpose. To keep such fields, see {@link
    * Field#UNKNOWN}.
@@ -120,12 +120,14 @@ public final class Tx {
 
   /** Reads variables in one round, whichever hosts they are on. All must hold the same type. */
   public <T> List<T> readVars(List<TVar<T>> vars) {
-    Type content = vars.isEmpty() ? Object.class : vars.getFirst().content(0);
-    if (vars.stream().anyMatch(it -> Decoder.raw(it.content(0)) != Decoder.raw(content))) {
+    Object[] all = vars.toArray();
+    Type content = itemsOf(all);
+    if (Arrays.stream(all)
+        .anyMatch(it -> Decoder.raw(((Handle) it).content(0)) != Decoder.raw(content))) {
       throw new TesselException(
           TesselException.Kind.MISUSE, "these variables hold different types; read each by itself");
     }
-    return ask(TypeOf.generic(List.class, content), "read_many", vars.toArray());
+    return ask(TypeOf.generic(List.class, content), "read_many", all);
   }
 
   /** Reads counters in one round, whichever hosts they are on. */
@@ -144,7 +146,7 @@ public final class Tx {
    * with {@link Handle#as}. Reading is otherwise a {@code MISUSE}.
    */
   public <T> TVar<T> var(T value) {
-    return create(TypeOf.generic(TVar.class, classOf(value)), "var", value);
+    return create(TypeOf.generic(TVar.class, classOf(value)), "var", declared(value));
   }
 
   /** Makes a counter. */
@@ -188,7 +190,7 @@ public final class Tx {
   /** Makes {@code length} variables that each hold {@code fill}, as quickly as it makes one. */
   public <T> TArray<TVar<T>> array(long length, T fill) {
     Type element = TypeOf.generic(TVar.class, classOf(fill));
-    return create(TypeOf.generic(TArray.class, element), "array", length, fill);
+    return create(TypeOf.generic(TArray.class, element), "array", length, declared(fill));
   }
 
   /** As {@link #array}, but of counters. */
@@ -258,13 +260,14 @@ public final class Tx {
    * transaction there first reads the variable, up to 1,000 copies in all.
    */
   public <T> TCopied<T> copied(List<Integer> hosts, T value) {
-    return create(TypeOf.generic(TCopied.class, classOf(value)), "copied", hosts, value);
+    return create(TypeOf.generic(TCopied.class, classOf(value)), "copied", hosts, declared(value));
   }
 
   /** As {@link #array}, but spread over {@code hosts}. */
   public <T> TSpreadArray<TVar<T>> spreadArray(List<Integer> hosts, long length, T fill) {
     Type element = TypeOf.generic(TVar.class, classOf(fill));
-    return create(TypeOf.generic(TSpreadArray.class, element), "spread_array", hosts, length, fill);
+    return create(
+        TypeOf.generic(TSpreadArray.class, element), "spread_array", hosts, length, declared(fill));
   }
 
   /** As {@link #counters}, but spread over {@code hosts}. */
@@ -274,7 +277,7 @@ public final class Tx {
 
   /** Makes a full box. */
   public <T> TMVar<T> mvar(T value) {
-    return create(TypeOf.generic(TMVar.class, classOf(value)), "mvar", value);
+    return create(TypeOf.generic(TMVar.class, classOf(value)), "mvar", declared(value));
   }
 
   /** Makes an empty box. */
@@ -379,25 +382,25 @@ public final class Tx {
    * may be on another host than the rest, as a rush queue for all workers is.
    */
   public <T> Later<T> takeLater(List<? extends Target<T>> sources) {
-    return later(itemsOf(sources), "take_later", sources.toArray());
+    Object[] all = sources.toArray();
+    return later(itemsOf(all), "take_later", all);
   }
 
   /** As {@link #takeLater}, but claims a job as {@link TWorkQueue#claim} does. */
   public <T> Later<Claim<T>> claimLater(List<TWorkQueue<T>> queues, Duration duration) {
     List<Object> arguments = new ArrayList<>(queues);
+    Type job = itemsOf(arguments.toArray());
     arguments.addFirst(Tessel.seconds(duration));
-    return later(itemsOf(queues), "claim_later", arguments.toArray());
+    return later(job, "claim_later", arguments.toArray());
   }
 
   <T> Later<T> later(Type item, String verb, Object... arguments) {
     return attempt.later(item, verb, arguments);
   }
 
-  /** The native library refuses a take that has no sources. */
-  private static Type itemsOf(List<?> sources) {
-    return !sources.isEmpty() && sources.getFirst() instanceof Handle it
-        ? it.content(0)
-        : Object.class;
+  /** The type of what the first holds. The native library refuses a take that has no sources. */
+  private static Type itemsOf(Object[] sources) {
+    return sources.length > 0 && sources[0] instanceof Handle it ? it.content(0) : Object.class;
   }
 
   <T> T ask(Type result, String verb, Object... arguments) {
@@ -408,6 +411,10 @@ public final class Tx {
     List<Object> arguments = new ArrayList<>(Arrays.asList(kind, host));
     Collections.addAll(arguments, contents);
     return ask(type, "new", arguments.toArray());
+  }
+
+  private static Object declared(Object value) {
+    return new Encoder.Declared(value, classOf(value));
   }
 
   /** The type that {@code value} must have been declared with, as far as its class shows that. */

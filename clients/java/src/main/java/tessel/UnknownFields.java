@@ -1,22 +1,21 @@
 package tessel;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Once this process has read a class of record with a loss, it writes no record of that class. A
- * loss is a stored field that the record lacks, or a float that it rounds. See docs/values.md.
+ * loss is whatever was stored and does not survive decoding and encoding again. See docs/values.md.
+ *
+ * <p>A {@code float}, or a value that has a {@link Codec}, counts as a record of its own class if
+ * it is in no other.
  */
 final class UnknownFields {
-  /** Stands in for the record of a {@code float} that is in none. */
-  static final Class<?> LOOSE_FLOATS = Float.class;
-
-  private static final String SKIPPED =
-      "this process has read a %s without its stored field \"%s\", so a write of that class could"
-          + " drop it; add the component `@Field(Field.UNKNOWN) Map<String, Object> unknown` to it";
-  private static final String ROUNDED =
-      "this process has rounded the stored %s to read it as %s, so a write of that class could"
-          + " change it; declare it as a double";
+  /** The most that the native library says of one class's loss, in bytes. */
+  private static final int ROOM_FOR_A_LOSS = 1024;
 
   /** Why each class may not be written. It holds null until there is a loss. */
   private static final ClassValue<AtomicReference<String>> OBJECTIONS =
@@ -27,29 +26,49 @@ final class UnknownFields {
         }
       };
 
-  /** A stored field that was skipped, or else was {@code rounded} from that number. */
-  record Loss(Class<?> owner, String field, Double rounded) {
+  /** What a write of a class could do to a value that it has read, such as to drop a field. */
+  record Loss(Class<?> owner, String change) {
     /** Call this once the program is to get the value. */
     void remember() {
-      OBJECTIONS
-          .get(owner)
-          .updateAndGet(
-              it -> it != null ? it : describe() + ", or call tx.dropUnknownFields() first");
+      OBJECTIONS.get(owner).compareAndSet(null, describe());
     }
 
     private String describe() {
-      if (rounded == null) {
-        return SKIPPED.formatted(owner.getSimpleName(), field);
-      }
-      return ROUNDED.formatted(
-          rounded,
-          owner == LOOSE_FLOATS
-              ? "a float outside any record"
-              : "the field \"%s\" of a %s".formatted(field, owner.getSimpleName()));
+      String remedy =
+          owner.isRecord()
+                  && change.startsWith("drop the stored field")
+                  && !RecordShape.of(owner).names().contains(Field.UNKNOWN)
+              ? "add the component `@Field(Field.UNKNOWN) Map<String, Object> unknown` to it"
+              : "use a type that keeps the value, such as a double for a float or an OffsetDateTime for an Instant";
+      return ("this process has read a %s%s with a loss, so a write of that class could %s; %s, or call tx.dropUnknownFields() first")
+          .formatted(
+              owner.getSimpleName(), owner.isRecord() ? "" : " outside any record", change, remedy);
     }
   }
 
   private UnknownFields() {}
+
+  /** Every other class reads a value exactly, or not at all. */
+  static boolean mayLose(Class<?> type) {
+    return type.isRecord() || type == float.class || type == Float.class || Codec.of(type) != null;
+  }
+
+  /** What {@code value}, which {@link #mayLose}, lacks of the bytes that it was decoded from. */
+  static List<Loss> lossesOf(byte[] stored, Object value) {
+    Encoder.Rewrite again = Encoder.Rewrite.of(value);
+    if (Arrays.equals(stored, again.bytes())
+        || again.classes().stream().allMatch(it -> OBJECTIONS.get(it).get() != null)) {
+      return List.of();
+    }
+    int room = (2 + again.classes().size()) * ROOM_FOR_A_LOSS;
+    List<List<?>> found =
+        Native.askProcess(room, List.class, "losses", stored, again.bytes(), again.records());
+    List<Loss> losses = new ArrayList<>();
+    for (List<?> it : found) {
+      losses.add(new Loss(again.classes().get(((Long) it.get(0)).intValue()), (String) it.get(2)));
+    }
+    return losses;
+  }
 
   /** Why records of these classes may not be written, or null if they may. */
   static String objectionTo(Collection<Class<?>> written) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Reads the MessagePack that the native library wrote, which is always well formed. */
 final class Unpacker {
@@ -19,6 +20,15 @@ final class Unpacker {
 
   Unpacker(byte[] bytes) {
     buffer = ByteBuffer.wrap(bytes);
+  }
+
+  int position() {
+    return buffer.position();
+  }
+
+  /** The bytes that have been read since a {@link #position}. */
+  byte[] since(int start) {
+    return Arrays.copyOfRange(buffer.array(), start, position());
   }
 
   /** Returns an action that goes back to the present place. */
@@ -78,8 +88,8 @@ final class Unpacker {
   byte[] peek() {
     int start = buffer.position();
     skip();
-    byte[] bytes = new byte[buffer.position() - start];
-    buffer.position(start).get(start, bytes);
+    byte[] bytes = since(start);
+    buffer.position(start);
     return bytes;
   }
 
