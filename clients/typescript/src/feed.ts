@@ -1,6 +1,7 @@
 import { refuseNesting } from "./call.js";
 import type { Options } from "./client.js";
 import { InDoubtError } from "./errors.js";
+import { noteChanged } from "./floats.js";
 import { readReply } from "./native.js";
 import type { Tx } from "./tx.js";
 
@@ -44,12 +45,18 @@ export class Change<K = any, V = any> {
 
   /** The new value or count, or the item that was put or taken. */
   get value(): V {
-    return decodeReply(this.#reply[4]) as V;
+    return this.#decode(this.#reply[4], false);
   }
 
   /** What was set over or removed. */
   get old(): V | null {
-    return decodeReply(this.#reply[5]) as V | null;
+    return this.#decode(this.#reply[5], true);
+  }
+
+  #decode(reply: Uint8Array, isOld: boolean): V {
+    const value = decodeReply(reply);
+    noteChanged(this.variable, () => this.key, isOld);
+    return value as V;
   }
 }
 

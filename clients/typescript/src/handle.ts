@@ -19,6 +19,7 @@ export abstract class Handle {
   abstract readonly kind: string;
   readonly #bytes: Uint8Array;
   #hold?: number;
+  #id?: string;
   /**
    * @internal `structuredClone` would make plain data of a handle, with no reference in it. It
    * refuses an object that has a function among its own properties.
@@ -34,7 +35,7 @@ export abstract class Handle {
 
   /** Its name in logs and commands. */
   get id(): string {
-    return this.describe()[1];
+    return (this.#id ??= this.describe()[1]);
   }
 
   /** The host that owns its variable. */

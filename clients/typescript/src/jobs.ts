@@ -77,7 +77,11 @@ export class TWorkQueue<T> extends Handle {
   /** Claims the next job until `milliseconds` after the commit, or retries if there is none. */
   claim(tx: Tx, milliseconds: number): Promise<Claim<T>> {
     const [scope, claim, seconds] = [scopeOf(tx), new Claim<T>(), milliseconds / 1000];
-    const fill = (reply: [Lease, number, Uint8Array, string]) => claim.fill(...reply);
+    const fill = (reply: [Lease, number, Uint8Array, string]) => {
+      claim.fill(...reply);
+      scope.floats.noteJob(this);
+      return claim;
+    };
     const fillLater = (number: number) => (scope.expect(number, (it) => claimOf(it, claim)), claim);
     return scope.askEither(
       ["work-queue.claim", [this, seconds], fill],
@@ -92,11 +96,12 @@ export class TWorkQueue<T> extends Handle {
 
   /** The job with this id, if the queue has it or still remembers it. */
   job(tx: Tx, id: string): Promise<JobInfo<T> | undefined> {
-    return scopeOf(tx).ask(
-      "work-queue.job",
-      [this, id],
-      ([it]: Described[]) => it && new JobInfo<T>(it),
-    );
+    const scope = scopeOf(tx);
+    return scope.ask("work-queue.job", [this, id], ([it]: Described[]) => {
+      const info = it && new JobInfo<T>(it);
+      if (info) scope.floats.noteJob(this);
+      return info;
+    });
   }
 
   /** Ends a job, whatever its state. Gives whether there was one. */

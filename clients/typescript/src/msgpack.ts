@@ -30,6 +30,9 @@ export const packed = Symbol("packed");
 /** Where a value has floats that are whole: it is one, or has them under these keys or indexes. */
 export type Floats = number | Map<unknown, Floats>;
 
+/** A `Map`'s floats have, under this, those of its keys that are themselves whole floats. */
+const KEYS = Symbol("keys");
+
 /** Those of each array, object and `Map` that was read with any. */
 const floatsIn = new WeakMap<object, Map<unknown, Floats>>();
 
@@ -53,6 +56,8 @@ export class Mark {
 export class Writer {
   bytes = Buffer.allocUnsafeSlow(4096);
   length = 0;
+
+  constructor(private readonly keepsFloats = true) {}
 
   value(value: unknown, depth = 0, floats?: Floats): void {
     switch (typeof value) {
@@ -83,7 +88,8 @@ export class Writer {
       throw new TesselError("BadValue", "the value holds itself, or is nested too deeply");
     }
     if (value instanceof Over) return this.value(value.value, depth, value.floats);
-    const floats = floatsIn.get(value) ?? (replaced instanceof Map ? replaced : undefined);
+    const known = this.keepsFloats ? (floatsIn.get(value) ?? replaced) : undefined;
+    const floats = known instanceof Map ? known : undefined;
     if (packed in value) {
       const bytes = (value[packed] as () => Uint8Array)();
       this.#room(0xc7, 2 + HANDLE_BYTES).set(bytes, this.length - HANDLE_BYTES);
@@ -99,9 +105,11 @@ export class Writer {
     } else if (value instanceof Map) {
       const entries = [...value];
       this.#header(0x80, 0xdf, entries.length);
+      const keys = floats?.get(KEYS) as Map<unknown, number> | undefined;
       for (const [key, item] of entries) {
-        this.value(key, depth);
-        this.value(item, depth, floats?.get(key));
+        const float = keys?.get(key); // A `Map` has made 0 of the key -0.
+        this.value(float ?? key, depth, float);
+        this.value(item, depth, floats?.get(slotOf(key)));
       }
     } else {
       this.#fields(plain(value), depth, floats);
@@ -178,6 +186,23 @@ export class Writer {
     this.length = end;
     return this.bytes;
   }
+}
+
+const namer = new Writer(false);
+
+/** Text that equal values share. */
+export function textOf(value: unknown): string {
+  namer.length = 0;
+  namer.value(value);
+  return namer.bytes.toString("latin1", 0, namer.length);
+}
+
+/**
+ * What a `Map`'s floats know an entry by. Each read makes another object for one key, so that goes by
+ * its text, after a lone surrogate, which no stored string has.
+ */
+function slotOf(key: unknown): unknown {
+  return typeof key === "object" && key !== null ? `\ud800${textOf(key)}` : key;
 }
 
 /** A value as it is now, with the same handles and whole floats. */
@@ -292,13 +317,18 @@ export class Reader {
     const keys: unknown[] = new Array(length);
     const items: unknown[] = new Array(length);
     let floats: Map<unknown, Floats> | undefined;
+    let floatKeys: Map<unknown, Floats> | undefined;
     let isRecord = true;
     for (let i = 0; i < length; i++) {
       const key = (keys[i] = this.#key());
       isRecord &&= typeof key === "string";
+      if (typeof key === "number" && this.floats !== undefined) {
+        (floatKeys ??= new Map()).set(key, key);
+      }
       items[i] = this.value();
-      if (this.floats !== undefined) (floats ??= new Map()).set(key, this.floats);
+      if (this.floats !== undefined) (floats ??= new Map()).set(slotOf(key), this.floats);
     }
+    if (floatKeys) (floats ??= new Map()).set(KEYS, floatKeys);
     if (isRecord) return this.#noted(recordOf(keys as string[], items), floats);
     const map = new Map(keys.map((key, i) => [key, items[i]]));
     if (map.size === length) return this.#noted(map, floats);

@@ -71,10 +71,18 @@ function submit(client: number, token: number, request: readonly unknown[]): unk
 export function readReply(bytes: Buffer, offset: number): unknown {
   const reader = new Reader(bytes, offset + 1, decoding.handle);
   const kind = reader.value();
-  const value = reader.value();
-  if (kind !== null) throw errorOf(kind as string, value as string);
-  latest.floats = reader.floats;
-  return value;
+  if (kind !== null) throw errorOf(kind as string, reader.value() as string);
+  try {
+    const value = reader.value();
+    latest.floats = reader.floats;
+    return value;
+  } catch (cause) {
+    // Any failure is `WrongType`, so that a take is undone, or keeps its item.
+    if (cause instanceof TesselError && cause.code === "WrongType") throw cause;
+    throw Object.assign(new TesselError("WrongType", `the value cannot be decoded: ${cause}`), {
+      cause,
+    });
+  }
 }
 
 function checked(status: number): number {

@@ -24,6 +24,8 @@ type Request<T> = [verb: string, args: readonly unknown[], convert: (reply: any)
 export class Scope {
   /** What is to run after the commit. */
   readonly actions: (() => unknown)[] = [];
+  /** Where the attempt has read whole floats. */
+  readonly floats: FloatsRead;
   /** The operations that are running, or whose result no one has asked for. */
   unfinished = 0;
   /**
@@ -37,7 +39,6 @@ export class Scope {
   #retry?: Retry;
   #requests = 0;
   #hasFailed = false;
-  readonly #floats: FloatsRead;
   /** The replies that its `LATE_WRITES` are waiting for. */
   #writing?: Set<Promise<void>>;
   /** What to do with each result of the attempt's commit, by its number. */
@@ -53,14 +54,14 @@ export class Scope {
     readonly number: number,
     private readonly outer?: Scope,
   ) {
-    this.#floats = outer ? outer.#floats : new FloatsRead();
+    this.floats = outer ? outer.floats : new FloatsRead();
   }
 
   /** Makes a request that never waits. */
   now<T>(verb: string, ...args: unknown[]): T {
     this.#count();
     try {
-      const sent = this.#floats.restore(verb, args);
+      const sent = this.floats.restore(verb, args);
       return this.connection.now([verb, this.call, this.number, ...sent]);
     } catch (error) {
       throw this.thrown(this.noted(error));
@@ -85,10 +86,10 @@ export class Scope {
   /** Makes a request that may wait. Its result is what `convert` makes of the reply. */
   ask<T>(verb: string, args: readonly unknown[], convert?: (reply: any) => T): Promise<T> {
     const operation = this.#begin<T>((reply) => {
-      this.#floats.note(verb, args, reply);
+      this.floats.note(verb, args, reply);
       return convert ? convert(reply) : reply;
     });
-    const sent = withSpellings(verb, this.#floats.restore(verb, args));
+    const sent = withSpellings(verb, this.floats.restore(verb, args));
     const waiter = LATE_WRITES.has(verb) ? this.#asWriting(operation) : operation;
     const token = this.connection.newToken();
     const request = [verb, this.call, this.number, ...sent];
