@@ -120,6 +120,9 @@ func (it loss) objection() string {
 		what += " outside any struct"
 	} else if it.owner.unknown == nil && !it.owner.isMarshaler && strings.HasPrefix(it.change, "drop the stored field") {
 		remedy = "add the field Unknown map[string]any `tessel:\"*\"` to it"
+		if len(it.owner.embedded) > 0 {
+			remedy += ", in the embedded struct if that is ever moved"
+		}
 	}
 	return fmt.Sprintf("this process has read a %s with a loss, so a write of that type could %s; %s, "+
 		"or call tx.DropUnknownFields() first", what, it.change, remedy)

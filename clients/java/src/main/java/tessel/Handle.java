@@ -157,8 +157,13 @@ public abstract sealed class Handle implements AutoCloseable
 
   /** The same, for one of the two types of a map. */
   Object checked(Object value, int index) {
+    boolean isOneCase =
+        content(index) == Decoder.Unknown.class
+            && value instanceof Record
+            && Tx.isOneCase(value.getClass());
     if (value == null
-        || fits(value instanceof Handle it ? it.type : value.getClass(), content(index))) {
+        || !isOneCase
+            && fits(value instanceof Handle it ? it.type : value.getClass(), content(index))) {
       return new Encoder.Declared(value, content(index));
     }
     throw new TesselException(

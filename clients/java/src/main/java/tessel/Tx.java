@@ -429,9 +429,12 @@ public final class Tx {
     };
   }
 
-  /** Whether a record has no type arguments, and is not one case of the program's own interface. */
+  /** Whether a record implements an interface of the program's own. */
+  static boolean isOneCase(Class<?> record) {
+    return !Arrays.stream(record.getInterfaces()).allMatch(it -> it.getName().startsWith("java."));
+  }
+
   private static boolean isWholeType(Class<?> record) {
-    return record.getTypeParameters().length == 0
-        && Arrays.stream(record.getInterfaces()).allMatch(it -> it.getName().startsWith("java."));
+    return record.getTypeParameters().length == 0 && !isOneCase(record);
   }
 }

@@ -153,6 +153,7 @@ class TypesTest {
           PartlyLoaded.class, () -> tessel.load(map, Map.of(1L, event).entrySet(), _ -> {}));
       tessel.run(tx -> tx.queue(Object.class).push(tx, new Order(Optional.of(List.of(event)))));
     }
+    assertFails(BAD_VALUE, tx -> tx.<Event>var(null).write(tx, new Paid(5)));
     assertFails(BAD_VALUE, tx -> tx.var(new Sorted(new TreeSet<>())));
     assertFails(BAD_VALUE, tx -> tx.queue(TreeMap.class).push(tx, new TreeMap<>()));
     tessel.run(tx -> tx.var(new Order(Optional.of(List.of()))));
