@@ -21,6 +21,7 @@ A record that another language wrote usually has its fields in another order, an
 - **A struct that can be read but not encoded,** such as one with only `UnmarshalText`. The first plan barred every type in the value. One read of a program's settings would then have barred each type beside that struct.
   Go now encodes a stand-in for it, so only that struct is barred. In Java such a record is `WRONG_TYPE`, since only an accessor that throws can cause it.
 - **A time inside a record** bars the record, and not every time in the process. Any other Go `TextMarshaler` bars its own type, since it may be moved alone.
+- **A Go `TextMarshaler` whose text has a nonce** would always seem to lose. It is not barred if it gives two texts for one value, which is tried only after a loss.
 - **An embedded struct** is barred with the struct that embeds it. A stored field does not say whose it is.
 - **An `Instant` that reads an offset** bars its record. To keep the offset, Java would need a table by the identity of each `Instant`, which that class's documentation forbids.
 

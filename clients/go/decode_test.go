@@ -2,6 +2,7 @@ package tessel
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -149,4 +150,20 @@ func TestALossIsNotBlamedOnTheStructsBesideIt(t *testing.T) {
 	must(readAs[settings](t, c, map[string]any{"Level": "debug", "Parts": parts}))
 	expectError(t, store(t, c, sibling{1}), nil)
 	expectError(t, store(t, c, older{1}), ErrMisuse)
+}
+
+// A secret's text starts with a nonce.
+type secret struct{ plain string }
+
+func (s secret) MarshalText() ([]byte, error) { return []byte(rand.Text() + " " + s.plain), nil }
+
+func (s *secret) UnmarshalText(text []byte) error {
+	_, s.plain, _ = strings.Cut(string(text), " ")
+	return nil
+}
+
+func TestTextThatHasANonceIsNoLoss(t *testing.T) {
+	type account struct{ Password secret }
+	c := connect(t)
+	expectError(t, store(t, c, must(readAs[account](t, c, account{secret{"tea"}}))), nil)
 }

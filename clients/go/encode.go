@@ -406,6 +406,9 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) (err error) {
 	case layout.isMarshaler && e.isDeclared && !e.isInKey && !layout.readsText:
 		err = fmt.Errorf("%w: a %v is stored as its text, and needs UnmarshalText to be read back", ErrBadValue, v.Type())
 	case layout.isMarshaler:
+		if e.isComparing && layout.readsText && len(e.written) > first {
+			e.written[first].text = v
+		}
 		err = e.encodeMarshaled(v)
 	case layout.flaw != nil:
 		err = fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)

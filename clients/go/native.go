@@ -103,6 +103,7 @@ var exchanges = sync.Pool{New: func() any {
 
 func (e *exchange) release() {
 	clear(e.handles)
+	clear(e.written)
 	e.handles, e.written, e.losses, e.replied, e.walk = e.handles[:0], e.written[:0], nil, nil, walk{}
 	exchanges.Put(e)
 }

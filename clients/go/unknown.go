@@ -32,6 +32,7 @@ var looseFloats = &layout{of: reflect.TypeFor[float32]()}
 type record struct {
 	*layout
 	start int
+	text  reflect.Value // The struct itself, if it is a TextMarshaler that is being compared.
 }
 
 // A loss is what a write of a type could do to a value that it has read, such as to drop a field.
@@ -60,8 +61,18 @@ func (e *exchange) decodeAndCompare(v reflect.Value) error {
 		return nil
 	}
 	losses, err := lossesOf(stored, again.request.Bytes(), again.written)
-	e.losses = append(e.losses, losses...)
+	for _, it := range losses {
+		if !slices.ContainsFunc(again.written, func(r record) bool { return r.layout == it.owner && r.isUnsteady() }) {
+			e.losses = append(e.losses, it)
+		}
+	}
 	return err
+}
+
+// isUnsteady reports whether it never gives the same text twice, as if that had a nonce. No comparison
+// can judge such a type.
+func (r record) isUnsteady() bool {
+	return r.text.IsValid() && !bytes.Equal(encodeNow(r.text.Interface()).bytes, encodeNow(r.text.Interface()).bytes)
 }
 
 // encodeAsLost stands in for a struct that was decoded, but cannot be encoded. The records are that
@@ -171,6 +182,6 @@ func embeddedLayouts(t reflect.Type) (found []*layout) {
 // noteWritten lists a struct that starts here. Only the comparison needs every one of a type.
 func (e *exchange) noteWritten(it *layout) {
 	if last := len(e.written) - 1; !e.isInKey && (e.isComparing || last < 0 || e.written[last].layout != it) {
-		e.written = append(e.written, record{it, e.request.Len()})
+		e.written = append(e.written, record{layout: it, start: e.request.Len()})
 	}
 }
