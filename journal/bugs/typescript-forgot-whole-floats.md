@@ -11,6 +11,7 @@
 The comparison that Go and Java use cannot help here, because what TypeScript has decoded always encodes as it was stored. The float is lost in a later copy, such as `{...lot}`.
 So a copy that goes to another variable, or to its own queue in a later attempt, still stores an integer, as [the manual](../../docs/values.md#numbers) says.
 
-**What it cost.** A handle asks for its id once, and only if the process has met a whole float. [The times](../comparing-in-go-and-java.md) are about the same.
+**What it cost.** A handle asks for its id once, and only if the process has met a whole float or it is a spread array's. The first version kept such an array's handle
+beside each element, and the conformance case of an element that outlives its array caught that. [The times](../comparing-in-go-and-java.md) are about the same.
 
 **The test.** `stored-values.test.ts`, which compares the stored bytes.

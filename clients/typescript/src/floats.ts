@@ -25,8 +25,11 @@ const REMEMBERED = 100_000;
 /** Those of the arrays and objects that any attempt has read, by the names of their places. */
 const earlier = { newer: new Map<string, Floats>(), older: new Map<string, Floats>() };
 
-/** The array and index of each element of a spread array, by which a scan or the feed knows it. */
-const elements = new WeakMap<object, [array: Handle, index: unknown]>();
+/**
+ * The name by which a scan or the feed knows each element of a spread array. It has the array's id,
+ * and not its handle, which would keep the whole array alive.
+ */
+const elements = new WeakMap<object, string>();
 
 function remember(name: string, floats: Floats | undefined): void {
   if (!IN_PLACE.test(name)) return;
@@ -64,7 +67,7 @@ export class FloatsRead {
   /** Notes those in `reply`, which has just been decoded. */
   note(verb: string, args: readonly any[], reply: any): void {
     const floats = latest.floats;
-    if (verb === "spread-array.at") return void elements.set(reply, [args[0], args[1]]);
+    if (verb === "spread-array.at") return void elements.set(reply, nameOf(args));
     if (floats === undefined && !this.#places && !(remembersAny() && isObject(reply))) return;
     const [map, keys] = args;
     const listed = (entries: [unknown, object][], found?: Floats) =>
@@ -112,7 +115,7 @@ export class FloatsRead {
   #get(place: readonly unknown[]): Floats | undefined {
     const name = nameOf(place);
     const element = elements.get(place[0] as object);
-    return this.#places?.get(name) ?? (element && recall(nameOf(element))) ?? recall(name);
+    return this.#places?.get(name) ?? (element ? recall(element) : undefined) ?? recall(name);
   }
 
   /** If only some `fields` of a record were read, the others keep what is known of them. */
@@ -126,7 +129,7 @@ export class FloatsRead {
     if (found !== undefined || this.#places) (this.#places ??= new Map()).set(name, found);
     remember(name, found);
     const element = elements.get(place[0] as object);
-    if (element) remember(nameOf(element), undefined);
+    if (element) remember(element, undefined);
   }
 }
 
