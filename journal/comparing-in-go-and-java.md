@@ -22,7 +22,8 @@ A record that another language wrote usually has its fields in another order, an
   Go now encodes a stand-in for it, so only that struct is barred. In Java such a record is `WRONG_TYPE`, since only an accessor that throws can cause it.
 - **A time inside a record** bars the record, and not every time in the process. Any other Go `TextMarshaler` bars its own type, since it may be moved alone.
 - **A Go `TextMarshaler` whose text has a nonce** would always seem to lose. It is not barred if it gives two texts for one value, which is tried only after a loss.
-- **An embedded struct** is barred with the struct that embeds it. A stored field does not say whose it is.
+- **An embedded struct** is barred with the struct that embeds it. A stored field does not say whose it is. That also bars another embedder that has a place for unknown fields,
+  since a move into it would drop the field all the same. The conformance driver had two such types on one base, and now gives each its own.
 - **An `Instant` that reads an offset** bars its record. To keep the offset, Java would need a table by the identity of each `Instant`, which that class's documentation forbids.
 
 A conversion such as `Done(job)` makes a record of another type, as a copy of each field does, and is not refused. To go by the underlying type would bar unrelated structs that have the same fields.

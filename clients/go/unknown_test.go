@@ -106,6 +106,11 @@ func TestAStructThatEntersOrLeavesAnEmbeddingKeepsUnknownFields(t *testing.T) {
 	type invoice struct{ pick }
 	c := connect(t)
 	expectError(t, move(t, c, func(it order) invoice { return invoice(it) }), ErrMisuse)
+	type roomyInvoice struct {
+		pick
+		Unknown map[string]any `tessel:"*"`
+	}
+	expectError(t, move(t, c, func(it order) roomyInvoice { return roomyInvoice{pick: it.pick} }), ErrMisuse)
 	expectError(t, move(t, c, func(it order) pick { return it.pick }), ErrMisuse)
 	expectError(t, move(t, c, func(it pick) invoice { return invoice{it} }), ErrMisuse)
 }

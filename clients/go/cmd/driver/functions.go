@@ -275,7 +275,7 @@ type parcel struct {
 }
 
 type roomyParcel struct {
-	contents
+	roomyContents
 	Parts   []roomyParcel  `tessel:"parts"`
 	Unknown map[string]any `tessel:"*"`
 }
@@ -286,6 +286,9 @@ type contents struct {
 	Tags   []string `tessel:"tags"`
 	Seal   []byte   `tessel:"seal"`
 }
+
+// A roomyContents is a type of its own, since a loss in a parcel bars every struct that embeds contents.
+type roomyContents contents
 
 // putParcel puts the parcel that was taken last.
 var putParcel func(tx *tessel.Tx, to tessel.Handle) error
