@@ -112,8 +112,15 @@ fn an_override_before_its_first_read_leaves_readers_one_value() {
         let story = || {
             let world = &mut seven_nodes();
             let var = create(world, &[2, 6]);
+            let copies = listed(world, var);
             let gone = roll_back(world, lost, |world| {
-                write(world, var, b"off");
+                // The library's own write would replace the copies first.
+                let copies = copies.clone();
+                transact_as(world, 4, async move |tx| {
+                    copies.iter().try_for_each(|it| {
+                        tx.add(it.stamp, 1).and(tx.write(it.value, b"off"[..].into()))
+                    })
+                });
                 world.run_for(ms(500));
             });
             give_override(world, gone);
