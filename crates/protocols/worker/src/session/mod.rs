@@ -343,7 +343,12 @@ impl Session {
     /// Forgets a request that has ended, and returns its response. If that leaves a `record` which
     /// holds variables, it sets that too.
     #[inline(always)]
-    pub fn retire(&mut self, id: RequestId, record: &mut Option<crate::Record>, now: Time) -> Result<Response, Error> {
+    pub fn retire(
+        &mut self,
+        id: RequestId,
+        record: &mut Option<crate::Record>,
+        now: Time,
+    ) -> Result<Response, Error> {
         let Some(Open { stage: Stage::Ended(result), left, has_holds, wanted, withdrawal, .. }) =
             self.open.remove(&id)
         else {
