@@ -7,6 +7,7 @@ The rows and the feed's position change in one PostgreSQL transaction. So each c
 exactly once, and this program, PostgreSQL or any node can be killed at any moment.
 
 What `jsonb` cannot hold becomes an object whose key begins with `$`, such as `{"$bytes": "HEX"}`.
+A map's key that is not plain text becomes `$` and its JSON.
 """
 
 import hashlib
@@ -14,7 +15,7 @@ import json
 import math
 import sys
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -60,15 +61,23 @@ def as_json(value: Any) -> Any:
             return {"$bytes": value.hex()}
         case list() | tuple():
             return [as_json(item) for item in value]
-        case Mapping() if all(is_name(key) for key in value):
-            return {key: as_json(item) for key, item in value.items()}
         case Mapping():
-            return {"$map": [as_json(entry) for entry in value.items()]}
+            return {name_of(key): as_json(item) for key, item in value.items()}
     return {"$ref": value.id}  # Only a handle is left.
 
 
-def is_name(key: Any) -> bool:
-    return isinstance(key, str) and not key.startswith("$") and "\0" not in key
+def name_of(key: Any) -> str:
+    is_plain = isinstance(key, str) and not key.startswith("$") and "\0" not in key
+    return key if is_plain else "$" + json.dumps(as_json(key))
+
+
+def record_of(read: Callable[[], Any]) -> Jsonb:
+    """Another language may store what Python cannot hold, such as a map with the keys 1 and 1.0."""
+    try:
+        return Jsonb(as_json(read()))
+    except tessel.WrongType as error:
+        print(f"An order is archived without its record, since {error}", file=sys.stderr)
+        return Jsonb({"$unreadable": as_json(str(error))})
 
 
 def key_of(key: Any) -> Jsonb:
@@ -81,11 +90,11 @@ def apply(db: Database, change: tessel.Change) -> None:
     if change.op == "remove":
         db.execute("update orders set is_live = false where key = %s", (key,))
     elif change.field is not None:
-        field = Jsonb({change.field: change.value})
+        field = Jsonb({name_of(change.field): change.value})
         update = "update orders set record = record || %s, changes = changes + 1 where key = %s"
         db.execute(update, (field, key))
     elif change.op == "set":
-        db.execute(PUT, (key, Jsonb(as_json(change.value))))
+        db.execute(PUT, (key, record_of(lambda: change.value)))
 
 
 def store(db: Database, transactions: Iterable[tessel.Transaction], position: str) -> None:
@@ -108,7 +117,7 @@ def load(t: tessel.Tessel, db: Database, orders: tessel.TMap[Any, Any], feed: te
         while feed.position() < position:
             earlier = (it for it in poll(feed) if it.position <= position)
             for change in (it for each in earlier for it in each.changes if it.op == "remove"):
-                db.execute(PUT_REMOVED, (key_of(change.key), Jsonb(as_json(change.old))))
+                db.execute(PUT_REMOVED, (key_of(change.key), record_of(lambda it=change: it.old)))
         db.execute("update orders_progress set position = %s", (position,))
     return position
 

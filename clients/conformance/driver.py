@@ -414,8 +414,8 @@ async def run(id, expression):
         reply = {"error": kind, "message": " ".join(failure.in_doubt)}
     except tessel.PartlyAltered as failure:
         reply = {"error": "PartlyAltered", "message": " ".join(failure.in_doubt)}
-    except asyncio.CancelledError as stop:
-        reply = {"error": "Cancelled", "message": " ".join(getattr(stop, "in_doubt", []))}
+    except asyncio.CancelledError:
+        reply = {"error": "Cancelled", "message": ""}
     except Exception as error:
         kind = "Misuse" if isinstance(error, IndexError) else type(error).__name__
         reply = {"error": kind, "message": str(error)}

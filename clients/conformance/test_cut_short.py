@@ -1,5 +1,6 @@
 """A load or an alteration that is cut short names each commit that may yet be applied."""
 
+import asyncio
 import socket
 import threading
 from collections.abc import Iterator
@@ -10,6 +11,8 @@ import pytest
 from clusters import PATIENCE, cluster_of
 from harness import Driver
 from programs import LANGUAGES
+
+import tessel.aio
 
 MARK = "held back"
 MAP = ["get", "map"]
@@ -86,9 +89,36 @@ def test_its_ids_say_what_was_applied(address: str, language: str, call: str, wa
         # On a slow machine, the worker may find its own way round the relay first.
         replies = (cut_short(driver, address, call, way) for _ in range(20))
         reply = next(it for it in replies if "error" in it and it["message"].count("-") > 1)
-        # A task of asyncio that is cancelled must end with that exception.
+        # A cancelled task of asyncio ends with a doubt that is also a `CancelledError`.
         assert reply["error"] == (
-            "Cancelled" if (language, way) == ("python", "Cancelled") else wanted
+            "InDoubt" if (language, way) == ("python", "Cancelled") else wanted
         )
         (id,) = reply["message"].split()
         assert driver.ask("resolve", id) == driver.ask(*WAS_APPLIED[call])
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_timeout_of_asyncio_hides_no_such_commit(
+    address: str, call: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def ids_of_one_try() -> list[str]:
+        relay = Relay(address)
+        async with await tessel.aio.connect(relay.address) as t:
+            map = await t.ordered_map()
+            add = {MARK: ["day"]}
+            work = t.load(map, {1: MARK}) if call == "load" else t.alter(map, add_indexes=add)
+            task = asyncio.ensure_future(work)
+            assert await asyncio.to_thread(relay.holds.wait, PATIENCE)
+            try:
+                await asyncio.wait_for(task, 0.001)
+            except tessel.InDoubt as doubt:
+                return doubt.ids
+            except asyncio.TimeoutError:
+                pass
+            finally:
+                relay.may_pass.set()
+        return []
+
+    monkeypatch.setenv("TESSEL_TCP", "1")
+    # On a slow machine, the worker may find its own way round the relay first.
+    assert any(asyncio.run(ids_of_one_try()) for _ in range(20))

@@ -9,7 +9,10 @@
 **The fix.** It drops a consumer only if that has lapsed, and only while `orders_progress` is empty, which is the operator's word. A load also takes from the feed every order that was removed before its snapshot.
 `as_json` gives each value a form. A key that is too long for PostgreSQL's index, which would have stopped it in the same way, is stored as its hash.
 
-**What is left.** Python cannot read a value that has a foreign MessagePack extension, which only a Rust `Dynamic` or `tessel set` can store. The archive stops there with `WrongType`, and keeps its place.
+An outside test of that fix found that a list of pairs, which was the first form of a map with an odd key, hid a record's counts from later changes. Such a key is now escaped in place.
+
+**What is left.** Python cannot hold a foreign MessagePack extension, or a map with the keys 1 and 1.0. The archive stores the reason in place of such a record, says so, and goes on.
+If one is there during the first load, the scan fails with `WrongType`, and the archive stops with nothing lost. That has no test.
 
 **The cost.** A load takes up to a second longer.
 

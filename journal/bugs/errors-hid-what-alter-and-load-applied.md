@@ -9,6 +9,8 @@ The program removed every key and saw an empty map, and then the entries appeare
 
 **The fix.** At the limit, those threads are stopped and waited for. `PartlyLoaded` has the ids that they leave in doubt. `alter` fails with `PartlyAltered` once its plan has been
 recorded or is on its way, unless it has cancelled that itself. In Python, an exception that interrupts either call gets `in_doubt` too.
+An outside test of that fix showed that `asyncio.wait_for` still replaced such a cancellation with a bare `TimeoutError`. It is now an `InDoubt`, which
+`test_a_timeout_of_asyncio_hides_no_such_commit` shows.
 
 **What it cost.** There is one more exception in each client. An `alter` that reaches its limit while it sorts one part's entries ends only after that.
 A Rust future that is dropped still names nothing, as with `atomically`.

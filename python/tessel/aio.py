@@ -516,8 +516,19 @@ class Tessel(Client):
         connection.serve_in_background()
         return connection
 
-    def _wait(self, task: _native.Task) -> Any:
-        return complete(task)
+    async def _wait(self, task: _native.Task) -> Any:
+        unsettled.add(id(task))
+        try:
+            return await complete(task)
+        except asyncio.CancelledError as stop:
+            # A load or an alteration has left commits on their way, which a timeout must not hide.
+            if ids := getattr(stop, "in_doubt", None):
+                doubt = Cancelled(" ".join(ids))
+                vars(doubt)["in_doubt"] = ids
+                raise doubt from stop
+            raise
+        finally:
+            _note_ending(task)
 
     async def _commit(self, commit: _native.Commit, then: Then = None) -> Any:
         refuse_anyio_3()
@@ -532,7 +543,7 @@ class Tessel(Client):
             _note_ending(commit)
 
 
-def _note_ending(call: _native.Call | _native.Commit) -> None:
+def _note_ending(call: _native.Call | _native.Commit | _native.Task) -> None:
     if isinstance(sys.exc_info()[1], InDoubt):
         unsettled.add(InDoubt)
         watch_anyio()

@@ -17,7 +17,7 @@ from typing import Any
 
 import psycopg
 import pytest
-from conftest import ROOT, cluster_of, eventually
+from conftest import BUILD, ROOT, cluster_of, eventually
 
 import tessel
 
@@ -171,7 +171,7 @@ def test_every_value_and_key_is_archived(postgres: Postgres, tmp_path: Path) -> 
             (uuid.UUID(int=1), {"$bytes": "00" * 15 + "01"}),
             ("a\0", {"$text": "6100"}),
             (float("-inf"), {"$f64": "-inf"}),
-            ({(1, 2): None, "$ref": 2**64 - 1}, {"$map": [[[1, 2], None], ["$ref", 2**64 - 1]]}),
+            ({(1, 2): None, "$ref": 2**64 - 1}, {"$[1, 2]": None, '$"$ref"': 2**64 - 1}),
             (orders, {"$ref": orders.id}),
         ]
         keys = [uuid.UUID(int=2), "\0", os.urandom(5000).hex()]
@@ -191,3 +191,17 @@ def test_every_value_and_key_is_archived(postgres: Postgres, tmp_path: Path) -> 
             t.atomically(insert, 2)
             eventually(lambda: len(records()) == 6)
         assert records() == [{"parts": [it for _, it in forms]}] * 6
+
+
+def test_odd_orders_keep_their_counts_and_stop_nothing(postgres: Postgres, tmp_path: Path) -> None:
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(address := cluster.addresses[0]) as t:
+        t.register("orders", orders := t.record_map(["paid"]))
+        t.atomically(orders.insert, 1, {"$note": "", "paid": 1})
+        with archiving(postgres, address):
+            eventually(postgres.orders)
+            foreign = '{"paid": 0, "part": {"$extension": 5, "$bytes": "00"}}'
+            subprocess.check_call([BUILD / "tessel", "set", "orders[2]", foreign, "-a", address])
+            t.atomically(orders.add, 1, "paid", 1)
+            eventually(lambda: postgres.orders()[1][1] == 2)
+        assert postgres.orders()[1][0] == {'$"$note"': "", "paid": 2}
+        assert list(postgres.orders()[2][0]) == ["$unreadable"]
