@@ -216,8 +216,7 @@ pub enum Response {
     Again,
     Committed(Timestamp),
     Refused(Refusal),
-    /// The gateway cannot reach this host. This is also sent unprompted, with no id, to a worker that is
-    /// parked on the host or has other requests open, so that it looks for a better node.
+    /// The gateway cannot reach this host. Before format 0.6 it is also sent with no id, in place of `OutOfReach`.
     Unreachable(HostId),
     /// Wakes a parked call. It carries the answers to the park's prefetch, or none if they were
     /// slow.
@@ -280,6 +279,9 @@ pub enum Response {
     Writers(Vec<(Key, String, u64)>),
     /// Since format 0.5.
     Slowness(Box<crate::status::Slowness>),
+    /// Unprompted. The gateway cannot reach this host, which the worker is parked on or may be waiting for. The worker
+    /// should look for a better node, also at these addresses of the host's replicas. Since format 0.6.
+    OutOfReach(HostId, Vec<String>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

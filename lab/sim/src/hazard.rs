@@ -32,6 +32,8 @@ pub enum Hazard {
     /// A leader is cut off, with a clock so slow that it does not notice.
     StaleLeader,
     Partition,
+    /// The nodes are split in two, and workers reach both sides.
+    Split,
     OneWayCut,
     Weather,
     /// The messages of one protocol step are lost or delayed.
@@ -156,6 +158,11 @@ impl Strike<'_> {
                 let (near, far) = (vec![node, other], self.dice.some_of(&self.world.nodes()));
                 self.world.inflict(Fault::Cut(near.clone(), far.clone()));
                 self.spell(Fault::Cut(far, near), Fault::Heal);
+            }
+            Hazard::Split => {
+                let mut side = self.world.nodes();
+                side.retain(|&it| it == node || it != other && self.dice.chance(0.5));
+                self.spell(Fault::Split(side), Fault::Heal);
             }
             Hazard::OneWayCut => {
                 let mut sides = [vec![node], self.dice.some_of(&self.world.nodes())];
@@ -461,10 +468,7 @@ impl Strike<'_> {
     }
 
     fn cut_off_machine(&mut self, lasts: Duration) {
-        let (here, mut others) = (self.world.nodes_beside(self.node), self.world.nodes());
-        others.retain(|node| !here.contains(node));
-        self.world.inflict(Fault::Cut(here.clone(), others.clone()));
-        self.world.inflict(Fault::Cut(others, here));
+        self.world.inflict(Fault::Split(self.world.nodes_beside(self.node)));
         self.world.inflict_after(lasts, Fault::Heal);
     }
 

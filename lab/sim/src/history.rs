@@ -45,6 +45,8 @@ pub struct History {
     pub freed: BTreeMap<VarId, Time>,
     /// The periods in which the promises' time limits did not apply.
     pub troubles: Troubles,
+    /// Those in which the only fault was a split of the nodes in two.
+    pub lone_splits: Vec<std::ops::Range<Time>>,
     /// When a worker last ran.
     pub now: Time,
     /// Every priority that an attempt ran with.

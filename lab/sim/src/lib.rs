@@ -83,6 +83,8 @@ pub struct Options {
     pub twins: bool,
     /// Half of the faults break the link between just two nodes.
     pub links: bool,
+    /// Whether the only faults are splits of the nodes in two, one at a time.
+    pub splits: bool,
     /// Whether outages are long, and gateways hand back all but a few of the requests that wait for them.
     pub hand_backs: bool,
     /// Whether bodies use copied variables and counter fields, and some seeds end with an override that
@@ -153,6 +155,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
     let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
     let plan = if options.links { plan.with_broken_links(&mut dice) } else { plan };
+    let plan = if options.splits { plan.with_splits(&mut dice) } else { plan };
     let plan = if options.hand_backs { plan.with_long_outages(&mut dice) } else { plan };
     let twins = if options.twins && options.machines { plan.hazards.clone() } else { Vec::new() };
     let mut plan = if options.machines { plan.with_shared_machines(&mut dice) } else { plan };

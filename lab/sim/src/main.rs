@@ -62,6 +62,9 @@ struct Arguments {
     /// Make half of the faults break the link between just two nodes
     #[arg(long, conflicts_with = "hours")]
     links: bool,
+    /// Make the only faults splits of the nodes in two, which excuse no late wakeup
+    #[arg(long, conflicts_with = "hours")]
+    splits: bool,
     /// Make outages long, and have gateways hand back all but a few of the requests that wait for them
     #[arg(long, conflicts_with = "hours")]
     hand_backs: bool,
@@ -150,6 +153,7 @@ fn main() -> ExitCode {
         stops: arguments.stops,
         twins: arguments.twins,
         links: arguments.links,
+        splits: arguments.splits,
         hand_backs: arguments.hand_backs,
         kinds: arguments.kinds,
         full: arguments.full,

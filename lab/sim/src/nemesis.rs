@@ -52,7 +52,7 @@ impl<'a> Nemesis<'a> {
             world.run_for(self.dice.span(round / 8, round * 2));
         }
         let lasts = self.hit(world, victim);
-        if self.plan.hazards == Hazard::FAILOVERS {
+        if self.plan.hazards == Hazard::FAILOVERS || self.plan.hazards == [Hazard::Split] {
             self.watch(world, end.min(world.now() + lasts + ms(1200)), None);
         }
     }

@@ -172,6 +172,18 @@ impl Plan {
         Self { lull: dice.span(ms(100), ms(800)), length: self.length + ms(1000), ..self }
     }
 
+    /// Makes splits the only faults, far enough apart that a parked call must wake within a second throughout.
+    pub fn with_splits(mut self, dice: &mut Dice) -> Self {
+        self.hardware.nodes = self.hardware.nodes.max(dice.pick(&[3, 5, 5, 7, 9]));
+        self.themes.extend([Theme::Watching; 3]);
+        if dice.chance(0.6) {
+            // A worker that has other calls under way soon leaves its node for their sake.
+            (self.themes, self.tasks, self.calls) = (vec![Theme::Watching], 1, 40);
+        }
+        let (hazards, length) = (vec![Hazard::Split], self.length + ms(6000));
+        Self { hazards, length, lull: ms(3000), outage: ms(6000), ..self }
+    }
+
     /// Puts several nodes on one machine, and makes half of the faults hit whole machines.
     pub fn with_shared_machines(mut self, dice: &mut Dice) -> Self {
         let (nodes, layout) = dice.pick(&[

@@ -104,6 +104,28 @@ fn gateways_turn_to_a_new_leader_as_soon_as_it_is_elected() {
     });
 }
 
+/// A machine's nodes have consecutive numbers, as do the four that a node gossips to.
+#[test]
+fn so_they_do_when_a_machine_with_a_third_of_the_nodes_is_lost() {
+    needs(rules::GossipCrossesMachines, "the lost machine", || {
+        for first in [1, 9, 17] {
+            let hardware =
+                Hardware { layout: "aaaaaaaabbbbbbbbcccccccc", ..Hardware::plain(24, 24) };
+            let (world, lost) = (&mut World::ready_on(hardware, 1).unwrap(), first..first + 8);
+            let keys = Vec::from_iter(lost.clone().map(|host| VarId::root(HostId(host)).at(0)));
+            let workers = (1..=24).filter(|it| !lost.contains(it)).map(|it| it as usize - 1);
+            workers.clone().for_each(|it| _ = time(world, it, [ReadMany(keys.clone())]));
+            world.run_for(ms(2500));
+            lost.clone().for_each(|node| world.inflict(Fault::PowerOff(NodeId(node))));
+            world.run_for(ms(1000));
+            for worker in workers {
+                let took = time(world, worker, [ReadMany(keys.clone())]);
+                assert!(took < ms(20), "a call waited for the lost machine");
+            }
+        }
+    });
+}
+
 #[test]
 fn the_commits_of_a_dead_leaders_gateway_are_soon_recovered() {
     needs(rules::LeadersAreGossiped, "the dead gateway", || {

@@ -712,6 +712,14 @@ fn every_rule_is_switched_off_by_a_test() {
 }
 
 #[test]
+fn watches_are_leases() {
+    seeds_with_options_need(
+        rules::WatchesAreLeases,
+        Options { splits: true, ..Options::default() },
+    );
+}
+
+#[test]
 fn trees_need_their_rules() {
     use rules::*;
     for rule in [

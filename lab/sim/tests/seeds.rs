@@ -72,6 +72,12 @@ fn so_do_they_while_an_upgrade_is_finalised() {
 }
 
 #[test]
+fn so_do_they_while_the_nodes_are_split() {
+    let paths = ["a split was the only fault", "worker left a node that is cut off"];
+    check_many_seeds(SEEDS / 5, Options { splits: true, ..Options::default() }, &paths);
+}
+
+#[test]
 fn safety_does_not_depend_on_the_scheduler() {
     let paths = [
         "scheduler: ignored locks",

@@ -1014,7 +1014,7 @@ fn known_issue_so_does_one_whose_host_is_overridden_as_soon_as_its_power_is_cut(
 #[test]
 fn parked_hosts_are_probed() {
     let story = a_parked_call_wakes_after_a_power_cut_and_an_override;
-    assert_needed(rules::ParkedHostsAreProbed, "was not woken", story);
+    assert_needed(rules::WatchesAreLeases, "was not woken", story);
 }
 
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.

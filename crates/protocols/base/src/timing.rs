@@ -94,6 +94,8 @@ pub const DUE_NOTICE_DELAY: Duration = part(WAKE_DEADLINE, 12, 100);
 pub const SELF_WAKE_DELAY: Duration = part(WAKE_DEADLINE, 4, 5);
 /// All of a key's watchers are notified within this long of the commit.
 pub const MAX_NOTIFY_SPREAD: Duration = part(WAKE_DEADLINE, 1, 10);
+/// While a wakeup depends on a host, a gateway probes its leader once that has answered nothing for this long.
+pub const WATCH_LEASE: Duration = part(WAKE_DEADLINE, 2, 5);
 
 // Moving a worker away from a node that cannot reach a host.
 
@@ -101,6 +103,8 @@ pub const MAX_NOTIFY_SPREAD: Duration = part(WAKE_DEADLINE, 1, 10);
 pub const OUT_OF_REACH_AFTER: Duration = part(UNREACHABLE_AFTER, 1, 2);
 /// For how long a worker that is told of such a host looks for a node that reaches it.
 pub const MOVE_SEARCH_TIMEOUT: Duration = times(WAKE_DEADLINE, 2);
+/// How long a worker waits for one address before it also tries the next.
+pub const HEAD_START: Duration = times(MIN_TIMEOUT, 2);
 /// Once it has found one, how long it gives its own node to reach the host too.
 pub const MOVE_GRACE: Duration = times(MIN_TIMEOUT, 2);
 
@@ -201,8 +205,12 @@ const _: () = {
     // heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);
     assert!(fits(&[election, MAX_TIMEOUT.saturating_sub(MIN_TIMEOUT)], MAX_WAKE_DELAY));
-    // A wakeup is in time though the worker's node is cut off, and takes three timeouts to be sure.
-    assert!(fits(&[election, times(MIN_TIMEOUT, 3), MOVE_GRACE, WAVE_TIMEOUT], WAKE_DEADLINE));
+    // A wakeup is in time though the nodes are split. The gateway's lease runs out, or its leader resigns and says so.
+    // It then waits for its probe, and for two timeouts on the replicas. The worker's first try is in vain. Such waits
+    // are urgent, so no patience lengthens them in a large cluster.
+    assert!(fits(&[times(HEARTBEAT, ELECTION_TICKS + 1)], WATCH_LEASE));
+    let search = times(MIN_TIMEOUT.saturating_add(SWEEP_INTERVAL), 3);
+    assert!(fits(&[WATCH_LEASE, search, HEAD_START, MOVE_GRACE, WAVE_TIMEOUT], WAKE_DEADLINE));
     // A worker has moved before its call fails.
     assert!(fits(&[OUT_OF_REACH_AFTER, MOVE_SEARCH_TIMEOUT, MOVE_GRACE], UNREACHABLE_AFTER));
     // A gateway goes on looking for a host between the repeats of a request that it has put off.

@@ -198,25 +198,7 @@ impl Gateway {
         if is_dead && !self.transport.hosts_led_by(node).is_empty() {
             self.scheduler.admission.on_leader_lost();
         }
-        let watched = self.watched_hosts_led_by(node);
         self.transport.handle_broken_link(node, is_dead, now);
-        watched.into_iter().for_each(|host| self.transport.sound_out(host, now));
-    }
-
-    /// The link to `node` has broken while a detour was in use. Nothing was lost, but `node` may have
-    /// died.
-    pub fn doubt_leader(&mut self, node: NodeId, now: Time) {
-        for host in self.watched_hosts_led_by(node) {
-            self.transport.sound_out(host, now);
-        }
-    }
-
-    /// The hosts to look for if `node` dies. A leader that comes from an old disk does not know that
-    /// this node has watches, and so will not announce itself.
-    fn watched_hosts_led_by(&self, node: NodeId) -> Vec<HostId> {
-        let mut watched = self.transport.hosts_led_by(node);
-        watched.retain(|&host| self.parking.is_watching(host));
-        watched
     }
 
     /// Takes in how long a round trip to `node` has just spent in queues.
@@ -244,14 +226,9 @@ impl Gateway {
 
     /// Records whether the node has any reason to think that it is cut off.
     pub fn set_partitioned(&mut self, is_partitioned: bool, now: Time) {
-        if self.cut_off.set_partitioned(is_partitioned, self.parking.len() > 0, now) {
+        if self.cut_off.set_partitioned(is_partitioned) {
             self.scheduler.on_failover(now);
         }
-    }
-
-    /// Whether any call is parked here.
-    pub fn has_parks(&self) -> bool {
-        self.parking.len() > 0
     }
 
     /// Finds out a transaction's outcome, and tells its participants.

@@ -39,7 +39,7 @@ impl Gateway {
 
     /// When to poll again.
     pub fn next_timer(&self) -> Time {
-        (self.transport.next_timer().min(self.cut_off.next_timer()))
+        (self.transport.next_timer())
             .min(self.coordinator.next_timer())
             .min(self.scheduler.next_timer())
             .min(self.combiner.next_timer())
@@ -98,10 +98,9 @@ impl Gateway {
 
     fn poll_cut_off(&mut self, now: Time) {
         let Self { cut_off, parking, sessions, transport, .. } = self;
-        cut_off.probe(parking.hosts(), transport, now);
         let parked_at = |host| parking.parked_at(host);
         for (host, conn) in cut_off.hints(parked_at, sessions.waiting(now), transport, now) {
-            sessions.notify(conn, Response::Unreachable(host), transport, now);
+            sessions.notify(conn, transport.hint(host), transport, now);
         }
     }
 }

@@ -18,12 +18,14 @@ tessel_base::rules! {
     InheritedChangesAreAwaited,
     /// A commit that a later leader accepted reruns a parked call, even if its answers are the same again.
     LaterCommitsAreNoDoubt,
-    /// A gateway checks on the leaders of the hosts that its workers are parked on.
-    ParkedHostsAreProbed,
+    /// A gateway keeps hearing from the leader of each host that a wakeup depends on, or searches for it.
+    WatchesAreLeases,
     /// A leader that was lost with its link is probed once that works again, whatever the retry budget says.
     ReturnedLeadersAreProbed,
     /// A gateway tells its workers when a host that they may need is out of its reach.
     CutOffWorkersAreTold,
+    /// It also tells them where that host's silent replicas are.
+    HintsNameSilentReplicas,
     /// A commit is handed back as having had no effect only if it has been sent to no host.
     OnlyUnsentAreHandedBack,
     /// A request for a commit's outcome waits for admission, unless the gateway has a round for that commit.

@@ -7,7 +7,7 @@ pub use tessel_base::timing::*;
 // Detecting failures.
 
 /// Checks on a host stay urgent for this long after a parked call or a holder of locks has needed it.
-pub const URGENCY_MEMORY: Duration = times(PARKED_HOST_CHECK_INTERVAL, 2);
+pub const URGENCY_MEMORY: Duration = times(WAKE_DEADLINE, 2);
 /// Between its searches for a newer map a gateway waits this long for each member, since each may need new links.
 pub const MAP_SEARCH_INTERVAL_PER_MEMBER: Duration = part(MAX_BACKOFF, 1, 100);
 
@@ -26,10 +26,6 @@ pub const BOUNDS_CHECK_INTERVAL: Duration = part(WAKE_DEADLINE, 1, 1000);
 pub const WAVE_LIFETIME: Duration = WAKE_DEADLINE;
 /// Parks' deadlines are rounded down to this, so that more wake together and can share their reads.
 pub const WAKE_GRANULARITY: Duration = HEARTBEAT;
-/// How often a gateway checks on the leaders of the hosts that its workers are parked on.
-pub const PARKED_HOST_CHECK_INTERVAL: Duration = LOST_AFTER;
-/// How often it does so while its node may be cut off.
-pub const CUT_OFF_CHECK_INTERVAL: Duration = times(HEARTBEAT, ELECTION_TICKS);
 
 // Moving a worker away from a node that cannot reach a host.
 

@@ -260,11 +260,11 @@ impl Leader {
             .min(self.timers.next_timer(&self.participant.timer_clocks))
     }
 
-    /// Answers every request that the leader still holds, now that it has lost the leadership.
+    /// Answers every request that the leader still holds, and tells its subscribers, now that it has lost the leadership.
     pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
         self.dismiss_claims(step);
         self.participant.depose(self.scheduler.drain_held_votes(), self.scheduler.waiting());
-        self.watches = Watches::default();
+        std::mem::take(&mut self.watches).tell_of_deposition(self.participant.outbox());
         self.release(0, step, out);
     }
 

@@ -43,6 +43,8 @@ tessel_base::rules! {
     NewWatchesHearOfDecisions,
     /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
     InheritedDecisionsAreTold,
+    /// A leader that is deposed tells the nodes that have watches there.
+    DeposedLeadersTellSubscribers,
     /// The log says which versions only inherited transactions have made.
     InheritanceIsLogged,
     /// A watcher is told if only an entry's expiry has changed, so that no call which has not seen that reruns.

@@ -125,8 +125,7 @@ impl HostedReplica {
         Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
     }
 
-    fn take_readings(&mut self, Readings { machine_time: time, timeout, has_parks }: Readings) {
-        self.replica.set_alert(has_parks);
+    fn take_readings(&mut self, Readings { machine_time: time, timeout }: Readings) {
         self.replica.set_timeout(timeout);
         self.machine_time = time;
         self.replica.set_machine_time(time);
@@ -229,6 +228,10 @@ impl HostedReplica {
         self.follow_lead(now, out);
         match (&mut self.leader, self.replica.lead()) {
             (Some(leader), Lead::Serving(_)) => {
+                // The answer renews the gateway's lease, so this leader must now notice if it loses its majority.
+                if tessel_replica::rules::RequestsEndRests.kept() {
+                    self.replica.rouse();
+                }
                 if self.held.must_hold(&message.request, leader, now) {
                     return self.held.hold(from, message);
                 }

@@ -49,7 +49,6 @@ pub struct Readings {
     pub machine_time: MachineTime,
     /// The failure detector's.
     pub timeout: Duration,
-    pub has_parks: bool,
 }
 
 #[derive(Default)]

@@ -19,7 +19,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, MapChange, NodeId};
 
 use super::Node;
-use crate::timing;
+use crate::{rules, timing};
 
 /// How many nodes each one passes a new map to.
 pub const FAN_OUT: usize = 4;
@@ -111,24 +111,103 @@ impl Node {
         self.spread(&PeerMessage::Map(self.map().clone()));
     }
 
-    /// Sends `message` to a few members: the member at position `p` sends it to those from position
-    /// `4p + 1` on, wrapping around. That is a de Bruijn graph, so a map from any node reaches
-    /// 1,000 nodes in five steps, and each hears it from four others. Absent members have no positions,
-    /// or the loss of a zone would leave some nodes with no one to hear from.
+    /// Sends `message` to a few members.
     pub(super) fn spread(&mut self, message: &PeerMessage) {
-        let map = self.gateway.map();
-        let is_present =
-            |node: &NodeId| map.members.len() <= FEW_MEMBERS || !map.absent.contains(node);
-        let mut ring = Vec::from_iter(map.members.keys().copied().filter(is_present));
-        let first = (FAN_OUT * ring.partition_point(|&it| it < self.id) + 1) % ring.len().max(1);
-        ring.rotate_left(first);
-        for peer in ring.into_iter().filter(|&it| it != self.id).take(FAN_OUT) {
+        for peer in hearers(self.gateway.map(), self.id) {
             self.outbox.send(peer, message.clone());
         }
+    }
+}
+
+/// The members that `me` gossips to. The member at position `p` has the four from position `4p + 1` on,
+/// wrapping around. That is a de Bruijn graph, so a map from any node reaches 1,000 nodes in five steps,
+/// and each hears it from four others. Absent members have no positions, or the loss of a zone would
+/// leave some nodes with no one to hear from.
+fn hearers(map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
+    let is_present = |node: &NodeId| map.members.len() <= FEW_MEMBERS || !map.absent.contains(node);
+    let mut ring = Vec::from_iter(map.members.keys().copied().filter(is_present));
+    let first = (FAN_OUT * ring.partition_point(|&it| it < me) + 1) % ring.len().max(1);
+    ring.rotate_left(first);
+    let mut hearers = Vec::from_iter(ring.iter().copied().filter(|&it| it != me).take(FAN_OUT));
+    for peer in bridges(map, &ring, me) {
+        if peer != me && !hearers.contains(&peer) && rules::GossipCrossesMachines.kept() {
+            hearers.push(peer);
+        }
+    }
+    hearers
+}
+
+/// More members to gossip to, if some of those that are `present` may fail together. A node's four hearers may then
+/// be lost at once, and it takes seconds before they are absent.
+///
+/// In a ring that is sorted by zone and machine, each such loss is one arc. The survivors form a line, so they stay
+/// connected if each tells both its neighbours. Each also tells the member a third of the way round, as a short cut.
+fn bridges(map: &ClusterMap, present: &[NodeId], me: NodeId) -> Vec<NodeId> {
+    let place = |&node: &NodeId| (&*map.members[&node].zone, &*map.members[&node].machine, node);
+    let mut ring = Vec::from_iter(present.iter().map(place));
+    ring.sort_unstable();
+    let fail_together =
+        |[a, b]: &[(&str, &str, NodeId); 2]| a.1 == b.1 || a.0 == b.0 && !a.0.is_empty();
+    match ring.iter().position(|it| it.2 == me) {
+        Some(at) if ring.array_windows().any(fail_together) && !map.is_on_one_machine() => {
+            [1, ring.len() - 1, ring.len() / 3].map(|step| ring[(at + step) % ring.len()].2).into()
+        }
+        _ => Vec::new(),
     }
 }
 
 /// A small map fits in a packet or two, and sending it whole saves a node that is behind a round trip.
 fn is_sent_whole(map: &ClusterMap) -> bool {
     map.members.len() <= FEW_MEMBERS || !map.unrecorded.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use tessel_wire::Member;
+
+    use super::*;
+
+    /// The most steps that gossip takes to reach every survivor, whichever place is lost and whoever begins. The nodes
+    /// are in so many `places`, which are zones or machines. Each place gets a `run` of them in its turn.
+    fn most_steps(nodes: u32, places: u32, run: u32, are_zones: bool) -> Option<usize> {
+        let place = |node: NodeId| (node.0 - 1) / run % places;
+        let member = |node: NodeId| {
+            let (zone, machine) = match are_zones {
+                true => (place(node).to_string(), node.to_string()),
+                false => (String::new(), place(node).to_string()),
+            };
+            (node, Member { address: String::new(), machine, zone, permanent: true, token: 0 })
+        };
+        let members = (1..=nodes).map(NodeId).map(member).collect();
+        let map = ClusterMap { members, ..ClusterMap::default() };
+        let edges = BTreeMap::from_iter(map.members.keys().map(|&it| (it, hearers(&map, it))));
+        let steps = |lost, first| {
+            let mut untold = BTreeSet::from_iter(edges.keys().filter(|&&it| place(it) != lost));
+            let (mut told, mut steps) = (Vec::from_iter(untold.take(&first)), 0);
+            while !told.is_empty() && !untold.is_empty() {
+                told =
+                    told.iter().flat_map(|it| &edges[it]).filter(|it| untold.remove(it)).collect();
+                steps += 1;
+            }
+            (untold.is_empty() || place(first) == lost).then_some(steps)
+        };
+        let mut cases = (0..places).flat_map(|lost| edges.keys().map(move |&first| (lost, first)));
+        cases.try_fold(0, |most, (lost, first)| Some(most.max(steps(lost, first)?)))
+    }
+
+    #[test]
+    fn gossip_soon_reaches_every_survivor_of_a_lost_machine_or_zone() {
+        for (places, each) in [(3, 6), (3, 8), (3, 32), (3, 100), (4, 8), (5, 4), (12, 8)] {
+            for (run, are_zones) in [(each, false), (each, true), (1, false), (1, true)] {
+                let steps = most_steps(places * each, places, run, are_zones);
+                println!("{places} of {each}, in runs of {run}: {steps:?}"); //TMP
+                assert!(
+                    steps.is_some_and(|it| it <= 8),
+                    "{places} of {each}, in runs of {run}: {steps:?}"
+                );
+            }
+        }
+    }
 }

@@ -348,8 +348,7 @@ impl Node {
         let is_patient = self.is_large() && !self.replicas.is_any_leaderless();
         self.detector.set_patient(is_patient, self.cluster_size());
         self.gateway.expect_leisure(self.is_large());
-        let (machine_time, has_parks) = (self.machine_time, self.gateway.has_parks());
-        self.replicas.begin_poll(Readings { machine_time, timeout, has_parks }, now);
+        self.replicas.begin_poll(Readings { machine_time: self.machine_time, timeout }, now);
         self.measure_machine(now);
         self.poll_shortages(now);
         self.answer_one_inquiry(now);
@@ -505,8 +504,6 @@ impl Node {
         self.leave_relay(peer, now);
         if self.detours.path_to(peer) == peer {
             self.handle_broken_path(peer, is_dead, now);
-        } else {
-            self.gateway.doubt_leader(peer, now);
         }
     }
 

@@ -11,6 +11,8 @@ tessel_base::rules! {
     BrokenLinksAreGoneRound,
     /// In a large cluster, each new leader announces itself by gossip.
     LeadersAreGossiped,
+    /// Gossip reaches every survivor of the loss of one machine or zone.
+    GossipCrossesMachines,
     /// In a large cluster, the messages that end a commit wait long for a packet to travel in.
     TidyingWaitsForPackets,
     /// A change of the path between two nodes counts as a broken link, at both ends.

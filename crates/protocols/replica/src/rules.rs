@@ -129,4 +129,6 @@ tessel_base::rules! {
     /// A replica whose disk dates from when it was its host's only replica is discarded, once it
     /// learns that the host has moved on.
     LoneReplicaGivesWay,
+    /// A leader that answers a gateway rests no longer, and so notices if it has lost its majority.
+    RequestsEndRests,
 }

@@ -19,9 +19,8 @@
 //!   time for each look.
 //! - **No follower deposes a leader by itself,** at any tempo. A poll rouses a resting follower, which asks the leader
 //!   before it answers.
-//! - **A rest hides no silence from anyone who waits.** It ends with the leader's next entry or read, and with any probe,
-//!   poll or broken link. A node that has parked calls lets none of its hosts rest, since their replicas tell it when it
-//!   is cut off.
+//! - **A rest hides no silence from anyone who waits.** It ends with any entry, any gateway's request, and any poll or
+//!   broken link. A gateway that has parked calls at the host keeps probing its leader, which therefore never rests.
 
 use std::time::Duration;
 
@@ -63,8 +62,6 @@ pub struct Conductor {
 /// A follower's end.
 #[derive(Default)]
 pub struct Listener {
-    /// Whether the node must soon notice that it is cut off.
-    is_alert: bool,
     /// The ticks that are left of the leader's rest, if the last that it announced was one.
     rest_ticks: Option<usize>,
     /// Whether the leader has yet to show that it has heard a call to end its rest. It may be able only to speak.
@@ -135,11 +132,6 @@ impl Listener {
 
 /// Both ends.
 impl Replica {
-    /// Notes whether this node must soon notice that it is cut off.
-    pub fn set_alert(&mut self, is_alert: bool) {
-        self.listener.is_alert = is_alert;
-    }
-
     /// Ends a rest, since there is a sign of work or of trouble.
     pub fn rouse(&mut self) {
         if let Some(leader_state) = &mut self.leader_state {
@@ -200,7 +192,7 @@ impl Replica {
 
     /// Whether this tick counts as one of silence. In a rest, it counts only until a usual heartbeat would be due.
     pub(super) fn tick_listener(&mut self) -> bool {
-        if self.listener.is_alert || !self.has_usual_timeout() {
+        if !self.has_usual_timeout() {
             self.rouse();
         }
         let is_resting = self.listener.rest_ticks > Some(0) && self.leader().is_some();
@@ -247,7 +239,7 @@ impl Replica {
         let is_steady = self.format() >= Format::V0_5
             && self.has_usual_timeout()
             && matches!(self.lead(), Lead::Serving(_));
-        let may_rest = !self.listener.is_alert && !self.retiring && self.consensus.applied() == end;
+        let may_rest = !self.retiring && self.consensus.applied() == end;
         let Some(leader_state) = &mut self.leader_state else { return };
         // A follower that takes over a tick to answer might not be told in time that its leader is there.
         let is_level = |(&node, it): (&NodeId, &Follower)| {

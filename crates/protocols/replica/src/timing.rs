@@ -42,6 +42,9 @@ pub const REST: Duration = times(HEARTBEAT, REST_TICKS as u32);
 /// And asks for an answer this often.
 pub const RESTING_HEARTBEAT: Duration = times(REST, 6);
 
+// A resting leader would not notice that it has lost its majority. So none rests between two renewals of a lease.
+const _: () = assert!(WATCH_LEASE.as_micros() < HEARTBEAT.as_micros() * (CALM_TICKS as u128 - 1));
+
 /// The ticks between a leader's messages to a follower that answers, when there is nothing to log.
 pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;
 

@@ -22,7 +22,7 @@ use tessel_base::{ConnId, Time};
 use tessel_io::Input;
 use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{RequestId, Timestamp, frame, limits};
+use tessel_wire::{Format, RequestId, Timestamp, frame, limits};
 
 use super::bulk;
 use super::shm_channels::ShmChannels;
@@ -238,6 +238,12 @@ impl Workers {
             tracing::warn!("dropped a worker that does not read its responses");
             return self.remove(id, &Broken::Closed, inputs);
         }
+        if let Response::OutOfReach(host, _) = message.response
+            && worker.connection.format() < Format::V0_6
+        {
+            let older = ToWorker { response: Response::Unreachable(host), ..*message };
+            return self.send(id, &older, inputs);
+        }
         #[cfg(next_format)]
         let message = &*pack(message, worker.connection.format());
         let is_behind = worker.unsent() >= SPARE_BYTES;
@@ -314,7 +320,7 @@ impl Workers {
 
 /// A message, as it is sent to a worker that knows `format`.
 #[cfg(next_format)]
-fn pack(message: &ToWorker, format: tessel_wire::Format) -> std::borrow::Cow<'_, ToWorker> {
+fn pack(message: &ToWorker, format: Format) -> std::borrow::Cow<'_, ToWorker> {
     use std::borrow::Cow;
     use tessel_wire::next;
     if format < next::FORMAT || !matches!(message.response, Response::Rerun(..)) {

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use super::dial::{Dialled, HEAD_START};
 use super::resolver::Resolver;
 use super::socket::Connection;
-use super::{Link, Routes};
+use super::{Link, Routes, random};
 
 /// How many hosts are looked for at a time. The node names the others again later.
 pub(super) const MAX_SEARCHES: usize = 4;
@@ -30,8 +30,8 @@ pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) ->
     loop {
         select! {
             hint = hints.recv() => {
-                if let Ok(host) = hint && sought.len() < MAX_SEARCHES && sought.insert(host) {
-                    let others = routes.all(None, &link.fallbacks());
+                if let Ok((host, replicas)) = hint && sought.len() < MAX_SEARCHES && sought.insert(host) {
+                    let others = in_order(routes.all(None, &link.fallbacks()), replicas, current);
                     searches.push(async move { (search(&routes.resolver, current, others, host).await, host) });
                 }
             }
@@ -43,6 +43,17 @@ pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) ->
     }
 }
 
+/// The addresses to try. In a split, all the `usual` ones may be on the side of `current`, and no silent replica is.
+/// One usual address still goes first, or the workers of every node that is cut off would crowd onto the `replicas`.
+fn in_order(mut usual: Vec<String>, mut replicas: Vec<String>, current: &str) -> Vec<String> {
+    usual.retain(|it| it != current);
+    let (rest, first) =
+        (usual.split_off(usual.len().min(1)), random() as usize % replicas.len().max(1));
+    replicas.rotate_left(first);
+    let mut seen = BTreeSet::new();
+    usual.into_iter().chain(replicas).chain(rest).filter(|it| seen.insert(it.clone())).collect()
+}
+
 /// Connects to one of the `others`, if it reaches `host` and the node at `current` does not.
 async fn search(
     resolver: &Resolver,
@@ -50,7 +61,7 @@ async fn search(
     others: Vec<String>,
     host: HostId,
 ) -> Option<Dialled> {
-    let mut untried = others.into_iter().filter(|it| it != current);
+    let mut untried = others.into_iter();
     let first_to_reach = async move {
         let mut dials = FuturesUnordered::new();
         loop {
@@ -99,4 +110,12 @@ async fn confirm_nothing(mut probe: Connection, host: HostId) -> io::Result<()> 
             Some(_) => return Err(io::ErrorKind::HostUnreachable.into()),
         }
     }
+}
+
+#[test]
+fn the_silent_replicas_are_tried_after_one_usual_address() {
+    let list = |letters: &str| letters.chars().map(String::from).collect();
+    let order = in_order(list("abcxd"), list("xy"), "a").concat();
+    assert!(["bxycd", "byxcd"].contains(&&*order), "{order}");
+    assert_eq!(in_order(list("abc"), list(""), "b").concat(), "ac");
 }

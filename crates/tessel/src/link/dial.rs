@@ -28,7 +28,7 @@ use crate::{Error, Result};
 /// The head start on the first connection, when using the preferred node matters more than speed.
 const FIRST_HEAD_START: Duration = Duration::from_secs(1);
 /// The head start after a connection is lost. A parked transaction has a second to be woken in.
-pub(super) const HEAD_START: Duration = Duration::from_millis(100);
+pub(super) const HEAD_START: Duration = tessel_base::timing::HEAD_START;
 /// A first connection gives up once every address has failed and this much time has passed.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often, at most, a worker that has had to move tries its first node again.

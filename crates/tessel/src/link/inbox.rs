@@ -123,7 +123,10 @@ fn hand_over(link: &Link, routes: &Routes, message: ToWorker) -> io::Result<()> 
     let message = unpack(message).map_err(io::Error::other)?;
     match &message.response {
         &Response::Unreachable(host) if message.id == RequestId::default() => {
-            _ = link.unreachable.send(host)
+            _ = link.unreachable.send((host, Vec::new()))
+        }
+        Response::OutOfReach(host, replicas) => {
+            _ = link.unreachable.send((*host, replicas.clone()))
         }
         Response::Welcome(welcome) => routes.prepare(&welcome.fallbacks),
         Response::Fallbacks(fallbacks) => routes.prepare(fallbacks),

@@ -75,8 +75,8 @@ pub(crate) struct Link {
     has_work: Notify,
     /// Notified when the socket did not accept all there was to send.
     is_backed_up: Notify,
-    /// The hosts that the node says it cannot reach.
-    unreachable: broadcast::Sender<HostId>,
+    /// The hosts that the node says it cannot reach, each with the addresses of the replicas that are silent to it.
+    unreachable: broadcast::Sender<(HostId, Vec<String>)>,
     /// The address of a node that the worker has been told to move to, and word that there is one.
     destination: (Mutex<String>, Notify),
     /// Whether the keeper has been asked to run the timers.

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use tessel_base::Time;
 use tessel_wire::Key;
 use tessel_wire::worker::Reason;
 
@@ -18,7 +19,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 const IN_TRANSIT: Duration = Duration::from_millis(100);
 
 /// The second starts when the body has retried, some worker has been told of the commit, and all
-/// faults have ended.
+/// faults but a lone split have ended.
 pub fn on_time(history: &History, serial: &Serial) -> Verdict {
     for (id @ (number, nth), attempt) in history.attempts() {
         stood_briefly(history, serial, id)?;
@@ -27,7 +28,10 @@ pub fn on_time(history: &History, serial: &Serial) -> Verdict {
         let Some(change) = first_news(serial, id, attempt) else { continue };
         let call = &history.calls[number];
         let start = change.commit.verdicts[0].0.max(retried);
-        let due = history.troubles.calm_by(call.worker, start, SECOND);
+        let due = match is_only_split(history, call.worker, change, start) {
+            true => start + SECOND,
+            false => history.troubles.calm_by(call.worker, start, SECOND),
+        };
         let reran = call.attempts.get(nth + 1).map_or(call.ended(), |next| next.began);
         if reran.min(history.now) > due {
             return Promise::Woken.broken(format!(
@@ -37,6 +41,17 @@ pub fn on_time(history: &History, serial: &Serial) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether a split was the only fault in the second from `start`. That still excuses a change by a commit across
+/// hosts that was sent before the split, since a participant may be left with no way to learn the decision.
+fn is_only_split(history: &History, worker: usize, change: &Change, start: Time) -> bool {
+    history.lone_splits.iter().any(|split| {
+        let before = |span: Duration| Time(split.start.0.saturating_sub(span.as_micros() as u64));
+        (before(SECOND) <= start && start + SECOND <= split.end)
+            && history.troubles.is_calm(worker, before(SECOND), before(Duration::from_micros(1)))
+            && (change.commit.hosts.len() == 1 || split.start < change.commit.sent)
+    })
 }
 
 /// An attempt with deferred operations waits without having retried. Within a second of a change to

@@ -12,7 +12,7 @@ use futures_util::task::LocalSpawnExt;
 use tessel_base::{ConnId, Time};
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Response, ToWorker};
-use tessel_wire::{NodeId, RequestId, VarId};
+use tessel_wire::{NodeId, VarId};
 use tessel_worker::{Driver, Hold, Next, Worker};
 
 use super::agenda::{LocalClock, Schedule};
@@ -262,6 +262,7 @@ impl World {
             self.direct(worker, better);
             self.hang_up(worker);
         }
+        self.widen_searches(worker);
         self.redial(worker);
 
         let (client, mut out) = (&mut self.clients[worker], Vec::new());
@@ -282,7 +283,7 @@ impl World {
         let client = &self.clients[worker];
         let redial = if client.conn.is_none() { client.redial.0 } else { Time::NEVER };
         let wakes = timer.min(redial).min(client.context.next_alarm());
-        let wakes = client.searches.iter().map(|search| search.ends).fold(wakes, Time::min);
+        let wakes = client.searches.iter().map(Search::next_timer).fold(wakes, Time::min);
         self.run_worker_at(worker, wakes.max(now + us(1)));
     }
 
@@ -300,10 +301,8 @@ impl World {
             let hand_back = self.history.borrow().hand_back_in(worker, &message);
             hand_back.into_iter().for_each(|path| self.probes.hit(path));
             self.history.borrow_mut().got(worker, &message);
-            if let Response::Unreachable(host) = message.response
-                && message.id == RequestId::default()
-            {
-                self.start_search(worker, host);
+            if let Response::OutOfReach(host, replicas) = &message.response {
+                self.start_search(worker, *host, replicas.clone());
             }
             let session = &self.clients[worker].context.worker;
             session.handle(message).expect("a node sends nothing that its worker rejects");

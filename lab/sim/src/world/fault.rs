@@ -57,6 +57,8 @@ pub enum Fault {
     Resume(NodeId),
     /// Nothing passes from the first nodes to the second.
     Cut(Vec<NodeId>, Vec<NodeId>),
+    /// Nothing passes between these nodes and the others. Workers still reach them all.
+    Split(Vec<NodeId>),
     /// Nothing passes between this node and the others. The workers on its machine find no better node.
     Isolate(NodeId),
     /// Ends every cut.
@@ -150,6 +152,7 @@ impl World {
         if fault.may_end_snapshots() {
             self.history.borrow_mut().upsets.push(now);
         }
+        self.end_lone_split();
         match fault {
             Fault::Kill(node) => self.crash(node, true),
             Fault::PowerOff(node) => self.crash(node, false),
@@ -176,6 +179,13 @@ impl World {
             Fault::Pause(node) => self.set_paused(node, true),
             Fault::Resume(node) => self.set_paused(node, false),
             Fault::Cut(senders, hearers) => self.cut(&senders, &hearers),
+            Fault::Split(side) => {
+                self.begin_lone_split();
+                let rest =
+                    Vec::from_iter(self.all_nodes().into_iter().filter(|it| !side.contains(it)));
+                self.cut(&side, &rest);
+                self.cut(&rest, &side);
+            }
             Fault::Isolate(node) => {
                 self.network.isolated.insert(node);
                 self.cut(&[node], &self.all_nodes());
@@ -234,6 +244,7 @@ impl World {
         self.agenda.retain(|event| !matches!(event, Event::Fault(_)));
         self.release();
         self.trace.note(self.now(), format_args!("MEND"));
+        self.end_lone_split();
         self.network.heal();
         self.network.weather = Weather::default();
         for node in self.all_nodes() {

@@ -3,6 +3,9 @@
 //! The limits apply while every host has a working majority,
 //! messages and disks are prompt, and the worker can reach a working node. So one node's
 //! outage is seldom an excuse, but a second outage soon after it restarts the limit.
+//!
+//! A call may need both sides of a cut, so cuts suspend those limits. But a split in two leaves each host its
+//! majority on one side, and so a split that is the only fault is no excuse for a late wakeup.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -83,6 +86,25 @@ impl World {
         }
         if !all_well && !std::mem::replace(&mut self.health.review_booked, true) {
             self.agenda.after(REVIEW_EVERY, Event::ReviewHealth);
+        }
+    }
+
+    /// Notes that a split begins, if nothing else has been wrong lately.
+    pub(super) fn begin_lone_split(&mut self) {
+        let now = self.now();
+        if self.is_healthy()
+            && self.health.changed.is_none_or(|at| now - at >= APART)
+            && self.map.moves.is_empty()
+        {
+            self.probes.hit("a split was the only fault");
+            self.history.borrow_mut().lone_splits.push(now..Time::NEVER);
+        }
+    }
+
+    /// Notes that a split has ended, or is the only fault no longer.
+    pub(super) fn end_lone_split(&mut self) {
+        if let Some(split) = self.history.borrow_mut().lone_splits.last_mut() {
+            split.end = split.end.min(self.agenda.now());
         }
     }
 

@@ -1,5 +1,5 @@
 //! A worker's search for a node that reaches a host which its own node cannot. It follows the library's
-//! `link/detour.rs`, except that it asks its few other nodes all at once.
+//! `link/detour.rs`.
 
 use tessel_base::{ConnId, Time, timing};
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
@@ -9,17 +9,24 @@ use super::World;
 use super::client::Arrival;
 use crate::dice::us;
 
-/// How many other nodes a worker knows of. They are those that follow its own in the map.
-const FALLBACKS: usize = 4;
 const MAX_SEARCHES: usize = 4;
 
 pub struct Search {
     host: HostId,
     /// The connections on which the host has been asked to answer.
     probes: Vec<ConnId>,
+    /// The addresses that are yet to be tried, and when to try the next.
+    untried: std::vec::IntoIter<String>,
+    try_at: Time,
     /// The other node that has reached the host. The worker's own is then given a chance.
     found: Option<NodeId>,
-    pub ends: Time,
+    ends: Time,
+}
+
+impl Search {
+    pub fn next_timer(&self) -> Time {
+        self.ends.min(self.try_at)
+    }
 }
 
 impl World {
@@ -28,8 +35,8 @@ impl World {
         self.clients[worker].stays = true;
     }
 
-    /// The worker's node has said that it cannot reach `host`.
-    pub(super) fn start_search(&mut self, worker: usize, host: HostId) {
+    /// The worker's node has said that it cannot reach `host`, nor the `replicas` at these addresses.
+    pub(super) fn start_search(&mut self, worker: usize, host: HostId, mut replicas: Vec<String>) {
         let client = &self.clients[worker];
         let Some(conn) = client.conn else { return };
         if client.stays
@@ -40,11 +47,39 @@ impl World {
             return;
         }
         let own = self.connection(conn).node;
-        let others = Vec::from_iter(self.map.others_from(own.0 as usize, own).take(FALLBACKS));
-        let probes =
-            others.into_iter().filter_map(|it| self.probe_host(worker, it, host)).collect();
-        let ends = self.now() + timing::MOVE_SEARCH_TIMEOUT;
-        self.clients[worker].searches.push(Search { host, probes, found: None, ends });
+        let mut others = tessel_placement::fallbacks(&self.map, own);
+        for addresses in [&mut others, &mut replicas] {
+            let first = self.dice.below(addresses.len().max(1));
+            addresses.rotate_left(first);
+        }
+        let mut rest = others.split_off(others.len().min(1));
+        rest.retain(|it| !replicas.contains(it));
+        replicas.retain(|it| !others.contains(it));
+        others.extend(replicas.into_iter().chain(rest));
+        let (untried, try_at) = (others.into_iter(), self.now());
+        let (probes, ends) = (Vec::new(), try_at + timing::MOVE_SEARCH_TIMEOUT);
+        self.clients[worker].searches.push(Search {
+            host,
+            probes,
+            untried,
+            try_at,
+            found: None,
+            ends,
+        });
+    }
+
+    /// Has each search ask one more node, if the last has had its head start.
+    pub(super) fn widen_searches(&mut self, worker: usize) {
+        let (now, mut searches) = (self.now(), std::mem::take(&mut self.clients[worker].searches));
+        for search in searches.iter_mut().filter(|it| it.try_at <= now) {
+            let probe = search.untried.find_map(|address| {
+                let (&node, _) = self.map.members.iter().find(|it| it.1.address == address)?;
+                self.probe_host(worker, node, search.host)
+            });
+            search.try_at = probe.map_or(Time::NEVER, |_| now + timing::HEAD_START);
+            search.probes.extend(probe);
+        }
+        self.clients[worker].searches = searches;
     }
 
     /// Takes in what has arrived on a connection that is not the worker's own.
@@ -63,7 +98,15 @@ impl World {
             let (found, own) = (Some(self.connection(conn).node), self.connection(own).node);
             let probes = Vec::from_iter(self.probe_host(worker, own, host));
             let ends = self.now() + timing::MOVE_GRACE;
-            self.clients[worker].searches.push(Search { host, probes, found, ends });
+            let (untried, try_at) = (Vec::new().into_iter(), Time::NEVER);
+            self.clients[worker].searches.push(Search {
+                host,
+                probes,
+                untried,
+                try_at,
+                found,
+                ends,
+            });
             self.run_worker_at(worker, ends);
         }
     }

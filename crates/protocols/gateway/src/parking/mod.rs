@@ -80,6 +80,8 @@ pub struct Parking {
     untold: BTreeSet<(Time, ParkId)>,
     /// For each host, how many of its keys each connection's parks are waiting on.
     conns: BTreeMap<HostId, FxHashMap<ConnId, usize>>,
+    /// The hosts that have had their first park, or lost their last, since the transport was told.
+    turned: Vec<HostId>,
     last_id: u64,
     watches: Watches,
     pins: Pins,
@@ -94,15 +96,6 @@ impl Parking {
 
     pub fn watch_count(&self) -> usize {
         self.watches.len()
-    }
-
-    pub fn is_watching(&self, host: HostId) -> bool {
-        self.conns.contains_key(&host)
-    }
-
-    /// The hosts that some call is parked on.
-    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        self.conns.keys().copied()
     }
 
     /// The connections that have a call parked on `host`.
@@ -141,7 +134,7 @@ impl Parking {
         let pinned: Vec<_> = reads.iter().filter(|it| it.needs_pin()).map(|it| it.key).collect();
         self.pins.change(&pinned, next, true);
         for read in &reads {
-            *self.conns.entry(read.key.host()).or_default().entry(caller.conn).or_default() += 1;
+            self.count(read.key.host(), caller.conn);
         }
         self.parks.insert(
             id,
@@ -228,6 +221,9 @@ impl Parking {
 
     /// Tells the hosts which watches, subscriptions and pins to set and to drop.
     pub fn update_watches(&mut self, transport: &mut Transport, now: Time) {
+        for host in self.turned.drain(..) {
+            transport.set_parked(host, self.conns.contains_key(&host), now);
+        }
         self.watches.poll(transport, now);
         self.pins.send(transport, now);
     }
@@ -317,6 +313,12 @@ impl Parking {
         park.rerun
     }
 
+    fn count(&mut self, host: HostId, conn: ConnId) {
+        let conns = self.conns.entry(host).or_default();
+        self.turned.extend(conns.is_empty().then_some(host));
+        *conns.entry(conn).or_default() += 1;
+    }
+
     fn uncount(&mut self, host: HostId, conn: ConnId) {
         let conns = self.conns.get_mut(&host).expect("a park's hosts are listed");
         let count = conns.get_mut(&conn).expect("a park's connection is listed");
@@ -326,6 +328,7 @@ impl Parking {
         }
         if conns.is_empty() {
             self.conns.remove(&host);
+            self.turned.push(host);
         }
     }
 }

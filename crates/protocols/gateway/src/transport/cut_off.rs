@@ -1,9 +1,7 @@
-//! Noticing that a host is out of this node's reach, and telling the workers that need it.
+//! Telling workers that a host which they need is out of this node's reach.
 //!
-//! A parked call sends no requests, so its gateway would never notice a partition, or a leader whose
-//! machine has gone without a word. The gateway therefore listens for the nodes that lead the hosts
-//! which its workers are parked on, and pings any that is silent. While one of the node's own replicas
-//! has no leader, it probes those hosts instead, at once and then often.
+//! The gateway finds that out as it searches for the host's leader, for a request or for a [lease](super::route).
+//! It names the replicas that are silent. In a split, they may be the only nodes across it that the worker hears of.
 //!
 //! A worker that is told of a host looks for a node that can reach it, for a moment. It is told again
 //! while the trouble lasts. The gateway sets that pace, because it knows how many workers are looking.
@@ -15,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::{ConnId, Time};
+use tessel_wire::worker::Response;
 use tessel_wire::{HostId, RequestId};
 
 use super::Transport;
@@ -26,8 +25,6 @@ const HOSTS_NAMED: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct CutOffCheck {
-    /// When next to probe the hosts that workers are parked on, if there are any.
-    probe_at: Option<Time>,
     /// Whether the node seemed to be partitioned at the last check. It is `None` until the node has
     /// first been in touch with the cluster.
     was_partitioned: Option<bool>,
@@ -43,42 +40,18 @@ pub struct CutOffCheck {
 impl CutOffCheck {
     /// Records whether the node has any reason to think that it is cut off. Returns whether that
     /// changed.
-    pub fn set_partitioned(&mut self, is_partitioned: bool, has_parks: bool, now: Time) -> bool {
+    pub fn set_partitioned(&mut self, is_partitioned: bool) -> bool {
         let has_changed = self.was_partitioned == Some(!is_partitioned);
         self.was_partitioned =
             (self.was_partitioned.is_some() || !is_partitioned).then_some(is_partitioned);
-        let next = match is_partitioned {
-            true if has_changed => now,
-            true => now + timing::CUT_OFF_CHECK_INTERVAL,
-            false => now + timing::PARKED_HOST_CHECK_INTERVAL,
-        };
-        self.probe_at = has_parks.then(|| self.probe_at.map_or(next, |at| at.min(next)));
         has_changed
-    }
-
-    /// Telling workers needs no timer, since the transport is polled often while it searches.
-    pub fn next_timer(&self) -> Time {
-        self.probe_at.unwrap_or(Time::NEVER)
-    }
-
-    /// Probes the hosts that workers are `parked_on`, if that is due.
-    pub fn probe(
-        &mut self,
-        parked_on: impl Iterator<Item = HostId>,
-        transport: &mut Transport,
-        now: Time,
-    ) {
-        if self.probe_at.take_if(|at| *at <= now).is_some() && rules::ParkedHostsAreProbed.kept() {
-            parked_on.for_each(|host| match self.was_partitioned {
-                Some(false) => transport.listen_for(host, now),
-                _ => transport.sound_out(host, now),
-            });
-        }
     }
 
     /// Returns the connections to tell that a host is out of reach, each with that host. They are those
     /// that are `parked_on` it, and those that have been `waiting` in vain since the last look. A
     /// worker that is being served is not told, since the node that it found might not reach its own hosts.
+    ///
+    /// This needs no timer, since the transport is polled often while it searches.
     pub fn hints<P: Iterator<Item = ConnId>>(
         &mut self,
         parked_on: impl Fn(HostId) -> P,
@@ -99,7 +72,8 @@ impl CutOffCheck {
         if self.told.is_empty() || now - self.told_since >= pause.max(timing::MIN_MOVE_HINT_PAUSE) {
             (self.told, self.told_since) = (BTreeSet::new(), now);
         }
-        let parked = hosts.iter().flat_map(|&host| parked_on(host).map(move |conn| (host, conn)));
+        let parked =
+            hosts.iter().flat_map(|&(host, _)| parked_on(host).map(move |conn| (host, conn)));
         let named = Vec::from_iter(transport.worth_moving_for().take(HOSTS_NAMED));
         let named = |conn| named.iter().map(move |&host| (host, conn));
         let before = std::mem::replace(&mut self.was_waiting, waiting.collect());
@@ -107,5 +81,15 @@ impl CutOffCheck {
             before.get(conn).filter(|it| it.0 == oldest || it.1 == served).map(|_| *conn)
         });
         parked.chain(kept_waiting.flat_map(named)).filter(|&hint| self.told.insert(hint)).collect()
+    }
+}
+
+impl Transport {
+    /// What to tell a worker of a host that is out of reach.
+    pub fn hint(&self, host: HostId) -> Response {
+        let is_named = |it: &&(HostId, _)| it.0 == host && rules::HintsNameSilentReplicas.kept();
+        let silent = self.out_of_reach().iter().filter(is_named).flat_map(|(_, silent)| silent);
+        let members = silent.filter_map(|node| self.map.members.get(node));
+        Response::OutOfReach(host, members.map(|it| it.address.clone()).collect())
     }
 }

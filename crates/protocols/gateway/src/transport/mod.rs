@@ -162,7 +162,7 @@ pub struct Transport {
     /// When some route is next to be checked.
     check_at: Time,
     /// See [`Self::out_of_reach`].
-    out_of_reach: Vec<HostId>,
+    out_of_reach: Vec<(HostId, Vec<NodeId>)>,
     /// Whether the node [was in touch](Detector::is_in_touch) when those were found.
     is_in_touch: bool,
     /// How many searches have found a leader that was not known, since the last poll.
@@ -327,6 +327,14 @@ impl Transport {
         }
     }
 
+    /// Sounds out the leaders whose leases are due.
+    fn renew_leases(&mut self, now: Time) {
+        let due = self.routes.iter().filter(|(_, route)| route.renewal_due() <= now);
+        for host in Vec::from_iter(due.map(|(&host, _)| host)) {
+            self.sound_out(host, now);
+        }
+    }
+
     /// Makes the checks on these hosts urgent for a while.
     pub fn hurry(&mut self, hosts: &[HostId], now: Time) {
         hosts.iter().for_each(|&host| self.route(host).hurry(now));
@@ -337,9 +345,9 @@ impl Transport {
         self.routes.get(&host).is_some_and(|route| route.is_lost(now))
     }
 
-    /// Finds out whether the node that leads `host` is still there. If it is, the host gets no message.
-    pub fn listen_for(&mut self, host: HostId, now: Time) {
-        self.change_route(host, |route| route.listen_for(now));
+    /// Notes whether any call is parked on `host`. The gateway holds a [lease](route) there while one is.
+    pub fn set_parked(&mut self, host: HostId, has_parks: bool, now: Time) {
+        self.change_route(host, |route| route.set_parked(has_parks, now));
     }
 
     pub fn is_unreachable(&self, host: HostId, now: Time) -> bool {
@@ -347,15 +355,15 @@ impl Transport {
     }
 
     /// The hosts that another node might reach, though this one cannot. Most of their replicas are
-    /// silent, or the search for their leader has been long. An election is neither.
-    pub fn out_of_reach(&self) -> &[HostId] {
+    /// silent, or the search for their leader has been long. An election is neither. Each comes with its silent replicas.
+    pub fn out_of_reach(&self) -> &[(HostId, Vec<NodeId>)] {
         &self.out_of_reach
     }
 
     /// Those of them for which a worker that is merely kept waiting should look for another node.
     pub fn worth_moving_for(&self) -> impl Iterator<Item = HostId> {
         let is_worth_it = |host: &HostId| !self.is_in_touch || self.routes[host].is_needed();
-        self.out_of_reach.iter().copied().filter(is_worth_it)
+        self.out_of_reach.iter().map(|it| it.0).filter(is_worth_it)
     }
 
     /// For each host that owes a vote, when the oldest such vote was asked for.
@@ -564,6 +572,7 @@ impl Transport {
         if now < self.check_at {
             return;
         }
+        self.renew_leases(now);
         let (mut to_probe, mut any_unreachable, mut next) = (Vec::new(), false, Time::NEVER);
         self.out_of_reach.clear();
         for (&host, route) in &mut self.routes {
@@ -578,11 +587,11 @@ impl Transport {
                     !detector.has_heard(replica, asked_at)
                         && detector.suspects(replica, asked_at, route.haste(detector, now), now)
                 };
-                let silent = self.map.holders(host).filter(is_silent).count();
-                if 2 * silent > self.map.holders(host).count()
+                let silent = Vec::from_iter(self.map.holders(host).filter(is_silent));
+                if 2 * silent.len() > self.map.holders(host).count()
                     || route.searched_for(now) > timing::OUT_OF_REACH_AFTER
                 {
-                    self.out_of_reach.push(host);
+                    self.out_of_reach.push((host, silent));
                 }
             }
             any_unreachable |= route.is_unreachable(now);

@@ -10,8 +10,14 @@
 //! waiting for it, and a probe is repeated only in case it was lost. In a large cluster it announces itself
 //! to every gateway, by gossip, so a gateway that has no urgent need of a late leader just waits.
 //!
-//! Probes draw on the retry budget, which a node that was cut off has spent. So if a leader was lost with
-//! its link, and its node is heard from again, it gets one probe for free.
+//! **A watch is a lease.** A parked call sends nothing, and a standing claim is answered only once it has an item. So
+//! while a wakeup depends on a host, its leader must answer this gateway in every [`timing::WATCH_LEASE`], and is
+//! probed if it has not. A leader that is silent then, or is known to have gone, is searched for at once.
+//! An answer shows that the leader had its majority an election timeout ago: a request keeps it from resting, so
+//! it resigns once its followers are silent, and it then tells its subscribers. No safety rule rests on the lease.
+//!
+//! A search's probes draw on the retry budget, which a node that was cut off has spent. So if a leader was lost
+//! with its link, and its node is heard from again, it gets one probe for free.
 
 use std::time::Duration;
 
@@ -20,7 +26,7 @@ use tessel_base::{Haste, Time};
 use tessel_wire::{NodeId, Term};
 
 use super::Purpose;
-use crate::timing;
+use crate::{rules, timing};
 
 #[derive(Clone, Debug, Default)]
 pub struct Route {
@@ -39,8 +45,10 @@ pub struct Route {
     wanted_until: Time,
     /// When the leader was sent a probe that it has yet to answer.
     sounded_at: Option<Time>,
-    /// Whether to keep searching for a leader if this one's node gives no sign of life.
-    is_listened_for: bool,
+    /// Whether calls are parked on the host.
+    has_parks: bool,
+    /// When the leader last answered, or the lease began.
+    renewed_at: Time,
     search: Option<Search>,
     /// The leader that was lost with its link, and when that last broke, unless it has been probed since.
     cut_off: Option<(NodeId, Option<Time>)>,
@@ -63,10 +71,40 @@ impl Route {
         *self.count(purpose) += 1;
         if purpose.is_urgent() {
             self.hurry(now);
+            self.begin_lease(now);
             self.urgent += 1;
         }
-        let from = if purpose.is_awaited() { now } else { now + delay };
+        self.owe(if purpose.is_awaited() { now } else { now + delay });
+    }
+
+    /// Notes that the leader owes an answer `from` then on, if it does not sooner.
+    fn owe(&mut self, from: Time) {
         self.owed_from = Some(self.owed_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
+    pub fn set_parked(&mut self, has_parks: bool, now: Time) {
+        self.begin_lease(now);
+        self.has_parks = has_parks;
+    }
+
+    fn is_leased(&self) -> bool {
+        (self.has_parks || self.is_needed()) && rules::WatchesAreLeases.kept()
+    }
+
+    /// A lease begins with a request, which is checked on as any other is.
+    fn begin_lease(&mut self, now: Time) {
+        if !self.is_leased() {
+            self.renewed_at = now;
+        }
+    }
+
+    /// When the lease needs a probe. That is on a tick, when the node is awake anyway.
+    pub fn renewal_due(&self) -> Time {
+        match self.leader {
+            _ if !self.is_leased() || self.sounded_at.is_some() => Time::NEVER,
+            Some(_) => (self.renewed_at + timing::WATCH_LEASE).floor(timing::HEARTBEAT),
+            None => Time(0),
+        }
     }
 
     /// A request has been answered or cancelled. The leader's silence still counts, so callers with
@@ -89,7 +127,7 @@ impl Route {
     /// Patience is only for a leader whose node has been heard from. News of the next may predate this node's start.
     pub fn haste(&self, detector: &Detector, now: Time) -> Haste {
         let is_known = |leader| self.term > Term(0) || detector.has_heard(leader, Time(0));
-        match self.is_needed() || now < self.hurried_until {
+        match self.is_needed() || self.has_parks || now < self.hurried_until {
             true => Haste::Urgent,
             false if !self.is_sound() || !self.leader.is_some_and(is_known) => Haste::Ordinary,
             false => Haste::OneOfMany,
@@ -99,24 +137,17 @@ impl Route {
     /// Keeps the search for the leader going, although no request is outstanding.
     pub fn want(&mut self, now: Time) {
         self.wanted_until = now + timing::MAX_TIMEOUT;
-        self.owed_from.get_or_insert(now);
+        self.owe(now);
     }
 
     /// Starts to expect an answer to a probe, so that a silent leader is suspected. Returns whether
     /// to send the probe.
     pub fn sound_out(&mut self, now: Time) -> bool {
         self.hurry(now);
-        self.owed_from.get_or_insert(now);
+        self.owe(now);
         let is_new = self.sounded_at.is_none();
         self.sounded_at.get_or_insert(now);
         is_new
-    }
-
-    /// Starts to expect any sign of life from the leader's node. The failure detector pings it if need be.
-    pub fn listen_for(&mut self, now: Time) {
-        self.hurry(now);
-        self.owed_from.get_or_insert(now);
-        self.is_listened_for = true;
     }
 
     /// Whether to believe a node that claims to lead in `term`. After a long search even an earlier
@@ -127,7 +158,7 @@ impl Route {
 
     pub fn hear_leader(&mut self, node: NodeId, term: Term, delay: Duration, now: Time) {
         (self.leader, self.term, self.search, self.sounded_at) = (Some(node), term, None, None);
-        (self.is_listened_for, self.cut_off) = (false, None);
+        (self.renewed_at, self.cut_off) = (now, None);
         self.owed_from = match (self.awaited, self.unacknowledged) {
             (1.., _) => Some(now),
             (0, 1..) => Some(now + delay),
@@ -175,7 +206,7 @@ impl Route {
             && self.sounded_at.is_none();
         let is_alive = self.leader.is_some_and(|leader| detector.has_heard(leader, owed_from));
         if is_idle && (is_alive || self.is_lost(now)) {
-            (self.owed_from, self.search, self.is_listened_for) = (None, None, false);
+            (self.owed_from, self.search) = (None, None);
             return None;
         }
         let is_trusted = self.leader.is_some_and(|leader| {
@@ -186,9 +217,6 @@ impl Route {
         if is_trusted {
             self.search = None;
             return None;
-        }
-        if self.is_listened_for {
-            self.sounded_at.get_or_insert(now);
         }
         let search =
             self.search.get_or_insert(Search { since: now, probe_at: now, probed_at: None });
@@ -208,11 +236,11 @@ impl Route {
         self.search.map(|search| search.probed_at.unwrap_or(search.since))
     }
 
-    /// The earliest time at which [`Self::check`] may have something to do.
+    /// The earliest time at which the lease or [`Self::check`] may have something to do.
     pub fn next_check(&self) -> Time {
         match (self.owed_from, self.is_sound()) {
-            (None, _) => Time::NEVER,
-            (Some(owed_from), true) => owed_from + timing::MIN_TIMEOUT,
+            (None, _) => self.renewal_due(),
+            (Some(owed_from), true) => self.renewal_due().min(owed_from + timing::MIN_TIMEOUT),
             (Some(_), false) => Time(0),
         }
     }

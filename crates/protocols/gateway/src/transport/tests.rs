@@ -133,7 +133,7 @@ fn a_node_that_is_in_touch_tells_waiting_workers_of_a_lost_host_only_for_a_wakeu
             let (waiting, now) = ([(conn, (RequestId(1), 0))], Time(second * 1_000_000));
             check.hints(|_| std::iter::empty(), waiting.into_iter(), &transport, now)
         });
-        assert_eq!(transport.out_of_reach(), [HOST]);
+        assert!(matches!(transport.out_of_reach(), [(HOST, _)]));
         assert_eq!(hints.concat() == [(HOST, conn)], is_told, "{peers} peers");
     }
 }

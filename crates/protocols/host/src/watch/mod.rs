@@ -3,7 +3,8 @@
 //! A watch fires once, when the key's next change is durable. The [`News`] of it is kept until the
 //! gateway acknowledges it, and sent again if the link breaks. Watches are only in the leader's
 //! memory, so a change of leader ends them. The log records only which nodes are subscribers, so
-//! that the next leader can announce itself to them and they can watch again.
+//! that the next leader can announce itself to them and they can watch again. A split may keep that from
+//! them, so the old leader tells them too.
 //!
 //! - A node is told that its watch is set only once it is durably a subscriber.
 //! - No change is reported before it is certain, and no version before it is durable.
@@ -356,6 +357,14 @@ impl Watches {
             let changes = changes.map(|&(it, began)| Change { age_us: began.map(age), ..it });
             let news = News { number, changes: changes.collect() };
             outbox.now(Asker::unprompted(node), Reply::News(news));
+        }
+    }
+
+    /// Tells each node that has watches that they have ended with this leader.
+    pub fn tell_of_deposition(self, outbox: &mut Outbox) {
+        let watching = self.subscribers.into_iter().filter(|(_, it)| it.watches > 0);
+        for (node, _) in watching.filter(|_| rules::DeposedLeadersTellSubscribers.kept()) {
+            outbox.now(Asker::unprompted(node), Reply::NotLeader);
         }
     }
 

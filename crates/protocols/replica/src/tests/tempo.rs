@@ -141,7 +141,7 @@ fn an_idle_hosts_frozen_leader_is_replaced_sooner_if_anyone_waits() {
     assert!(worst(probe) <= 215);
     let write = |group: &mut Group| (_ = group.write(A), group.run(1)).0;
     assert!(worst(write) <= 315);
-    assert!(worst(|group| (group.replica(C).set_alert(true), group.run(100)).0) <= 315);
+    assert!(worst(|group| (group.replica(A).rouse(), group.run(100)).0) <= 315);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use tessel_base::ConnId;
 use tessel_base::timing::PING_TICK;
 use tessel_wire::handshake::Rejection;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker};
-use tessel_wire::{HostId, RequestId, SessionId, TxId};
+use tessel_wire::{Format, HostId, RequestId, SessionId, TxId};
 
 use super::*;
 
@@ -61,6 +61,22 @@ fn a_bad_opening_is_told_what_was_wrong() {
     }
     assert!(rig.inputs.is_empty());
     rig.worker();
+}
+
+#[test]
+fn a_worker_is_told_of_a_host_that_is_out_of_reach_in_words_that_it_knows() {
+    let hint = Response::OutOfReach(HostId(2), vec!["there:7400".into()]);
+    let older = Response::Unreachable(HostId(2));
+    for (format, expected) in [(Format::V0_5, older), (Format::V0_6, hint.clone())] {
+        let mut rig = Rig::first(&[]);
+        let mut remote = rig.connect();
+        let opening = [&b"TESSEL"[..], &format.0.to_le_bytes(), &framed(&Hello::Worker)].concat();
+        remote.socket.write_all(&opening).unwrap();
+        remote.opening::<Greeting>(&mut rig);
+        let Some(Input::WorkerJoined(id, ..)) = rig.inputs.pop() else { panic!("no one joined") };
+        rig.network.send_to_worker(id, &ToWorker { response: hint.clone(), ..response(0) });
+        assert_eq!(remote.message::<ToWorker>(&mut rig).response, expected);
+    }
 }
 
 #[test]
