@@ -155,6 +155,6 @@ pub struct LeaderStatus {
     pub watches: u64,
     /// The requests in wait queues.
     pub waiting: u64,
-    /// Requests received and replies sent, in this term.
+    /// Requests received and replies sent, in this term. Like pings and heartbeats, probes do not count.
     pub messages: u64,
 }

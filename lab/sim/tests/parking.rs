@@ -211,6 +211,21 @@ fn parks_cost_nothing_for_a_day_and_then_wake() {
 }
 
 #[test]
+fn a_node_renews_its_lease_five_times_in_two_seconds_however_many_calls_are_parked() {
+    tell(3, |world| {
+        let calls = Vec::from_iter((0..100).map(|it| world.call(1, [AwaitChange(A.var.at(it))])));
+        world.run_for(ms(1000));
+        let probes = count(world, |packet| packet.request() == Some(&Request::Probe));
+        world.run_for(ms(20_000));
+        assert_eq!(probes.replace(0), 50);
+        world.complete(0, Vec::from_iter((0..100).map(|it| Set(A.var.at(it)))))?;
+        world.run_for(ms(20_000));
+        assert_eq!((ended(world, &calls), probes.get()), (100, 0));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_wide_park_leaves_nothing_behind_however_it_ends() {
     let endings = [Patience::Deadline(ms(900)), Patience::WalksAway(ms(900)), Patience::Endless];
     for patience in endings {

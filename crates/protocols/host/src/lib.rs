@@ -118,7 +118,7 @@ pub struct Leader {
     timers: Timers,
     alarms: Alarms,
     feed: Feed,
-    /// How many messages the leader has received and sent.
+    /// How many messages the leader has received and sent, apart from probes and their answers.
     messages: u64,
 }
 
@@ -146,7 +146,7 @@ impl Leader {
 
     /// Handles a gateway's request.
     pub fn handle(&mut self, from: NodeId, message: ToHost, step: &mut Step) {
-        self.messages += 1;
+        self.messages += u64::from(!matches!(message.request, Request::Probe));
         self.participant.observe_clock(message.clock, step.now);
         self.dispatch(Asker { node: from, id: message.id }, message.request, step);
         self.retry_deferred(step);
@@ -225,7 +225,7 @@ impl Leader {
         self.alarms.settle(step.speculative.durable());
         self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
         for (node, message) in self.participant.drain_replies(step.now) {
-            self.messages += 1;
+            self.messages += u64::from(!matches!(message.reply, Reply::Serving));
             // No caller waits for a bare acknowledgement, and one seldom waits for a dropped
             // request.
             let can_wait = matches!(message.reply, Reply::Done | Reply::Dropped);
