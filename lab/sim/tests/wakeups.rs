@@ -956,6 +956,7 @@ fn park_across_override_after(
         world.tell_nodes(&worker::Request::Override { host, gone: TWO });
     }
     world.run_for(ms(pauses[1]));
+    world.run_until("a leader", |it| it.leader(HOST).is_some()).unwrap();
     assert!(term(world) < before);
     call
 }
