@@ -8,6 +8,7 @@ use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::deferred::Deferred;
 use tessel_sim::{Fault, Hardware, World, ms, rules};
+use tessel_wire::host::Request;
 use tessel_wire::{HostId, NodeId, Shape, VarId};
 use tessel_worker::Items;
 
@@ -180,4 +181,25 @@ fn so_does_one_that_is_parked_on_both_sides() {
             "seed {seed}: the wakeup was late"
         );
     });
+}
+
+/// The gateway and host 1 are on one side, and the decision has yet to reach host 4 on the other.
+#[test]
+#[should_panic(expected = "the wakeup waited for the decision")]
+fn known_issue_a_call_wakes_though_a_split_keeps_the_decision_from_its_host() {
+    let world = &mut World::ready(5, 5, 0).unwrap();
+    let keys = [1, 4].map(|host| VarId::root(HostId(host)).at(0));
+    let call = world.call(4, [AwaitChange(keys[1])]);
+    world.run_for(SECOND);
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    world.complete(0, keys.map(Set)).unwrap();
+    world.inflict(Fault::Split(vec![NodeId(4), NodeId(5)]));
+    world.held().clear();
+    world.release();
+    world.run_for(SECOND);
+    let was_prompt = world.history().calls[call].attempts.len() > 1;
+    world.inflict(Fault::Heal);
+    world.run_for(SECOND);
+    assert!(world.history().calls[call].end.is_some(), "the wakeup was lost");
+    assert!(was_prompt, "the wakeup waited for the decision");
 }
