@@ -57,3 +57,11 @@ These are the packets that the average idle node sends in a second, in the simul
 A host that is watched now stays awake, in place of every host of the watcher's node. Each pair of a gateway and a watched host costs five packets a second, and cost two.
 So the leader of a host that 1,000 idle nodes watch answers 2,500 probes a second, where it answered 1,000 pings.
 A leader's count of messages leaves probes out, as it left the pings out.
+
+## Two tests that the new timing moved
+
+`floods_go_in_turn` needs a call to take over twice as long as a yardstick, once its rule is off. That was the same flood with no outage, which has taken from 470 to 877 ms
+as timings have changed. It now took 823 ms, and the call 1,627. Over four outages the call takes 1.4 to 2.2 s without the rule, and 0.5 to 0.7 s with it.
+So the yardstick of that test is now the same outage with the rule kept. The test of the backlog itself is as it was.
+
+The expected failure of an override just after a power cut assumed a leader within 320 ms. It now waits for one.

@@ -4,7 +4,7 @@
 //! cluster's capacity with a closed loop, and then offers more.
 
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{UnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use tessel_base::{Pace, Rule, Time};
@@ -498,7 +498,7 @@ fn a_backlog_of_commits_that_store_references_delays_no_one() {
 }
 
 /// Checks that the flood in `story` delays others once `rule` is switched off.
-fn assert_needed(rule: Rule, story: fn()) {
+fn assert_needed(rule: Rule, story: impl FnOnce() + UnwindSafe) {
     let panic = rule.broken_in(|| catch_unwind(story)).expect_err("the rule made no difference");
     let said = panic.downcast_ref::<String>();
     assert!(said.is_some_and(|it| it.contains("behind the backlog")), "{said:?}");
@@ -571,30 +571,35 @@ fn a_backlog_of_reruns_delays_no_one() {
     assert_prompt_after_an_outage_with(contend, 3 * SECOND, None);
 }
 
+/// How long the slowest other call takes, beside a flood of slow reruns that look for items.
+fn beside_slow_reruns(outage: Duration) -> Duration {
+    let mut bag = None;
+    let contend = |world: &mut World, task: u64| {
+        let create = || world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+        let look = OrElse(vec![Pop(Items::Bag(*bag.get_or_insert_with(create)))], Vec::new());
+        let key = VarId::root(HostId(1 + task as u32 % 3)).at(100 + task % 1998);
+        Some(Catch(vec![Read(key), Sleep(ms(500)), look, Set(key)], Vec::new()))
+    };
+    assert_prompt_after_an_outage_with(contend, outage, None)
+}
+
+fn assert_slow_reruns_cost_at_most_twice(usual: Duration) {
+    let slowest = beside_slow_reruns(3 * SECOND);
+    assert!(slowest <= 2 * usual, "behind the backlog, a call took {slowest:?}, and not {usual:?}");
+}
+
 /// The measure is what the same calls cost others if the outage ends at once, and so leaves no backlog.
 #[test]
 fn a_backlog_of_slow_reruns_that_look_for_items_delays_no_one() {
-    let flood = |outage| {
-        let mut bag = None;
-        let contend = |world: &mut World, task: u64| {
-            let create = || world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
-            let look = OrElse(vec![Pop(Items::Bag(*bag.get_or_insert_with(create)))], Vec::new());
-            let key = VarId::root(HostId(1 + task as u32 % 3)).at(100 + task % 1998);
-            Some(Catch(vec![Read(key), Sleep(ms(500)), look, Set(key)], Vec::new()))
-        };
-        assert_prompt_after_an_outage_with(contend, outage, None)
-    };
-    let alone = catch_unwind(|| flood(Duration::ZERO)).expect("the flood alone delays others");
-    let slowest = flood(3 * SECOND);
-    assert!(slowest <= 2 * alone, "behind the backlog, a call took {slowest:?}, and not {alone:?}");
+    let alone = catch_unwind(|| beside_slow_reruns(Duration::ZERO));
+    assert_slow_reruns_cost_at_most_twice(alone.expect("the flood alone delays others"));
 }
 
+/// The measure is the same outage with the rule kept.
 #[test]
 fn floods_go_in_turn() {
-    assert_needed(
-        rules::FloodsGoInTurn,
-        a_backlog_of_slow_reruns_that_look_for_items_delays_no_one,
-    );
+    let kept = beside_slow_reruns(3 * SECOND);
+    assert_needed(rules::FloodsGoInTurn, || assert_slow_reruns_cost_at_most_twice(kept));
 }
 
 /// This is the load of `tessel demo`, whose own test cannot require it to keep up on a busy machine.

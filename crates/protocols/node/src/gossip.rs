@@ -141,7 +141,7 @@ fn hearers(map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
 /// be lost at once, and it takes seconds before they are absent.
 ///
 /// In a ring that is sorted by zone and machine, each such loss is one arc. The survivors form a line, so they stay
-/// connected if each tells both its neighbours. Each also tells the member a third of the way round, as a short cut.
+/// connected if each tells both its neighbours. The members a third of the way round, each way, are short cuts.
 fn bridges(map: &ClusterMap, present: &[NodeId], me: NodeId) -> Vec<NodeId> {
     let place = |&node: &NodeId| (&*map.members[&node].zone, &*map.members[&node].machine, node);
     let mut ring = Vec::from_iter(present.iter().map(place));
@@ -150,7 +150,8 @@ fn bridges(map: &ClusterMap, present: &[NodeId], me: NodeId) -> Vec<NodeId> {
         |[a, b]: &[(&str, &str, NodeId); 2]| a.1 == b.1 || a.0 == b.0 && !a.0.is_empty();
     match ring.iter().position(|it| it.2 == me) {
         Some(at) if ring.array_windows().any(fail_together) && !map.is_on_one_machine() => {
-            [1, ring.len() - 1, ring.len() / 3].map(|step| ring[(at + step) % ring.len()].2).into()
+            let steps = [1, ring.len() - 1, ring.len() / 3, 2 * ring.len() / 3];
+            steps.map(|step| ring[(at + step) % ring.len()].2).into()
         }
         _ => Vec::new(),
     }
@@ -202,7 +203,6 @@ mod tests {
         for (places, each) in [(3, 6), (3, 8), (3, 32), (3, 100), (4, 8), (5, 4), (12, 8)] {
             for (run, are_zones) in [(each, false), (each, true), (1, false), (1, true)] {
                 let steps = most_steps(places * each, places, run, are_zones);
-                println!("{places} of {each}, in runs of {run}: {steps:?}"); //TMP
                 assert!(
                     steps.is_some_and(|it| it <= 8),
                     "{places} of {each}, in runs of {run}: {steps:?}"
