@@ -586,7 +586,7 @@ fn a_worker_that_was_put_off_and_has_since_been_served_is_not_told_to_look_for_a
     rig.gateway.transport.leader(B);
     rig.gateway.handle_broken_link(NodeId(B.0), true, rig.now);
     wait_for_b(&mut rig, timing::UNREACHABLE_AFTER);
-    assert_eq!(rig.gateway.transport.out_of_reach(), [B]);
+    assert!(matches!(rig.gateway.transport.out_of_reach(), [(B, _)]));
 
     rig.resolve(&unknown);
     assert!(rig.gateway.take_responses().any(|(_, it)| it.response == Response::Again));
