@@ -85,9 +85,11 @@ impl CutOffCheck {
 }
 
 impl Transport {
-    /// What to tell a worker of a host that is out of reach.
+    /// What to tell a worker of a host that is out of reach. Replicas are named only for a wakeup's sake, since in a
+    /// congested cluster all seem silent, and each can reach its own host.
     pub fn hint(&self, host: HostId) -> Response {
-        let is_named = |it: &&(HostId, _)| it.0 == host && rules::HintsNameSilentReplicas.kept();
+        let is_due = self.routes[&host].is_leased() && rules::HintsNameSilentReplicas.kept();
+        let is_named = |it: &&(HostId, _)| it.0 == host && is_due;
         let silent = self.out_of_reach().iter().filter(is_named).flat_map(|(_, silent)| silent);
         let members = silent.filter_map(|node| self.map.members.get(node));
         Response::OutOfReach(host, members.map(|it| it.address.clone()).collect())

@@ -87,7 +87,8 @@ impl Route {
         self.has_parks = has_parks;
     }
 
-    fn is_leased(&self) -> bool {
+    /// Whether a wakeup may depend on the host.
+    pub fn is_leased(&self) -> bool {
         (self.has_parks || self.is_needed()) && rules::WatchesAreLeases.kept()
     }
 
