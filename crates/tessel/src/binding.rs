@@ -9,6 +9,7 @@ pub use tessel_process::LivenessLock;
 use tessel_wire::{Key, Value, VarId};
 use tessel_worker::{self as worker, Forking, Stop};
 
+pub use crate::cells::{keeping_expiry, version_of_name};
 use crate::handle::EXTENSION;
 use crate::handle::holding::Keeper;
 pub use crate::handle::holding::Opaque;
@@ -33,6 +34,7 @@ pub use crate::load::{Loader, next_chunk_len};
 pub use crate::taking::{give_back, take};
 pub use crate::thread_locals::with_thread_locals;
 pub use crate::unknown::forget_losses;
+pub use crate::value::comparison::{Change, Loss, excuse_unsteady, losses};
 use crate::{
     Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Kind, Tessel, Tx, value,
 };
