@@ -31,6 +31,7 @@ All five checks are gone. `base/src/timing.rs` asserts that the steps fit in the
 
 That was not enough among 20 nodes: 19 of the 144 cases stayed late. A worker knows only the four nodes after its own, and a split seldom parts those from it.
 So the gateway now names the host's silent replicas. The worker tries them after one of its usual addresses, so that the workers of a single node that is cut off still spread out.
+The gateway names them only for a host that it has a lease at. In a congested cluster every replica seems silent, and each can reach its own host.
 
 | option | verdict |
 | --- | --- |

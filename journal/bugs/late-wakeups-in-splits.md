@@ -18,5 +18,7 @@ A worker of 0.5 gets the old hint, with no address.
 **The tests** are in `lab/sim/tests/splits.rs`. They fail without `WatchesAreLeases`, `RequestsEndRests`, `DeposedLeadersTellSubscribers` or `HintsNameSilentReplicas`.
 Seeds with `--splits` fail without the first.
 
+On real nodes, the outside tests' programs for the first four rows now pass, and so do their controls. The last row has been tried only in the simulator.
+
 **What is left.** A split can part the hosts of a commit before one of them has its decision. That host's watchers then wait until the split is mended.
 `known_issue_a_call_wakes_though_a_split_keeps_the_decision_from_its_host` shows it.

@@ -33,3 +33,6 @@ so `known_issue_over_a_hundred_nodes_come_back_as_soon` has 120, and takes about
 **The cost.** Where most round trips take over 200 ms, elections and repeats wait for two of them. In a cluster of over 16 nodes, a lost question or poll is repeated after a millisecond for each node.
 
 **The tests.** `lab/sim/tests/mass_recovery.rs`, which prints the messages by kind with `--nocapture`.
+
+**In 0.6** the rule `RepeatsFollowRoundTrips` was deleted with the code for 0.4, since only a test of that format needed it. 120 restarted nodes then committed nothing for 30 s,
+so it is back. With it they regain their rate after 24 s, and that restart is now the rule's test.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tessel_sim::Step::Set;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Costs, Fault, Hardware, World};
+use tessel_sim::{Comeback, Costs, Fault, Hardware, World, rules};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
@@ -147,4 +147,9 @@ fn so_it_does_after_a_zone_has_been_replaced_and_has_returned() {
 #[test]
 fn over_a_hundred_nodes_come_back_as_soon() {
     assert!(recovers_from_a_restart(120), "it is still behind");
+}
+
+#[test]
+fn they_do_only_if_repeats_follow_round_trips() {
+    assert!(!rules::RepeatsFollowRoundTrips.broken_in(|| recovers_from_a_restart(120)));
 }

@@ -222,7 +222,16 @@ impl Detector {
     /// congestion, and there is no limit.
     pub fn timeout(&self, now: Time) -> Duration {
         let by_peak = (2 * self.peak.read(now)).clamp(timing::MIN_TIMEOUT, timing::MAX_TIMEOUT);
-        by_peak.max(3 * self.typical.read(now))
+        by_peak.max(3 * self.typical.read(now)).max(self.congestion(now))
+    }
+
+    /// Twice the typical round trip if that is too long to be put down to distance, and otherwise zero. A node that
+    /// starts on a congested network has no other sign of it, since it has never measured a link without a queue.
+    pub fn congestion(&self, now: Time) -> Duration {
+        let round_trip = self.typical_round_trip.read(now);
+        let is_congested =
+            round_trip > timing::MAX_TIMEOUT && rules::RepeatsFollowRoundTrips.kept();
+        if is_congested { 2 * round_trip } else { Duration::ZERO }
     }
 
     /// As [`Self::timeout`], but with no upper limit for a peer whose own round trips stay long.

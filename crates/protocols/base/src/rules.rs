@@ -23,6 +23,8 @@ macro_rules! rules {
 rules! {
     /// A commit or prepare is sent at most once.
     PrepareOnce,
+    /// While most round trips are long, even on new links, timeouts and the pauses between repeats are longer.
+    RepeatsFollowRoundTrips,
     /// Pings, probes, reminders and searches for a relay draw on one retry budget.
     SuspicionIsBudgeted,
     /// In a large cluster, an answer that is merely late causes no message at first.

@@ -387,7 +387,7 @@ impl Node {
         self.note_if_rebuilt();
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
-        let pause = repeats::pause(self.fence.run_count());
+        let pause = repeats::pause(self.fence.run_count(), self.detector.congestion(now));
         self.repeats.drop_early(effects, first, pause, now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);

@@ -19,9 +19,9 @@ use tessel_wire::{HostId, NodeId, Term};
 use crate::timing;
 
 /// The least time between repeats, if each question carries this many `runs`.
-pub fn pause(runs: usize) -> Duration {
+pub fn pause(runs: usize, congestion: Duration) -> Duration {
     let counted = if runs > FEW_MEMBERS { runs as u32 } else { 0 };
-    timing::QUESTION_INTERVAL_PER_RUN * counted
+    congestion.max(timing::QUESTION_INTERVAL_PER_RUN * counted)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,10 +83,10 @@ impl Repeats {
 }
 
 #[test]
-fn only_repeats_are_spaced_and_only_if_they_are_large() {
-    let sent = |runs, question: fn(u64) -> u64| {
+fn only_repeats_are_spaced_and_only_if_they_are_large_or_the_network_is_congested() {
+    let sent = |runs, congestion_ms, question: fn(u64) -> u64| {
         let (mut repeats, mut effects) = (Repeats::default(), Vec::new());
-        let pause = pause(runs);
+        let pause = pause(runs, Duration::from_millis(congestion_ms));
         for tick in 0..40 {
             let (incarnation, question) = (tessel_wire::replica::Incarnation(1), question(tick));
             let ask = Message::Ask { incarnation, question, runs: Default::default() };
@@ -96,6 +96,6 @@ fn only_repeats_are_spaced_and_only_if_they_are_large() {
         }
         effects.len()
     };
-    assert_eq!([sent(9, |_| 100), sent(1000, |_| 100)], [40, 2]);
-    assert_eq!(sent(1000, |tick| tick), 40);
+    assert_eq!([sent(9, 0, |_| 100), sent(1000, 0, |_| 100), sent(9, 500, |_| 100)], [40, 2, 4]);
+    assert_eq!(sent(1000, 500, |tick| tick), 40);
 }
