@@ -564,7 +564,7 @@ fn a_worker_that_is_put_off_for_long_is_told_to_look_for_another_node() {
     while rig.now < Time(0) + timing::UNREACHABLE_AFTER {
         rig.resolve(&unknown);
         rig.wait(50 * MS);
-        let is_hint = |response: &Response| matches!(response, Response::Unreachable(_));
+        let is_hint = |response: &Response| matches!(response, Response::OutOfReach(..));
         let hints = rig.gateway.take_responses().filter(|(_, it)| is_hint(&it.response));
         told.extend(hints.map(|(conn, it)| (conn, it.id)));
     }
