@@ -31,7 +31,7 @@ sabotaged() {
 
 # The simulator's modes, each of which has a flag.
 MODES="reshape random-scheduler restore sponsors timers stops twins links hand-backs deferred kinds full five
-    pairs snapshots trees grow feed guesses spreads machines"
+    pairs snapshots trees grow feed guesses spreads machines splits"
 
 seeds_in() {
     folder=$1 verb=$2 && shift 2
