@@ -22,7 +22,7 @@ type Schema struct {
 	Indexes map[string][]string
 	// Counters has the fields that are counters. No index may have one.
 	Counters []string
-	// Numbers has the indexed fields that hold decimals. A struct's field of a type that is named
+	// Numbers has the fields that hold decimals, for later indexes too. A struct's field of a type that is named
 	// Decimal need not be listed.
 	Numbers []string
 	// PartitionBy is how many of a key's first items choose its host in a spread map. A range of keys
@@ -42,6 +42,20 @@ func numbersOf[V any](schema Schema) []string {
 	return numbers
 }
 
+// defaultedOf lists the fields that are slices. A missing one is read as a nil slice, which is stored
+// as an empty one, and so is a bound.
+func defaultedOf[V any]() []string {
+	var names []string
+	if record := pointee(reflect.TypeFor[V]()); record.Kind() == reflect.Struct && !layoutOf(record).isMarshaler {
+		for _, f := range layoutOf(record).fields {
+			if record.FieldByIndex(f.index).Type.Kind() == reflect.Slice {
+				names = append(names, f.name)
+			}
+		}
+	}
+	return names
+}
+
 func pointee(t reflect.Type) reflect.Type {
 	if t.Kind() == reflect.Pointer {
 		return t.Elem()
@@ -51,12 +65,12 @@ func pointee(t reflect.Type) reflect.Type {
 
 // NewOrderedMap makes an empty ordered map.
 func NewOrderedMap[K, V any](tx *Tx, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy)
+	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy, defaultedOf[V]())
 }
 
 // NewSpreadOrderedMap is like [NewOrderedMap], but the entries are spread evenly over hosts.
 func NewSpreadOrderedMap[K, V any](tx *Tx, hosts []Host, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy)
+	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy, defaultedOf[V]())
 }
 
 // A Range is some of an [OrderedMap]'s entries, in some order. The zero Range is all of them, in the

@@ -24,7 +24,7 @@ from ._handle import Handle, reference_of
 from ._kinds import Delay
 from ._running import in_body, running
 from ._typing import Any, Concatenate, ParamSpec, TypeVar
-from ._values.keys import decimal_fields, stored_fields
+from ._values.keys import decimal_fields, defaulted_fields, stored_fields
 from ._variables import Variables
 
 P = ParamSpec("P")
@@ -118,7 +118,7 @@ class Client(Variables):
             "cancel": cancel,
         }
         reference, records = reference_of(map), map._type(1)
-        more = [options, decimal_fields(records), stored_fields(records)]
+        more = [options, decimal_fields(records), stored_fields(records), defaulted_fields(records)]
         return self._wait(self._outside_body().alter(reference, more, timeout))
 
     def delay(self, seconds: float) -> Delay:

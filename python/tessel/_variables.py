@@ -26,7 +26,7 @@ from ._ordered import TOrderedMap
 from ._typing import Any, TypeVar, overload
 from ._values import check_write, revive, type_of
 from ._values.hints import type_with
-from ._values.keys import decimal_fields, stored_fields
+from ._values.keys import decimal_fields, defaulted_fields, stored_fields
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -245,11 +245,12 @@ class Variables(ABC):
         """Makes a map that is sorted by its keys.
 
         `indexes` has the fields that each index sorts by, as in `{"expiry": ["expires"]}`.
-        `numbers` has the indexed fields that hold decimals, unless `of` shows that. `counters` is
-        as for `record_map`. `alter` changes these later.
+        `numbers` has the fields that hold decimals, unless `of` shows that. `counters` is as for
+        `record_map`. `alter` changes these later. If `of` gives an indexed field a default other
+        than None, the map refuses a record that lacks the field.
         """
         arguments = [dict(indexes or {}), counters, _numbers(numbers, of), _fields(of)]
-        return self._create("ordered_map", host, arguments, *of)
+        return self._create("ordered_map", host, [*arguments, 0, _defaulted(of)], *of)
 
     def spread_ordered_map(
         self,
@@ -268,7 +269,7 @@ class Variables(ABC):
         """
         arguments = [self._hosts(hosts), dict(indexes or {}), counters, _numbers(numbers, of)]
         return self._create(
-            "spread_ordered_map", None, [*arguments, _fields(of), partition_by], *of
+            "spread_ordered_map", None, [*arguments, _fields(of), partition_by, _defaulted(of)], *of
         )
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
@@ -338,6 +339,10 @@ def _numbers(declared: Sequence[str], of: tuple[Any, ...]) -> Sequence[str]:
 
 def _fields(of: tuple[Any, ...]) -> list[str] | None:
     return stored_fields(of[1]) if len(of) > 1 else None
+
+
+def _defaulted(of: tuple[Any, ...]) -> list[str]:
+    return defaulted_fields(of[1]) if len(of) > 1 else []
 
 
 def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:

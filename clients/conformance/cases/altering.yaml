@@ -25,6 +25,18 @@
     - { do: [alter, $m, { numbers: [list, price] }], gives: true }
     - { tx: [ordered-map.first, $m, [range, { index: cost }]], gives: [[B, { day: 2, price: "9.5" }]] }
 
+- case: a field that was declared a number sorts by value in each later index, after the records that lack it
+  steps:
+    - tx: [let, m, [new.ordered_map, [schema, {}, [list], [list, price]]]]
+    - tx: [do, [ordered-map.insert, $m, A, { price: "10" }], [ordered-map.insert, $m, B, { price: "9.5" }]]
+    - tx: [do, [ordered-map.insert, $m, C, { price: null }], [ordered-map.insert, $m, D, { day: 1 }]]
+    - { do: [alter, $m, { add_indexes: { cost: [list, price] } }], gives: true }
+    - tx: [ordered-map.range, $m, [range, { index: cost }]]
+      gives: [[C, { price: null }], [D, { day: 1 }], [B, { price: "9.5" }], [A, { price: "10" }]]
+    - { do: [alter, $m, { drop_indexes: [list, cost] }], gives: true }
+    - { do: [alter, $m, { add_indexes: { cost: [list, price] } }], gives: true }
+    - { tx: [ordered-map.last, $m, [range, { index: cost }]], gives: [[A, { price: "10" }]] }
+
 - case: an alteration that does not fit leaves the map as it was
   steps:
     - tx: [let, m, [new.ordered_map, [schema, {}, [list, count]]]]

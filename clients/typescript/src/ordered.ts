@@ -10,7 +10,7 @@ export interface Schema<V> {
   indexes?: Record<string, (string & keyof V)[]>;
   /** The fields that are counters. No index may have one. */
   counters?: CounterOf<V>[];
-  /** The indexed fields that hold the text of decimals, and are to sort as numbers. */
+  /** The fields that hold the text of decimals. Later indexes sort them as numbers too. */
   numbers?: (string & keyof V)[];
   /**
    * How many of a key's first items choose its host in a spread map. A range of keys that share those

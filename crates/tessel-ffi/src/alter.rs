@@ -7,7 +7,8 @@ use crate::ordered::{check_fields, named};
 use crate::{Arguments, ErrorKind, Fault, Limit};
 
 /// [Alters](Tessel::alter) a map by some options, and replies whether there was anything to do. The options may be
-/// followed by the names of the records' fields that hold decimals, and by those of all their fields.
+/// followed by the names of the records' fields that hold decimals, by those of all their fields, and by those of the
+/// fields that have a default other than nil.
 ///
 /// It ends by itself at the `limit`, and must not be dropped.
 pub async fn alter(tessel: Tessel, mut args: Arguments, limit: Limit) -> Result<Dynamic, Fault> {
@@ -16,10 +17,9 @@ pub async fn alter(tessel: Tessel, mut args: Arguments, limit: Limit) -> Result<
     for (name, given) in named(args.value())? {
         alteration = with_option(alteration, &name, given)?;
     }
-    let mut decimals = texts(&mut args)?;
-    decimals.retain(|field| alteration.indexes_by(field));
-    alteration = decimals.iter().fold(alteration, |it, field| it.number(field));
-    check_fields(&alteration.fields(), args)?;
+    let decimals = texts(&mut args)?;
+    check_fields(&alteration.fields(), vec![args.value()].into())?;
+    let alteration = alteration.typed(&decimals, &texts(&mut args)?);
     match tessel.alter_until(limit.reached(), &map, &alteration, drop).await {
         Ok(has_changed) => Ok(has_changed.into()),
         Err(AlterFailure::NotApplied(error)) => Err(limit.explain(error).into()),
@@ -77,6 +77,6 @@ fn with_option(
 }
 
 /// The next argument, which is a list of names or nil.
-fn texts(args: &mut Arguments) -> Result<Vec<String>, Error> {
+pub(crate) fn texts(args: &mut Arguments) -> Result<Vec<String>, Error> {
     Ok(args.optional(|it| it.list()?.rest(Arguments::text))?.unwrap_or_default())
 }

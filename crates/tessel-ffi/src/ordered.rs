@@ -4,12 +4,14 @@ use rmpv::ext::{from_value, to_value};
 use tessel::{AnyHandle, Attempt, Dynamic, Error, HostId, Range, Schema, TOrderedMap, Tx};
 
 use crate::Arguments;
+use crate::alter::texts;
 
 /// The verbs that [`read`] takes.
 pub const VERBS: [&str; 4] = ["range", "range_page", "first", "last"];
 
 /// Makes a map from its indexes, each a name with a list of fields, the names of its counter fields and of its
-/// numbers, perhaps those of all its records' fields, and perhaps how many items of a key partition it.
+/// numbers, perhaps those of all its records' fields, perhaps how many items of a key partition it, and perhaps the
+/// names of the fields that have a default other than nil.
 pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHandle> {
     let mut schema = Schema::new();
     for (name, mut fields) in named(args.value())? {
@@ -24,6 +26,7 @@ pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHand
     }
     check_fields(&schema.fields(), vec![args.value()].into())?;
     let schema = schema.partition_by(args.optional(Arguments::number)?.unwrap_or(0));
+    let schema = texts(&mut args)?.iter().fold(schema, |it, field| it.defaulted(field));
     Ok(tx.spread_ordered_map::<Dynamic, Dynamic>(hosts, &schema)?.erase())
 }
 

@@ -169,7 +169,7 @@ impl Tessel {
     }
 
     /// See [`crate::Tessel::alter`].
-    pub fn alter<K, V: DeserializeOwned>(
+    pub fn alter<K, V: Serialize + DeserializeOwned>(
         &self,
         map: &TOrderedMap<K, V>,
         alteration: &crate::Alteration,
@@ -212,8 +212,8 @@ impl Tessel {
         fn timer() -> Result<TTimer>;
         fn work_queue<T>(max_tries: u32) -> Result<TWorkQueue<T>>;
         fn copied<T: Storable>(value: T) -> Result<TCopied<T>>;
-        fn ordered_map<K, V: DeserializeOwned>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
-        fn spread_ordered_map<K, V: DeserializeOwned>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
+        fn ordered_map<K, V: Serialize + DeserializeOwned>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
+        fn spread_ordered_map<K, V: Serialize + DeserializeOwned>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
         fn record_map<K, V: DeserializeOwned>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
         fn spread_record_map<K, V: DeserializeOwned>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
         fn spread_map<K, V>() -> Result<TSpreadMap<K, V>>;

@@ -21,6 +21,7 @@ from .hints import (
     is_typed_dict,
     item_hints,
     items_of,
+    pydantic_fields,
     split,
     unstored,
 )
@@ -183,6 +184,37 @@ def decimal_fields(hint: Any) -> list[str]:
         return {isinstance(it, type) and mark_of_codec(it) for it in kinds} == {"decimal"}
 
     return [name for _, name, field in _fields(hint) if is_decimal(field)]
+
+
+def defaulted_fields(hint: Any) -> list[str]:
+    """The fields that are read as something other than None where a record lacks them.
+
+    In a union, a field counts only if no member may rightly be stored without it.
+    """
+    kind, parts = split(hint)
+    members = [split(it)[0] for it in parts] if kind is UnionType else [kind]
+    each = [_defaults(it) for it in members if it is not type(None)]
+    names = {name: None for defaults in each for name, it in defaults.items() if it == "default"}
+    return [name for name in names if all(it.get(name, "nil") != "nil" for it in each)]
+
+
+def _defaults(kind: Any) -> dict[str, str]:
+    """What each field of a record is read as if it is missing: "default", "nil" or "error"."""
+    if not isinstance(kind, type) or not is_record(kind) or codec_for(kind):
+        return {}
+    import dataclasses
+
+    def if_missing(field: Any) -> str:
+        if field.default is None:
+            return "nil"
+        if isinstance(field, dataclasses.Field):
+            is_needed = field.default is field.default_factory is dataclasses.MISSING and field.init
+        else:
+            is_needed = field.is_required()
+        return "error" if is_needed else "default"
+
+    fields = fields_of(kind) | pydantic_fields(kind)
+    return {name: if_missing(field) for name, field in fields.items()}
 
 
 def stored_fields(hint: Any) -> list[str] | None:

@@ -18,8 +18,8 @@
 //!   leaves commits in doubt.
 //! - `load_new` timeout, map, keys, values → the same, or nil if a key has an entry. It replaces no entry. Use
 //!   it for records that may lack unknown fields, and after nil store the chunk by `map.insert_many`.
-//! - `alter` timeout, map, options, decimal fields, all fields → whether there was anything to do. It alters an
-//!   ordered map. The options are named as in Python. The two lists describe the records' type, and may be nil.
+//! - `alter` timeout, map, options, decimal fields, all fields, defaulted fields → whether there was anything to do. It alters an
+//!   ordered map. The options are named as in Python. The three lists describe the records' type, and may be nil.
 //!   It fails with `PartlyAltered` unless the map is as it was. [`Fault::partly`] describes both kinds' messages.
 //! - `export` timeout, handle, time → text.
 //! - `import` timeout, text → `[handle, hold]`. Release that hold after taking your own.

@@ -55,7 +55,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 20] = [
+    pub(crate) const ALL: [Self; 20] = [
         Self::Var,
         Self::Counter,
         Self::Bag,

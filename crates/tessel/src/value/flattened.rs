@@ -20,7 +20,7 @@ thread_local! {
 }
 
 /// Runs `encode`, and gives a digest of the names of the declared entries that it stores.
-pub(super) fn watch<T>(encode: impl FnOnce() -> T) -> (T, u64) {
+pub(crate) fn watch<T>(encode: impl FnOnce() -> T) -> (T, u64) {
     let outer = DECLARED.replace(0);
     (encode(), DECLARED.replace(outer))
 }

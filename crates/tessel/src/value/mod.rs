@@ -10,6 +10,7 @@ mod equal_forms;
 pub(crate) mod flattened;
 pub(crate) mod read_back;
 pub(crate) mod repeats;
+pub(crate) mod sample;
 
 use std::any::type_name;
 use std::collections::BTreeSet;

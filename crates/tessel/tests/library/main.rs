@@ -12,6 +12,7 @@ mod errors;
 mod faults;
 mod feed;
 mod guesses;
+mod indexes;
 mod job_model;
 mod jobs;
 mod keys;

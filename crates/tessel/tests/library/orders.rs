@@ -19,7 +19,7 @@ fn schema() -> Schema {
 }
 
 /// A map whose layout lacks the list of numbers, as those of release 0.3 do.
-async fn as_of_0_3<K, V: DeserializeOwned>(t: &Tessel) -> TOrderedMap<K, V> {
+async fn as_of_0_3<K, V: Serialize + DeserializeOwned>(t: &Tessel) -> TOrderedMap<K, V> {
     let map = t.ordered_map(&schema()).await.unwrap();
     let id = format!("var:{}", map.id().variable()).parse().unwrap();
     let layout: TVar<Vec<Dynamic>> = t.handle(id).unwrap().cast().unwrap();

@@ -86,6 +86,9 @@ pub struct Order {
     pub collation: Collation,
     /// The map's fields that are declared numbers.
     pub numbers: Vec<String>,
+    /// The map's indexed fields that every record must have. A type that has declared the index reads a missing one as
+    /// a default, whereas the index would take it for nil.
+    pub required: Vec<String>,
     /// Whether an alteration added it. An earlier index may then have had its name.
     pub is_added: bool,
     /// The placing of the map's records, if an alteration has changed that. Otherwise zero.
@@ -202,6 +205,7 @@ impl OrderedLayout {
     ) -> Result<Vec<(VarId, Entry)>> {
         let mut entries = Vec::with_capacity(self.orders.len());
         for order in self.kept_orders() {
+            order.check_required(record)?;
             order.add_entries(key, hash, record, |tree, entry| entries.push((tree, entry)))?;
         }
         Ok(entries)
@@ -226,6 +230,24 @@ impl OrderedLayout {
 }
 
 impl Order {
+    /// Fails if a record lacks a field that this order requires. A client of release 0.5 may have stored such a record,
+    /// so one can still be replaced, removed or restored.
+    pub(super) fn check_required(&self, record: &Dynamic) -> Result<()> {
+        let lacks = |name: &&String| {
+            self.fields.contains(name)
+                && record
+                    .as_map()
+                    .is_some_and(|all| all.iter().all(|it| it.0.as_str() != Some(name)))
+        };
+        self.required.iter().find(lacks).map_or(Ok(()), |name| {
+            Err(Error::Invalid(format!(
+                "the index `{}` cannot have this record: it lacks the field `{name}`, which the index's type would \
+                 read as a default; store the record with that field",
+                self.name
+            )))
+        })
+    }
+
     /// Gives `add` a record's entry and any alias, with their tree.
     pub(super) fn add_entries(
         &self,

@@ -10,6 +10,7 @@ mod search;
 mod spans;
 mod stored;
 mod twin;
+mod typed_fields;
 mod uuids;
 pub(crate) mod whole;
 mod writing;
@@ -29,9 +30,9 @@ use self::layout::OrderedLayout;
 pub use self::only::Only;
 pub use self::range::{Bookmark, Range};
 use self::search::{Search, cells_of};
+use self::typed_fields::TypedFields;
 use self::whole::WholeLayout;
 use super::map::{Cursor, Page};
-use super::record_map::fields::check_fields_of;
 use crate::handle::typed_handle;
 use crate::key::listed::Extent;
 use crate::key::marking::marked;
@@ -96,6 +97,7 @@ pub struct Schema {
     indexes: Vec<(String, Vec<String>)>,
     counters: Vec<String>,
     numbers: Vec<String>,
+    defaulted: Vec<String>,
     prefix_len: usize,
 }
 
@@ -105,7 +107,8 @@ impl Schema {
         Self::default()
     }
 
-    /// Adds an index, which sorts the records by these fields. A record that lacks one sorts first.
+    /// Adds an index, which sorts the records by these fields. A record that lacks one sorts first. If the records' type
+    /// would read such a field as a default other than `None`, the map refuses that record instead.
     pub fn index(mut self, name: &str, fields: &[&str]) -> Self {
         self.indexes.push((name.into(), fields.iter().map(|&field| field.into()).collect()));
         self
@@ -117,9 +120,17 @@ impl Schema {
         self
     }
 
-    /// Has the indexes sort a field as a number. A decimal needs this, since it is stored as text.
+    /// Has the indexes sort a field as a number. A decimal needs this, since it is stored as text, unless the
+    /// records' type shows it. It holds for later indexes too.
     pub fn number(mut self, field: &str) -> Self {
         self.numbers.push(field.into());
+        self
+    }
+
+    /// Says that the records' type reads this field as a default other than nil, where it is not stored.
+    #[doc(hidden)]
+    pub fn defaulted(mut self, field: &str) -> Self {
+        self.defaulted.push(field.into());
         self
     }
 
@@ -136,9 +147,12 @@ impl Schema {
         indexed.chain(&self.counters).chain(&self.numbers).map(String::as_str).collect()
     }
 
-    fn indexed_numbers(&self) -> BTreeSet<String> {
-        let fields = self.indexes.iter().flat_map(|(_, fields)| fields);
-        fields.filter(|field| self.numbers.contains(field)).cloned().collect()
+    /// What a new map stores of its fields, if its records' type has shown this of them.
+    fn declarations(&self, typed: &TypedFields) -> Vec<String> {
+        let is_indexed = |field: &&String| self.indexes.iter().any(|it| it.1.contains(field));
+        let numbers = BTreeSet::from_iter(self.numbers.iter().chain(&typed.decimals));
+        let defaulted = self.defaulted.iter().chain(&typed.defaulted);
+        stored::declarations(numbers, BTreeSet::from_iter(defaulted.filter(is_indexed)))
     }
 
     fn check(&self) -> Result<(), String> {
@@ -354,7 +368,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collectio
 
 impl Tx {
     /// Creates an empty ordered map on [`home`](Self::home). It comes to exist if the transaction commits.
-    pub fn ordered_map<K, V: DeserializeOwned>(
+    pub fn ordered_map<K, V: Serialize + DeserializeOwned>(
         &self,
         schema: &Schema,
     ) -> Attempt<TOrderedMap<K, V>> {
@@ -363,7 +377,7 @@ impl Tx {
 
     /// As [`ordered_map`](Self::ordered_map), with a part on each of `hosts`. The hash of a key chooses its part,
     /// so using one key involves one host.
-    pub fn spread_ordered_map<K, V: DeserializeOwned>(
+    pub fn spread_ordered_map<K, V: Serialize + DeserializeOwned>(
         &self,
         hosts: &[HostId],
         schema: &Schema,
@@ -372,20 +386,20 @@ impl Tx {
             return Err(Error::Invalid("an ordered map needs at least one host".into()).into());
         }
         schema.check().map_err(Error::Invalid)?;
-        check_fields_of::<V>(&schema.fields())?;
+        let declarations = schema.declarations(&TypedFields::of::<V>(&schema.fields())?);
         let counters = Vec::from_iter(schema.counters.iter().map(String::as_str));
         let records = self.record_map_on::<K, V>(hosts, &counters, schema.prefix_len)?;
         let orders = [Default::default()].into_iter().chain(schema.indexes.clone());
         let orders = orders.map(|(name, fields)| Ok((name, fields, self.record_tables(hosts)?)));
         let orders = orders.collect::<Attempt<Vec<_>>>()?;
-        let layout = self.encode(&(records, orders, schema.indexed_numbers()))?;
+        let layout = self.encode(&(records, orders, declarations))?;
         self.create(Kind::OrderedMap, 0, Shape::One(Content::Value(layout)))
     }
 }
 
 impl Tessel {
     /// As [`Tx::ordered_map`], in a transaction of its own.
-    pub async fn ordered_map<K, V: DeserializeOwned>(
+    pub async fn ordered_map<K, V: Serialize + DeserializeOwned>(
         &self,
         schema: &Schema,
     ) -> Result<TOrderedMap<K, V>> {
@@ -393,7 +407,7 @@ impl Tessel {
     }
 
     /// As [`ordered_map`](Self::ordered_map), with a part on [every host](Self::spread_hosts).
-    pub async fn spread_ordered_map<K, V: DeserializeOwned>(
+    pub async fn spread_ordered_map<K, V: Serialize + DeserializeOwned>(
         &self,
         schema: &Schema,
     ) -> Result<TOrderedMap<K, V>> {

@@ -9,7 +9,20 @@ use crate::key::sorting::Collation;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::{AnyHandle, Dynamic, Id, Kind, Result, binding, value};
 
-/// The record map, the orders, the number fields, the epoch and any alteration.
+/// What the name of a [required](Order::required) field begins with, in the list of the number fields. A client of
+/// release 0.5 would refuse a layout with one more item, but it passes over a name that no index has.
+const REQUIRED: &str = "\0required ";
+
+/// The one list in which both kinds of field are stored.
+pub(super) fn declarations<'a>(
+    numbers: impl IntoIterator<Item = &'a String>,
+    required: impl IntoIterator<Item = &'a String>,
+) -> Vec<String> {
+    let required = required.into_iter().map(|name| format!("{REQUIRED}{name}"));
+    numbers.into_iter().cloned().chain(required).collect()
+}
+
+/// The record map, the orders, the [`declarations`], the epoch and any alteration.
 #[derive(Deserialize)]
 struct Layout(
     Dynamic,
@@ -48,7 +61,7 @@ struct NewPending<'a> {
     id: u32,
     orders: Dynamic,
     records: Option<StoredRecords<AnyHandle>>,
-    numbers: &'a [String],
+    numbers: Vec<String>,
     texts: &'a [String],
     bytes: bool,
 }
@@ -78,7 +91,7 @@ impl OrderedLayout {
                     None => None,
                 },
                 orders: orders_in(orders, Some(numbers.clone()))?,
-                choices: Choices { numbers, texts, has_bytes: bytes },
+                choices: Choices { numbers: numbers_in(&numbers), texts, has_bytes: bytes },
             }),
             None => None,
         };
@@ -89,7 +102,8 @@ impl OrderedLayout {
     /// What the variable of `map` holds if it has this layout.
     pub(super) fn to_value(&self, map: &AnyHandle, cluster: ClusterId) -> Result<Value> {
         let keys = &self.orders[0];
-        let numbers = (keys.collation != Collation::V0_3).then_some(&keys.numbers);
+        let numbers = (keys.collation != Collation::V0_3)
+            .then(|| declarations(&keys.numbers, &keys.required));
         let (records, orders) = (map.part(self.records), stored_orders(&self.orders, map));
         let pending =
             self.pending.as_ref().map(|Pending { id, orders, records, choices }| NewPending {
@@ -104,11 +118,11 @@ impl OrderedLayout {
                 }),
                 id: *id,
                 orders: stored_orders(orders, map),
-                numbers: &choices.numbers,
+                numbers: declarations(&choices.numbers, &orders[0].required),
                 texts: &choices.texts,
                 bytes: choices.has_bytes,
             });
-        match (numbers, self.epoch, pending) {
+        match (&numbers, self.epoch, pending) {
             (None, 0, None) => value::encode(&(records, orders), cluster),
             (_, 0, None) => value::encode(&(records, orders, numbers), cluster),
             (_, epoch, pending) => {
@@ -118,12 +132,19 @@ impl OrderedLayout {
     }
 }
 
-fn orders_in(stored: Vec<StoredOrder>, numbers: Option<Vec<String>>) -> Option<Vec<Order>> {
-    let collation = if numbers.is_some() { Collation::V0_4 } else { Collation::V0_3 };
+fn numbers_in(declared: &[String]) -> Vec<String> {
+    declared.iter().filter(|it| !it.starts_with(REQUIRED)).cloned().collect()
+}
+
+fn orders_in(stored: Vec<StoredOrder>, declared: Option<Vec<String>>) -> Option<Vec<Order>> {
+    let collation = if declared.is_some() { Collation::V0_4 } else { Collation::V0_3 };
+    let declared = declared.unwrap_or_default();
     let order = |StoredOrder(name, fields, trees, is_added, placing)| {
         let trees = trees.iter().map(|tree| Some(binding::unheld(tree)?.id().var));
-        let (trees, numbers) = (trees.collect::<Option<_>>()?, numbers.clone().unwrap_or_default());
-        Some(Order { name, fields, trees, collation, numbers, is_added, placing })
+        let (trees, numbers) = (trees.collect::<Option<_>>()?, numbers_in(&declared));
+        let required =
+            declared.iter().filter_map(|it| it.strip_prefix(REQUIRED)).map(Into::into).collect();
+        Some(Order { name, fields, trees, collation, numbers, required, is_added, placing })
     };
     stored.into_iter().map(order).collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())
 }

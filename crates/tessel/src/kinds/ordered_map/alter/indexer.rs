@@ -61,6 +61,8 @@ impl<'a> Indexer<'a> {
     pub fn survey(&mut self, cells: &[Value]) -> Result<Vec<Record>, Setback> {
         let records = self.decode(cells)?;
         for Record { key, value, .. } in &records {
+            let fits = self.orders.iter().try_for_each(|order| order.check_required(value));
+            fits.map_err(|why| Setback::Misfit(format!("at the key {key}, {why}")))?;
             if self.is_of_old_map() {
                 self.findings.note(&self.found.layout, key, value);
             }

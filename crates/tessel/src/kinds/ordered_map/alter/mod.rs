@@ -38,6 +38,7 @@ use std::panic;
 use std::pin::pin;
 
 use futures_util::future::{select, try_join_all};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::{Value, VarId};
 use tokio::runtime;
@@ -52,8 +53,8 @@ pub use self::run::{Progress, Step};
 use self::switch::Switch;
 use super::TOrderedMap;
 use super::layout::{Order, OrderedLayout, Pending};
+use super::typed_fields::TypedFields;
 use crate::blocking::in_runtime;
-use crate::kinds::record_map::fields::check_fields_of;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::kinds::respread::read_layout;
 use crate::{AlterFailure, AnyHandle, Attempt, Error, Failure, Id, Result, Tessel, Tx, limited};
@@ -83,7 +84,7 @@ impl Tessel {
     /// assert_eq!(oldest, Some(lot(99)));
     /// # Ok(()) }
     /// ```
-    pub async fn alter<K, V: DeserializeOwned>(
+    pub async fn alter<K, V: Serialize + DeserializeOwned>(
         &self,
         map: &TOrderedMap<K, V>,
         alteration: &Alteration,
@@ -94,7 +95,7 @@ impl Tessel {
 
     /// As [`alter`](Self::alter), but gives up when `stop` completes, with [`Error::Cancelled`] as the cause.
     #[doc(hidden)]
-    pub async fn alter_until<K, V: DeserializeOwned>(
+    pub async fn alter_until<K, V: Serialize + DeserializeOwned>(
         &self,
         stop: impl Future<Output = ()>,
         map: &TOrderedMap<K, V>,
@@ -126,14 +127,15 @@ impl Tessel {
     }
 
     /// Checks an alteration, and gives it its hosts. It writes nothing.
-    async fn admit_alteration<V: DeserializeOwned>(
+    async fn admit_alteration<V: Serialize + DeserializeOwned>(
         &self,
         map: AnyHandle,
         alteration: &Alteration,
     ) -> Result<Alteration> {
         // The other transactions run on another thread, where they could not tell that this is inside a body.
         self.atomically(async move |tx| Ok(tx.admit(&map).map(drop)?)).await?;
-        check_fields_of::<V>(&alteration.fields())?;
+        let TypedFields { decimals, defaulted } = TypedFields::of::<V>(&alteration.fields())?;
+        let alteration = alteration.clone().typed(&decimals, &defaulted);
         if !alteration.has_one_aim() {
             return Err(Error::Invalid(
                 "to resume or cancel an alteration, give nothing else".into(),

@@ -1,5 +1,7 @@
 //! Saying how a map is to be altered, and working out the orders that it will then have.
 
+use std::collections::BTreeSet;
+
 use tessel_wire::HostId;
 
 use super::super::Schema;
@@ -23,6 +25,8 @@ pub struct Alteration {
     hosts: Option<Vec<HostId>>,
     prefix_len: Option<usize>,
     choices: Choices,
+    /// The fields of the added indexes that the records' type reads as a default other than nil.
+    defaulted: Vec<String>,
     asks_about_digits: bool,
 }
 
@@ -90,7 +94,8 @@ impl Alteration {
         self
     }
 
-    /// Says that an indexed field of a map of release 0.3 is text, though it may look like numbers.
+    /// Says that an indexed field is text, though it may look like numbers. A map of release 0.3 may need that. So does
+    /// a field that was declared a number, as it gets its only index.
     pub fn text(mut self, field: &str) -> Self {
         self.choices.texts.push(field.into());
         self
@@ -116,9 +121,26 @@ impl Alteration {
         indexed.chain(&self.counters).chain(&self.choices.numbers).map(String::as_str).collect()
     }
 
-    /// Whether it adds an index that has this field.
+    /// Takes in which fields of the records' type hold decimals, and which have a default other than nil.
     #[doc(hidden)]
-    pub fn indexes_by(&self, field: &str) -> bool {
+    pub fn typed(mut self, decimals: &[String], defaulted: &[String]) -> Self {
+        let indexed =
+            |all: &[String]| Vec::from_iter(all.iter().filter(|it| self.indexes_by(it)).cloned());
+        let (decimals, defaulted) = (indexed(decimals), indexed(defaulted));
+        self.choices
+            .numbers
+            .extend(decimals.into_iter().filter(|it| !self.choices.texts.contains(it)));
+        self.defaulted.extend(defaulted);
+        self
+    }
+
+    /// Whether an index of the map has this field, and is not dropped.
+    fn keeps_index_on(&self, field: &String, layout: &OrderedLayout) -> bool {
+        layout.orders.iter().any(|it| it.fields.contains(field) && !self.dropped.contains(&it.name))
+    }
+
+    /// Whether it adds an index that has this field.
+    fn indexes_by(&self, field: &str) -> bool {
         self.added.iter().flat_map(|(_, fields)| fields).any(|it| it == field)
     }
 
@@ -164,9 +186,14 @@ impl Alteration {
             records.as_ref().map(|it| RecordLayout::placing_of(prefix_len, it.hosts.len()));
         let placing = placing.filter(|&it| it != tables.placing()).unwrap_or(keys.placing);
         let choices = self.choices_for(&orders, layout)?;
+        let kept = keys.required.iter().filter(|it| self.keeps_index_on(it, layout));
+        let required = Vec::from_iter(BTreeSet::from_iter(kept.chain(&self.defaulted).cloned()));
         let only_drops = self.builds_nothing() && !self.dropped.is_empty();
         for order in &mut orders {
-            let is_declared = |it| choices.numbers.contains(it) != keys.numbers.contains(it);
+            let is_declared = |it| {
+                choices.numbers.contains(it) != keys.numbers.contains(it)
+                    || required.contains(it) != keys.required.contains(it)
+            };
             let is_outdated = keys.collation == Collation::V0_3 && !only_drops;
             if is_outdated
                 || records.is_some()
@@ -176,6 +203,7 @@ impl Alteration {
                 (order.trees, order.collation) = (Vec::new(), Collation::V0_4);
             }
             (order.numbers, order.placing) = (choices.numbers.clone(), placing);
+            order.required.clone_from(&required);
         }
         Ok(Pending { id: crate::link::random() as u32, orders, records, choices })
     }
@@ -223,6 +251,7 @@ impl Alteration {
                     trees: Vec::new(),
                     collation: Collation::V0_4,
                     numbers: Vec::new(),
+                    required: Vec::new(),
                     is_added: true,
                     placing: 0,
                 }),
@@ -241,7 +270,8 @@ impl Alteration {
         if let Some(name) = texts.iter().find(|name| numbers.contains(name)) {
             return Err(format!("the field `{name}` is given as a number and as text"));
         }
-        numbers.extend(layout.orders[0].numbers.iter().filter(|name| is_indexed(name)).cloned());
+        let stays = |name: &&String| !texts.contains(name) || self.keeps_index_on(name, layout);
+        numbers.extend(layout.orders[0].numbers.iter().filter(stays).cloned());
         if let Some(name) = texts.iter().find(|name| numbers.contains(name)) {
             return Err(format!(
                 "the field `{name}` is a number; to sort it as text, first drop its indexes"

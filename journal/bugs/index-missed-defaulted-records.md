@@ -1,0 +1,16 @@
+# An index missed the records that were read with a default
+
+**Who found it.** An outside test that changed a record's type as a user would.
+
+**How it showed.** A release added `region: str = "eu"`, and indexed it. One transaction read 100 records in "eu", and the index found none of them.
+
+**The cause.** An index sorts what is stored, and took the missing field for nil. Only the program's type knew the default. Rust's defaults had the same effect.
+So had a Go slice, since a missing one is read as a nil slice, which as a bound is an empty one. Java and TypeScript read a missing field only as absent.
+
+**The fix.** A typed declaration makes such a field [required](../required-fields.md). Both passes of an alteration, and every later write, refuse a record that lacks it.
+
+**What it cost.** An older release of a program, which does not know the field, can no longer write to the map once the index is there. See the design for the times.
+
+**What is left.** An index that was declared with no type, a Rust enum or a mixed Python union knows no default. Workers of 0.5 do not refuse a record.
+
+**The tests** are `tests/library/indexes.rs`, `test_indexes.py`, `indexes_test.go` and `IndexesTest.java`. Each compares indexes with the sorted records.
