@@ -47,7 +47,7 @@ def test_each_kind_of_key_finds_its_record_after_a_copy(t: tessel.Tessel, kind: 
 def test_a_typed_map_shows_its_decimals_and_the_command_asks(
     t: tessel.Tessel, cluster: Cluster, capfd: pytest.CaptureFixture[str]
 ) -> None:
-    lots = t.ordered_map(of=(str, Lot))
+    lots = t.ordered_map().of(str, Lot)
     t.load(lots, {it: Lot(Decimal(it), uuid.uuid4(), 0) for it in ["10", "9.5"]})
     with pytest.raises(Exception, match="non-zero"):
         cluster.ask("alter", lots.id, "--add-index=price=price")

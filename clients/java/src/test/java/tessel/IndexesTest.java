@@ -41,7 +41,7 @@ class IndexesTest {
     var plain = shops.as(new TypeOf<TOrderedMap<Integer, Object>>() {});
     Map<Integer, Object> records = new HashMap<>(Map.of(9, Map.of()));
     Arrays.stream(stored).forEach(it -> records.put(records.size(), Collections.singletonMap(name, it)));
-    tessel.run(tx -> plain.insertMany(tx, records));
+    tessel.run(tx -> plain.insertMany(tx, records.entrySet()));
     assertEquals(isAdded, tessel.alter(shops, new Alteration().addIndex("it", name)));
     Comparator<Map.Entry<Integer, Shop>> order =
         Comparator.comparing(
