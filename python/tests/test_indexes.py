@@ -58,7 +58,9 @@ LACKING = {"name": "b"}
 def assert_agrees(t: tessel.Tessel, shops: Any, name: str) -> None:
     values = {key: getattr(it, name, None) for key, it in t.atomically(shops.range)}
     found = [key for key, _ in t.atomically(shops.range, index="it")]
-    assert found == sorted(values, key=lambda it: (values[it] is not None, values[it])), "it differs"
+    assert found == sorted(values, key=lambda it: (values[it] is not None, values[it])), (
+        "it differs"
+    )
     for value in values.values():
         found = [key for key, _ in t.atomically(shops.range, index="it", equal=value)]
         assert found == [key for key, it in values.items() if it == value], "it differs"

@@ -40,7 +40,8 @@ class IndexesTest {
     var shops = tessel.atomically(tx -> tx.orderedMap(Integer.class, Shop.class, schema));
     var plain = shops.as(new TypeOf<TOrderedMap<Integer, Object>>() {});
     Map<Integer, Object> records = new HashMap<>(Map.of(9, Map.of()));
-    Arrays.stream(stored).forEach(it -> records.put(records.size(), Collections.singletonMap(name, it)));
+    Arrays.stream(stored)
+        .forEach(it -> records.put(records.size(), Collections.singletonMap(name, it)));
     tessel.run(tx -> plain.insertMany(tx, records.entrySet()));
     assertEquals(isAdded, tessel.alter(shops, new Alteration().addIndex("it", name)));
     Comparator<Map.Entry<Integer, Shop>> order =
@@ -49,6 +50,7 @@ class IndexesTest {
             Comparator.nullsFirst(Comparator.<T>naturalOrder()));
     var all = tessel.atomically(tx -> shops.range(tx, Range.all()));
     assertEquals(
-        all.stream().sorted(order).toList(), tessel.atomically(tx -> shops.range(tx, Range.by("it"))));
+        all.stream().sorted(order).toList(),
+        tessel.atomically(tx -> shops.range(tx, Range.by("it"))));
   }
 }
