@@ -181,6 +181,7 @@ fn a_variable_that_outlives_an_override_is_kept_for_a_name_on_another_host() {
             world.run_for(ms(500));
         });
         give_override(world, gone);
+        world.inflict(Fault::Order(Order::GoneAnyway(gone)));
         transact_as(world, 4, async move |tx| tx.write(name, Value::default()));
         world.run_for(ms(120_000));
         let kept = world.residence(var);
@@ -207,6 +208,7 @@ fn pass_on_and_lose() -> Residence {
     let cell = Store::Cell(VarId::root(HostId(6)).at(1));
     let gone = roll_back(world, B.host(), |world| take(world, vec![cell]));
     give_override(world, gone);
+    world.inflict(Fault::Order(Order::GoneAnyway(gone)));
     take(world, Vec::new());
     world.run_for(ms(300_000));
     world.residence(var)
