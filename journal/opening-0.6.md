@@ -6,7 +6,10 @@
 added one request, `HoldsInBlocks`, and marked it as of format 0.5. A real node of 0.5 would have hung up on it. It now waits for a preamble of 0.6.
 
 **What went.** Every comparison with format 0.5 in the protocols went. So did the messages held for a map, the notice of an override to old peers, the flag that forbade growth, the provisional record of a cluster's kind, the
-stage `crowded`, and a worker's guess at whether the upgrade was finalised. `RepeatsFollowRoundTrips` went too, since its only proof needed a gateway of 0.4, and the stories of mass recovery pass without it.
+stage `crowded`, and a worker's guess at whether the upgrade was finalised.
+
+**A wrong guess.** `RepeatsFollowRoundTrips` was deleted too, in `bc356510`, since its only proof ran in format 0.4. But it acts in every format. Without it, 120 nodes that all restart committed nothing
+for 30 s in the simulator. It is back, with a story of its own. With it they regain their rate after 24 s, against a limit of 30. An earlier entry has about 15 s for 0.5, and that difference has not been traced.
 
 **What stays, and why.**
 
@@ -19,4 +22,5 @@ stage `crowded`, and a worker's guess at whether the upgrade was finalised. `Rep
 | The order of 0.3's maps, and its wide integers | They are stored data. |
 
 **Tests that went.** Three expected failures needed a node, a client or the format of 0.4: a stale copy after an override, a node of 0.4 that comes back after one, and two restarts before finalising. None of those can now happen.
+`mixed_overrides.py` also gave a real override in the middle of an upgrade, and no test does that from 0.5 yet. A second reader found no other gap.
 The other tests that went asserted only what a cluster in format 0.4 does. Five were ported: the old copies' two stories, the outgrown folder, the wrong name of a machine, and the clients of two releases.

@@ -16,3 +16,5 @@ An outside test of that fix showed that `asyncio.wait_for` still replaced such a
 A Rust future that is dropped still names nothing, as with `atomically`.
 
 **The tests** are `clients/conformance/test_cut_short.py`, which holds back a commit in all five languages, and `an_alteration_that_is_stopped_says_whether_it_may_be_under_way`.
+
+That test also found that a close during `alter`'s wait for its turn raised a Rust panic, since the runtime's timers had ended. The wait no longer uses one (`a_wait_that_outlasts_its_runtime_fails_as_closed`).

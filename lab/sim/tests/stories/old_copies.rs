@@ -124,7 +124,19 @@ fn an_override_before_its_first_read_leaves_readers_one_value() {
                 world.run_for(ms(500));
             });
             give_override(world, gone);
-            reads(world, var)
+            // Only a first attempt replaces the copies, which would then refuse its commit.
+            let (is_first, beside) = (Cell::new(true), VarId::root(HostId(6)).head());
+            let in_a_rerun = transact_as(world, 5, async move |tx| {
+                if is_first.replace(false) {
+                    return Err(tx.rerun());
+                }
+                tx.read(beside).await?;
+                let value = var.read(tx).await?;
+                tx.write(beside, value.clone()).map(|()| value)
+            });
+            let mut values = [vec![in_a_rerun], reads(world, var)].concat();
+            values.dedup();
+            values
         };
         assert_eq!(story(), [value.into()]);
         assert!(rules::OutdatedCopiesAreNotRead.broken_in(story).len() > 1);

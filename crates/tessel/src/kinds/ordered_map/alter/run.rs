@@ -170,8 +170,8 @@ impl Patience {
         if self.0.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
             return Err(error);
         }
-        tokio::time::sleep(TRY_EVERY).await;
-        Ok(())
+        // A timer would panic if the connection's runtime ended meanwhile.
+        tokio::task::spawn_blocking(|| std::thread::sleep(TRY_EVERY)).await.or(Err(Error::Closed))
     }
 }
 
@@ -201,4 +201,12 @@ impl TableScan {
             Contents::Counts(_) => Err(Error::Mislabelled(self.table.head()).into()),
         }
     }
+}
+
+#[test]
+fn a_wait_that_outlasts_its_runtime_fails_as_closed() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let handle = runtime.handle().clone();
+    drop(runtime);
+    assert!(matches!(handle.block_on(Patience::new().wait(Error::Timeout)), Err(Error::Closed)));
 }
