@@ -341,8 +341,7 @@ impl Node {
         let is_patient = self.is_large() && !self.replicas.is_any_leaderless();
         self.detector.set_patient(is_patient, self.cluster_size());
         self.gateway.expect_leisure(self.is_large());
-        let (machine_time, has_parks) = (self.machine_time, self.gateway.has_parks());
-        self.replicas.begin_poll(Readings { machine_time, timeout, has_parks }, now);
+        self.replicas.begin_poll(Readings { machine_time: self.machine_time, timeout }, now);
         self.measure_machine(now);
         self.poll_shortages(now);
         self.answer_one_inquiry(now);
@@ -388,7 +387,7 @@ impl Node {
         self.note_if_rebuilt();
         self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
-        let pause = repeats::pause(self.fence.run_count());
+        let pause = repeats::pause(self.fence.run_count(), self.detector.congestion(now));
         self.repeats.drop_early(effects, first, pause, now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
@@ -498,8 +497,6 @@ impl Node {
         self.leave_relay(peer, now);
         if self.detours.path_to(peer) == peer {
             self.handle_broken_path(peer, is_dead, now);
-        } else {
-            self.gateway.doubt_leader(peer, now);
         }
     }
 

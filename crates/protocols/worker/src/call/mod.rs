@@ -68,6 +68,8 @@ pub struct Outcome<T, E> {
     pub was_standing: bool,
     /// If it is in doubt, the results that its commit would give, of operations that ran in place.
     pub own_results: Vec<crate::Later>,
+    /// Its commit's record, if that keeps the variables in its results.
+    pub record: Option<crate::Record>,
 }
 
 /// What follows an attempt.
@@ -120,6 +122,8 @@ pub struct Call {
     unchecked: Unchecked,
     /// See [`Outcome::own_results`].
     own_results: Vec<crate::Later>,
+    /// See [`Outcome::record`].
+    record: Option<crate::Record>,
     /// Whether this attempt's deferred steps have been run in place, after a host would not run them.
     has_stood: bool,
     /// The call's priority, from when a host refuses its deferred steps. See [`Self::become_urgent`].
@@ -169,6 +173,7 @@ impl Worker {
                     timestamp: None,
                     was_standing: false,
                     own_results: Vec::new(),
+                    record: None,
                 };
             }
         };
@@ -184,7 +189,7 @@ impl Worker {
             drop(running);
             let (attempts, timestamp, was_standing) =
                 (call.attempts, call.timestamp, call.is_standing());
-            let own_results = mem::take(&mut call.own_results);
+            let (own_results, record) = (mem::take(&mut call.own_results), call.record.take());
             let result = match result {
                 Err(Failure::Error(Error::Timeout)) => {
                     cold_path();
@@ -192,7 +197,7 @@ impl Worker {
                 }
                 result => result,
             };
-            Outcome { result, attempts, timestamp, was_standing, own_results }
+            Outcome { result, attempts, timestamp, was_standing, own_results, record }
         })
         .await
     }
@@ -223,6 +228,7 @@ impl Worker {
             is_frugal: false,
             unchecked: Unchecked::default(),
             own_results: Vec::new(),
+            record: None,
             has_stood: false,
             urgent: None,
             deferrals_lost: 0,
@@ -429,7 +435,7 @@ impl Call {
         }
         for later in attempt.results.iter().filter(|_| succeeded) {
             rarely(|| {
-                later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it))
+                later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it, false))
             });
         }
         if let Some(timestamp) = self.timestamp {
