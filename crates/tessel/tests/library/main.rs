@@ -13,6 +13,7 @@ mod faults;
 mod feed;
 mod guesses;
 mod handles;
+mod indexes;
 mod job_model;
 mod jobs;
 mod keys;
