@@ -59,6 +59,13 @@ def test_one_of_a_pair_that_crashes_and_boots_again_may_be_a_clone(tmp_path):
         expect_within(30, "it is healthy", lambda: cluster.says("healthy"))
         third.stop()
         second.stop(signal.SIGTERM)
+
+        def has_no_leader():
+            roles = [it["role"] for host in cluster.says("hosts") or [] for it in host["copies"]]
+            return roles and "leader" not in roles
+
+        # An election ends the second's stop mark, but a leader that stayed would serve before it.
+        expect_within(30, "the first has resigned", has_no_leader)
         second.start()
         expect_within(30, "it is served", lambda: cluster.says("served"))
         first.stop()
