@@ -66,6 +66,11 @@ figures are of the commit and the machine that it names. Older entries use older
 | [edited files](edited-files.md) | deriving or checking all that is in a dump, a settings file or a path | current |
 | [security](security.md) | TLS, and forged ids and timestamps | current |
 | [reader role](reader-role.md) | a certificate that only reads and holds up no writer, and the log of who changed what | current |
+| [watch-leases](watch-leases.md) | one lease in place of five checks on a parked call's host | current |
+| [enrolling-again](enrolling-again.md) | keeping workers' handles through an override | current |
+| [numbering-requests](numbering-requests.md) | why a gateway gives each request its own number | current |
+| [layouts-and-epochs](layouts-and-epochs.md) | keeping an ordered map's writers to the layout that is in force | current |
+| [bounded-turns](bounded-turns.md) | one allowance for all the long work in a node's turn | a design, not built |
 
 | around them | about | status |
 | --- | --- | --- |
@@ -93,6 +98,10 @@ figures are of the commit and the machine that it names. Older entries use older
 | [calls-by-name](calls-by-name.md) | `tessel top`: timing whole calls cheaply, and naming the keys that they conflict on | current |
 | [manual](manual.md) | which document each fact belongs in | current |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness | current |
+| [one-comparison](one-comparison.md) | judging every read by what it would store, and what that costs Rust and Python | current |
+| [comparing-in-go-and-java](comparing-in-go-and-java.md) | the same comparison in those clients | current |
+| [required-fields](required-fields.md) | indexes on fields that a type reads with a default | current |
+| [opening-0.6](opening-0.6.md) | freezing 0.5, and what was deleted with the support for 0.4 | current |
 
 | checking and measuring | about | status |
 | --- | --- | --- |

@@ -28,6 +28,52 @@ was compared on a machine that had other work, and the difference was lost in th
 machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80,530 to 82,639), with a p99 of 8.6 ms against 8.4.
 `6548f14`, which has every fix, was 3.6% slower on a noisier machine: 73,736 (69,648 to 81,128) against 76,492 (74,057 to 80,008).
 
+### Found in 0.5, and in the fixes of 0.6
+
+- [An alteration lost confirmed writes, or left an index wrong for good](alteration-loses-writes.md).
+- [The archive example lost orders, and stopped at some](archive-example-lost-orders.md).
+- [`restore --check` passed a damaged base, and failed a sound folder](check-passed-a-damaged-base.md).
+- [A forked child's first call ignored its limit](childs-first-call-ignored-its-limit.md).
+- [The commands counted on replicas that could not acknowledge](commands-counted-on-unfit-replicas.md).
+- [A waiting consumer starves beside deferred takes](consumer-starves-beside-deferred-takes.md). **Open.**
+- [A type's own code lost a taken item in Python and Rust](decoder-lost-a-taken-item.md).
+- [A type's own code lost a taken item, in Go and Java](decoder-threw-and-lost-an-item.md).
+- [The doubt of a take that had just succeeded named no record](doubt-of-a-finished-take.md).
+- [A request to drop a copy deleted any variable](dropping-a-copy-deleted-any-variable.md).
+- [`alter` and `load` hid what they had applied, or might yet apply](errors-hid-what-alter-and-load-applied.md).
+- [A `remove` that failed took effect during an alteration](failed-remove-during-an-alteration.md).
+- [A Rust struct with a place for unknown fields accepted a misspelt index](flattened-struct-hid-a-misspelt-index.md).
+- [Rewrites in Go and Java changed what the program had not touched](go-and-java-rewrites-changed-values.md).
+- [Go could not read a taken item with no type](go-could-not-read-a-taken-item.md).
+- [Go's `Decode` kept fields of the previous item](go-decode-kept-the-previous-item.md).
+- [A handle that no host had given kept nothing](handles-that-no-host-gave.md).
+- [An index missed the records that were read with a default](index-missed-defaulted-records.md).
+- [Java's `insertMany` stored values under other keys](java-insert-many-mixed-up-a-concurrent-map.md).
+- [One commit's jobs were split by a later commit's](jobs-split-by-a-later-commit.md).
+- [Parked calls woke late, or not at all, after one cut](late-wakeups-in-splits.md).
+- [The loss of a machine swallowed the news of new leaders](lost-machine-swallowed-gossip.md).
+- [A correct call failed for good, by a layout that its worker remembered](misuse-by-a-remembered-layout.md).
+- [A field that was declared a number sorted as text in a later index](number-declaration-was-dropped.md).
+- [An override freed a variable under a live worker's handle](override-freed-a-held-variable.md).
+- [An override in a split left a copied variable with two values](override-in-a-split.md).
+- [A test of a pair raced the end of a stop mark](pair-test-raced-a-stop-mark.md).
+- [Python's guard of unknown fields failed open](python-guard-failed-open.md).
+- [A reader's live handle led nowhere](readers-handle-kept-nothing.md).
+- [A rebooted node retired its own folder](rebooted-node-retired-its-own-folder.md).
+- [A restore from a dump or a followed folder leaves out empty hosts](restore-drops-empty-hosts.md). **Open.**
+- [A result that was delivered after a close held nothing](result-delivered-after-a-close.md).
+- [Rust and Python changed values in ways that no detector knew](rewrites-that-no-detector-knew.md).
+- [`save_in` took a position that the cluster had not given](save-in-took-any-position.md).
+- [`tessel set` overwrote a channel's link](set-overwrote-a-channels-link.md).
+- [`tessel set` of a reference overwrote the variable that an entry referred to](set-overwrote-a-referred-variable.md).
+- [`tessel set` turned a time to live into a date](set-turned-a-delay-into-a-date.md).
+- [A sum passed the range of its declared type](sum-passed-its-declared-type.md).
+- [`TooLarge` came from a value that was never committed](too-large-from-a-lost-write.md).
+- [TypeScript forgot which numbers were floats](typescript-forgot-whole-floats.md).
+- [`tessel watch` missed a path that was replaced and put back](watch-missed-a-path-that-came-back.md).
+- [Replacing every machine stranded the workers](workers-stranded-by-replaced-machines.md).
+- [A write behind an interface lost its class](write-behind-an-interface-lost-its-class.md).
+
 ### Replicas and moving nodes
 
 - [A pair took a retired folder back](pair-takes-a-retired-folder-back.md).
