@@ -10,7 +10,8 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::fmt;
 use std::hash::Hash;
 
-use super::{Item, digest, equal_forms, outline};
+use super::equal_forms::{self, hash};
+use super::{Item, outline};
 
 /// A part of a stored value that its rewrite lacks.
 #[derive(Clone, Copy, Debug)]
@@ -258,8 +259,9 @@ fn pair_off<T: Copy, K: Hash + Eq>(
 
 /// Digests by which an item finds its rewrite among others. They are only a guess, so each pair is then compared.
 ///
-/// It has how many more times each key occurs in the stored items than in the rewritten ones. A digest leaves
-/// out the keys for which that is not zero, since they have been dropped or added.
+/// A *leaf* is a part with [a digest of its own](equal_forms::digest), together with the keys that lead to it. This
+/// has how many more times each leaf occurs in the stored items than in the rewritten ones. A digest leaves out the
+/// leaves for which that is not zero, since they have been dropped or added, and the parts that have no others.
 struct Digests(HashMap<u64, isize>);
 
 impl Digests {
@@ -267,28 +269,36 @@ impl Digests {
         stored: impl Iterator<Item = &'i Item<'a>>,
         again: impl Iterator<Item = &'i Item<'a>>,
     ) -> Self {
-        let mut digests = Self(HashMap::new());
-        stored.for_each(|it| digests.count(it, 1));
-        again.for_each(|it| digests.count(it, -1));
-        digests
-    }
-
-    fn count(&mut self, item: &Item, step: isize) {
-        for (key, _) in item.entries().filter(|_| item.map.is_some()) {
-            *self.0.entry(digest(key.bytes)).or_default() += step;
+        let mut counts = HashMap::new();
+        for (item, step) in stored.map(|it| (it, 1)).chain(again.map(|it| (it, -1))) {
+            Self::sum(item, 0, &mut |leaf| {
+                *counts.entry(leaf).or_default() += step;
+                false
+            });
         }
-        item.parts.iter().for_each(|part| self.count(part, step));
+        Self(counts)
     }
 
     fn of_item(&self, item: &Item) -> u64 {
-        let mix = |a: u64, b: u64| digest([a.to_le_bytes(), b.to_le_bytes()].as_flattened());
-        equal_forms::digest(item).unwrap_or_else(|| match item.map {
-            None => item.parts.iter().map(|it| mix(0, self.of_item(it))).fold(0, u64::wrapping_add),
-            Some(_) => (item.entries().map(|(key, value)| (digest(key.bytes), value)))
-                .filter(|(key, _)| self.0.get(key) == Some(&0))
-                .map(|(key, value)| mix(key, self.of_item(value)))
-                .fold(1, u64::wrapping_add),
-        })
+        equal_forms::digest(item)
+            .unwrap_or_else(|| Self::sum(item, 0, &mut |leaf| self.0.get(&leaf) == Some(&0)))
+    }
+
+    /// The digest of the leaves of `item` that are `kept`, or zero if none is. `path` stands for the keys so far.
+    fn sum(item: &Item, path: u64, kept: &mut impl FnMut(u64) -> bool) -> u64 {
+        if let Some(leaf) = equal_forms::digest(item).map(|it| hash((path, it))) {
+            return if kept(leaf) { leaf } else { 0 };
+        }
+        let join = |sum: u64, part| if part == 0 { sum } else { sum.wrapping_add(hash(part)) };
+        if item.map.is_none() {
+            return item.parts.iter().map(|it| Self::sum(it, path, kept)).fold(0, join);
+        }
+        let of_entry = |(key, value): (&Item, &Item)| {
+            let name = equal_forms::digest(key);
+            let of_key = if name.is_some() { 0 } else { Self::sum(key, hash(path), kept) };
+            of_key.wrapping_add(Self::sum(value, hash((path, name)), kept))
+        };
+        item.entries().map(of_entry).fold(0, join)
     }
 }
 
@@ -360,6 +370,40 @@ mod tests {
         let again = Vec::from_iter((0..5000).rev().map(|id| json!({"id": id, "added": 0})));
         assert_eq!(lost(&stored, &again), [""; 0]);
         assert_eq!(lost(&again, &stored), ["drop the stored field \"added\""; 5000]);
+    }
+
+    #[test]
+    fn a_set_is_paired_off_whatever_tells_its_records_apart() {
+        let with = |parts: &serde_json::Value| {
+            let record = |it: &serde_json::Value| match it.as_str() {
+                Some("absent") => json!({"sku": "tea"}),
+                _ => json!({"sku": "tea", "part": it}),
+            };
+            Vec::from_iter(parts.as_array().unwrap().iter().map(record))
+        };
+        for (stored, again) in [
+            (json!(["A", "B", "absent"]), json!(["A", "B", null])),
+            (json!([1, 0, 2, "absent"]), json!([1, 0, 2, 0])),
+            (json!([[], ["a"], "absent"]), json!([[], ["a"], null])),
+            (json!([{"a": 1}, {"b": 1}, "absent"]), json!([{"a": 1}, {"b": 1}, {"c": 0}])),
+            (json!([{"a": 1}, {"a": 2}, {}]), json!([{"a": 1}, {"a": 2}, {"a": null}])),
+            (json!([[7, 2], [9, 4]]), json!([[2, 7], [4, 9]])),
+            (json!([[7, 2], [9, 4]]), json!([[2.0, 7.0], [4.0, 9.0]])),
+            (
+                json!([{"12:04:05.000": 1}, {"12:04:06.000": 1}]),
+                json!([{"12:04:05": 1}, {"12:04:06": 1}]),
+            ),
+        ] {
+            // The added field keeps any item from being paired by its bytes.
+            let (stored, mut again) = (with(&stored), with(&again));
+            again.iter_mut().for_each(|it| it["added"] = json!(0));
+            for _ in 0..again.len() {
+                again.rotate_left(1);
+                assert_eq!(lost(&stored, &again), [""; 0], "{stored:?} as {again:?}");
+            }
+            again[0]["sku"] = json!("jam");
+            assert!(!lost(&stored, &again).is_empty(), "{stored:?} as {again:?}");
+        }
     }
 
     #[test]

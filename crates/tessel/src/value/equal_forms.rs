@@ -3,6 +3,7 @@
 //! `docs/values.md` lists them. Each keeps all that the stored form says.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::LazyLock;
 
 use rmpv::ValueRef;
 
@@ -55,14 +56,28 @@ pub(super) fn is_rounded(stored: &Item, again: &Item) -> bool {
     read(again) == Some(ValueRef::F32(exact as f32)) && (exact as f32).is_finite()
 }
 
-/// A digest that equal forms share, and that a float shares with its rounding. It is `None` for a map, and for
-/// an array of anything but bytes.
+/// A digest that equal forms share, and that a float shares with its rounding. An array's ignores the order of its
+/// items. It is `None` for a map that has entries, and for an array whose items have parts.
 pub(super) fn digest(item: &Item) -> Option<u64> {
-    let meaning = match meaning(item)? {
-        Meaning::Float(bits) => Meaning::Float((f64::from_bits(bits) as f32).to_bits().into()),
-        meaning => meaning,
-    };
-    Some(BuildHasherDefault::<DefaultHasher>::new().hash_one(meaning))
+    static BYTES: LazyLock<[u64; 256]> =
+        LazyLock::new(|| std::array::from_fn(|byte| hash(Meaning::Number(byte.to_string()))));
+    if item.is_array() {
+        let of_part = |it: &Item| it.parts.is_empty().then(|| digest(it)).flatten();
+        return item.parts.iter().try_fold(1u64, |sum, it| Some(sum.wrapping_add(of_part(it)?)));
+    }
+    Some(match meaning(item) {
+        None if item.parts.is_empty() => hash(item.map.is_some()),
+        None => return None,
+        Some(Meaning::Float(bits)) => hash((f64::from_bits(bits) as f32).to_bits()),
+        Some(Meaning::Bytes(bytes)) => {
+            bytes.iter().map(|&it| BYTES[usize::from(it)]).fold(1, u64::wrapping_add)
+        }
+        Some(meaning) => hash(meaning),
+    })
+}
+
+pub(super) fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
 fn read<'a>(item: &Item<'a>) -> Option<ValueRef<'a>> {
