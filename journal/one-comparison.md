@@ -21,7 +21,7 @@ gets back the types that may hold a loss. That replaced Rust's watch on its dese
 - **A rename is a loss.** Release 0.5 decoded a value again without a field, to learn whether an alias or a validator had used it. That gave decoders records that were never stored, and
   a program that still reads the old name loses the field all the same. So a rename now needs `drop_unknown_fields`.
 - **An array may come back in any order.** Nothing tells a stored set from a list. So a list that is read as a set, and has no repeats, is reordered with no refusal.
-  Items are paired by their bytes, then by a digest that ignores added and dropped keys, and then in order. A wrong pair can only give a false loss.
+  Items are paired by their bytes, then by a digest that [ignores added and dropped values](bugs/reordered-set-was-a-false-loss.md), and then in order. A wrong pair can only give a false loss.
 - **A time's offset is stored data.** To read `+01:00` as an instant in UTC is a loss, as it is to read a float in 32 bits.
 - **A blank field that Rust leaves out is no loss.** `skip_serializing_if = "Option::is_none"` beside a stored nil is too common to refuse. A struct with a flattened field does not report what it skips,
   so it is asked once whether it keeps an unknown field. If it does, a field that it has dropped was its own.

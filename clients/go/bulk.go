@@ -75,7 +75,7 @@ func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V],
 		}
 	}
 	for key, value := range entries {
-		entry := Entry[encoded, encoded]{encodeNow(mapKey{declared[K]{key}}).held(), encodeNow(declared[V]{value}).held()}
+		entry := Entry[encoded, encoded]{encodeNow(mapKey{key}).held(), encodeNow(declared[V]{value}).held()}
 		if err := cmp.Or(entry.Key.err, entry.Value.err); err != nil {
 			return loaded, err
 		}
@@ -139,7 +139,7 @@ func (*overwritten[V]) fields() tuple { return tuple{new(int), ifItFits{new(V)}}
 func keysAndValues[K, V any](entries []Entry[K, V]) (mapKey, []any) {
 	keys, values := make([]any, len(entries)), make([]any, len(entries))
 	for i, entry := range entries {
-		keys[i], values[i] = declared[K]{entry.Key}, declared[V]{entry.Value}
+		keys[i], values[i] = entry.Key, declared[V]{entry.Value}
 	}
 	return mapKey{keys}, values
 }

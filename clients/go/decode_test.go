@@ -109,13 +109,48 @@ func TestAWriteThatItsHandleCouldNotReadBackIsRefused(t *testing.T) {
 	expectWords(t, store(t, c, event), ErrBadValue, "fmt.Stringer")
 	expectError(t, store(t, c, []logged{{event}}), ErrBadValue)
 	expectWords(t, store(t, c, deweyDecimal{"5.1"}), ErrBadValue, "UnmarshalText")
-	m := must(Atomically(t.Context(), c, NewMap[fmt.Stringer, int]))
-	expectError(t, errorOf(m.Load(t.Context(), c, maps.All(map[fmt.Stringer]int{event: 1}), nil)).(*PartlyLoadedError).Cause, ErrBadValue)
+	m := must(Atomically(t.Context(), c, NewMap[int, fmt.Stringer]))
+	expectError(t, errorOf(m.Load(t.Context(), c, maps.All(map[int]fmt.Stringer{1: event}), nil)).(*PartlyLoadedError).Cause, ErrBadValue)
 
 	expectError(t, store(t, c, logged{}), nil)
 	expectError(t, store[any](t, c, []any{logged{event}, deweyDecimal{"5.1"}}), nil)
 	must(readAs[Variable](t, c, newCounter(t, c)))
 	expectError(t, store[Variable](t, c, newCounter(t, c)), nil)
+}
+
+func TestKeysMayBeBehindAnInterface(t *testing.T) {
+	c := connect(t)
+	m := must(Atomically(t.Context(), c, NewMap[fmt.Stringer, int]))
+	for _, key := range []fmt.Stringer{time.Second, time.May} {
+		insert := func(tx *Tx) (int, error) { old, _, err := m.Insert(tx, key, 2); return old, err }
+		must(m.Load(t.Context(), c, maps.All(map[fmt.Stringer]int{key: 1}), nil))
+		if old, err := Atomically(t.Context(), c, insert); old != 1 {
+			t.Errorf("%v had %v: %v", key, old, err)
+		}
+	}
+}
+
+func TestKnownIssueKeysOfTwoTypesDoNotReplaceEachOther(t *testing.T) {
+	expectError(t, connect(t).Atomically(t.Context(), func(tx *Tx) error {
+		m := must(NewMap[fmt.Stringer, string](tx))
+		_, _, err := m.Insert(tx, time.January, "month")
+		must(0, err)
+		old, _, err := m.Insert(tx, time.Monday, "day")
+		expectKnownIssue(t, old == "month", "a key replaced the entry of another type's key")
+		return err
+	}), nil)
+}
+
+// A tag panics at being written if it is empty.
+type tag struct{ text string }
+
+func (it tag) MarshalText() ([]byte, error)     { return []byte(it.text[:1] + it.text[1:]), nil }
+func (it *tag) UnmarshalText(text []byte) error { it.text = string(text); return nil }
+
+func TestAMarshalerThatPanicsFailsNoReadButIsBarred(t *testing.T) {
+	c := connect(t)
+	expectError(t, errorOf(readAs[tag](t, c, "")), nil)
+	expectError(t, store(t, c, tag{"tea"}), ErrMisuse)
 }
 
 func TestASumMustFitTheFieldThatItsRecordDeclares(t *testing.T) {

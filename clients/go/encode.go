@@ -151,7 +151,9 @@ func checkFields(t reflect.Type) error {
 	flaw := checkEmbedded(t)
 	seen := map[string]bool{}
 	for _, f := range fieldsOf(t) {
-		if seen[f.name] {
+		if seen[f.name] && f.name == unknownTag {
+			flaw = fmt.Errorf("a %v has two places for unknown fields; keep only that of the embedded struct that is moved", t)
+		} else if seen[f.name] {
 			flaw = fmt.Errorf("a %v has two fields named %s; give one a `tessel` tag", t, f.name)
 		}
 		seen[f.name] = true
@@ -403,7 +405,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) (err error) {
 		e.noteWritten(layout)
 	}
 	switch {
-	case layout.isMarshaler && e.isDeclared && !e.isInKey && !layout.readsText:
+	case layout.isMarshaler && e.isDeclared && !layout.readsText:
 		err = fmt.Errorf("%w: a %v is stored as its text, and needs UnmarshalText to be read back", ErrBadValue, v.Type())
 	case layout.isMarshaler:
 		if e.isComparing && layout.readsText && len(e.written) > first {
@@ -452,7 +454,14 @@ func (e *exchange) encodeFields(v reflect.Value, layout *layout, depth int) erro
 }
 
 // encodeMarshaled stores a TextMarshaler as its text.
-func (e *exchange) encodeMarshaled(v reflect.Value) error {
+func (e *exchange) encodeMarshaled(v reflect.Value) (err error) {
+	if e.isComparing {
+		defer func() {
+			if recover() != nil { // The program is only reading, so this must not fail its call.
+				err = ErrBadValue
+			}
+		}()
+	}
 	pointer := reflect.New(v.Type())
 	pointer.Elem().Set(v)
 	text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText()

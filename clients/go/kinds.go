@@ -312,7 +312,7 @@ func (m Map[K, V]) WaitFor(tx *Tx, key K) (V, error) {
 
 // Insert sets the value for key, and returns the value that it replaces, if there was one.
 func (m Map[K, V]) Insert(tx *Tx, key K, value V) (V, bool, error) {
-	return optional(get[[]V](tx, "map.insert", m.Handle, mapKey{declared[K]{key}}, declared[V]{value}))
+	return optional(get[[]V](tx, "map.insert", m.Handle, mapKey{key}, declared[V]{value}))
 }
 
 // Remove removes key, and returns the value that it had, if there was one.

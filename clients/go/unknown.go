@@ -79,7 +79,7 @@ func (r record) isUnsteady() bool {
 // struct and those inside it. No struct is read from a boolean, so the comparison blames them all.
 func (e *exchange) encodeAsLost(start int, records []record) error {
 	for i := range records {
-		records[i].start = start
+		records[i].start, records[i].text = start, reflect.Value{}
 	}
 	e.request.Truncate(start)
 	return e.encoder.EncodeBool(false)

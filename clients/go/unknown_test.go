@@ -101,18 +101,82 @@ func TestATypeThatHasRoundedAFloatIsNotWritten(t *testing.T) {
 }
 
 func TestAStructThatEntersOrLeavesAnEmbeddingKeepsUnknownFields(t *testing.T) {
-	type pick struct{ Count int }
+	c := connect(t)
+	t.Run("from one struct to another", func(t *testing.T) {
+		type pick struct{ Count int }
+		type order struct{ pick }
+		type invoice struct{ pick }
+		expectError(t, move(t, c, func(it order) invoice { return invoice(it) }), ErrMisuse)
+	})
+	t.Run("to a struct with a place of its own", func(t *testing.T) {
+		type pick struct{ Count int }
+		type order struct{ pick }
+		type invoice struct {
+			pick
+			Unknown map[string]any `tessel:"*"`
+		}
+		expectError(t, move(t, c, func(it order) invoice { return invoice{pick: it.pick} }), ErrMisuse)
+	})
+	t.Run("out", func(t *testing.T) {
+		type pick struct{ Count int }
+		type order struct{ pick }
+		expectError(t, move(t, c, func(it order) pick { return it.pick }), ErrMisuse)
+	})
+	t.Run("in", func(t *testing.T) {
+		type pick struct{ Count int }
+		type invoice struct{ pick }
+		expectError(t, move(t, c, func(it pick) invoice { return invoice{it} }), ErrMisuse)
+	})
+}
+
+// keepsNote reports whether a value is stored with the field that a newer record has.
+func keepsNote(t *testing.T, c *Client, value any) bool {
+	return must(readAs[map[string]any](t, c, value))["Note"] == "new"
+}
+
+func TestAnEmbeddedStructTakesItsUnknownFieldsAlong(t *testing.T) {
+	type pick struct {
+		Count   int
+		Unknown map[string]any `tessel:"*"`
+	}
 	type order struct{ pick }
 	type invoice struct{ pick }
+	type doubled struct {
+		pick
+		Others map[string]any `tessel:"*"`
+	}
 	c := connect(t)
-	expectError(t, move(t, c, func(it order) invoice { return invoice(it) }), ErrMisuse)
-	type roomyInvoice struct {
+	if !keepsNote(t, c, invoice{must(readAs[order](t, c, newer())).pick}) {
+		t.Error("the note was dropped")
+	}
+	expectWords(t, store(t, c, doubled{}), ErrBadValue, "two places for unknown fields")
+}
+
+// expectKnownIssue fails once the issue no longer shows.
+func expectKnownIssue(t *testing.T, shows bool, issue string) {
+	t.Helper()
+	if !shows {
+		t.Errorf("this known issue no longer shows: %s", issue)
+	}
+}
+
+func TestKnownIssueAConversionKeepsUnknownFields(t *testing.T) {
+	type job struct{ Count int }
+	type done job
+	c := connect(t)
+	converted := done(must(readAs[job](t, c, newer())))
+	expectKnownIssue(t, !keepsNote(t, c, converted), "a conversion dropped a field")
+}
+
+func TestKnownIssueAStructThatLeavesItsOuterPlaceKeepsUnknownFields(t *testing.T) {
+	type pick struct{ Count int }
+	type order struct {
 		pick
 		Unknown map[string]any `tessel:"*"`
 	}
-	expectError(t, move(t, c, func(it order) roomyInvoice { return roomyInvoice{pick: it.pick} }), ErrMisuse)
-	expectError(t, move(t, c, func(it order) pick { return it.pick }), ErrMisuse)
-	expectError(t, move(t, c, func(it pick) invoice { return invoice{it} }), ErrMisuse)
+	c := connect(t)
+	moved := must(readAs[order](t, c, newer())).pick
+	expectKnownIssue(t, !keepsNote(t, c, moved), "a move dropped a field")
 }
 
 func TestARefilledRowOfALoadKeepsUnknownFields(t *testing.T) {

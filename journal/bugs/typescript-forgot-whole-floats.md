@@ -8,6 +8,10 @@
 
 **The fix.** Every reply that has values is noted. A read of some fields changes only what is known of those. Places are named by ids, which is all that the feed has. The feed may be behind, so it forgets nothing.
 
+A second outside test found that a queue knew only the floats of the last item taken, that a page of jobs noted none, and that a key's name depended on the order of its fields.
+Now a queue has the floats of all the items that the attempt has read, and a key is named by its sorted entries and the plain spelling of its times.
+If one such item has 2 where another has 2.0, both are written back as 2.0.
+
 The comparison that Go and Java use cannot help here, because what TypeScript has decoded always encodes as it was stored. The float is lost in a later copy, such as `{...lot}`.
 So a copy that goes to another variable, or to its own queue in a later attempt, still stores an integer, as [the manual](../../docs/values.md#numbers) says.
 

@@ -6,11 +6,11 @@
 
 **The cause.** `Handle.fits` accepted any supertype and looked only at the outermost value. Queues, bags and maps did not call it. Go turned each value into an `any` before it encoded it, and so never saw its declared type.
 
-**The fix.** Every write hands its encoder the type that the handle reads, and the encoder refuses, at any depth, what the decoder could not make. That covers a map's keys, a Java collection that is declared
+**The fix.** Every write hands its encoder the type that the handle reads, and the encoder refuses, at any depth, what the decoder could not make. That covers a Java collection that is declared
 as a `TreeSet`, and a Go `TextMarshaler` with no `UnmarshalText`. Java now reads `ArrayList` and `HashSet` instead of refusing to write them. To decode every write, as Rust and Python do, would also have made a hold
 for each handle and run each constructor again, and a walk beside the type gives the same answer for free.
 
-The first value of Java's `tx.var(value)` is not refused, since that call cannot see its type, and `as` may then name the record's own class.
+Java's `tx.var(value)` cannot see its type, so [`as` checks the first value](java-first-value-lost-its-class.md). [A map's keys](keys-behind-an-interface-were-refused.md) have a rule of their own.
 
 **What it cost.** A program that only wrote such values must use a handle of `Object` or `any`. [The times](../comparing-in-go-and-java.md) include the check.
 

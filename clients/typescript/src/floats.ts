@@ -5,9 +5,12 @@
 // is within the array or object that was read, wherever that is written. For a copy, or for a bare
 // number, it is within the variable or entry that the attempt read it from. The fields of a copy are
 // also known to later attempts, but a bare number is not: it says nothing of the variable's type.
+// A copy does not say which item of a queue or bag it is of, so those have the floats of all their
+// items that the attempt has read.
 
 import type { Handle } from "./handle.js";
-import { type Floats, Over, latest, textOf } from "./msgpack.js";
+import { type Floats, Over, addFloats, latest, textOf } from "./msgpack.js";
+import { unpadded } from "./spellings.js";
 
 /** The verbs whose reply is a stored value, and those whose reply is a list of one or none. */
 const READS = /\.(read|take|pop|peek|wait_for)$/;
@@ -126,10 +129,17 @@ export class FloatsRead {
       if (others.length > 0) found = new Map([...others, ...fieldsOf(found)]);
     }
     const name = nameOf(place);
+    if (!IN_PLACE.test(name)) return this.#add(name, found);
     if (found !== undefined || this.#places) (this.#places ??= new Map()).set(name, found);
     remember(name, found);
     const element = elements.get(place[0] as object);
     if (element) remember(element, undefined);
+  }
+
+  #add(name: string, found: Floats | undefined): void {
+    if (found === undefined) return;
+    const places = (this.#places ??= new Map());
+    addFloats(places.get(name) ?? places.set(name, new Map()).get(name), found);
   }
 }
 
@@ -165,6 +175,7 @@ function nameOf([handle, key]: readonly unknown[]): string {
  */
 function nameIn(id: string, key: () => unknown): string {
   try {
+    if (id.startsWith("ordered-map:")) return `${id} ${textOf(unpadded(key()))}`;
     if (!id.startsWith("var-array:"))
       return /(map|array):/.test(id) ? `${id} ${textOf(key())}` : id;
     const index = key(); // The result is the id of that element.

@@ -5,7 +5,7 @@ import { Handle } from "./handle.js";
 import { type Due, type TQueue, type TTimer, dueArgument, firstDate } from "./kinds.js";
 import type { Result } from "./later.js";
 import { askProcess, readReply } from "./native.js";
-import { scopeOf } from "./scope.js";
+import { type Scope, scopeOf } from "./scope.js";
 import type { Tx } from "./tx.js";
 
 /** How a job is to be queued. */
@@ -97,11 +97,8 @@ export class TWorkQueue<T> extends Handle {
   /** The job with this id, if the queue has it or still remembers it. */
   job(tx: Tx, id: string): Promise<JobInfo<T> | undefined> {
     const scope = scopeOf(tx);
-    return scope.ask("work-queue.job", [this, id], ([it]: Described[]) => {
-      const info = it && new JobInfo<T>(it);
-      if (info) scope.floats.noteJob(this);
-      return info;
-    });
+    const described = ([it]: Described[]) => it && infoOf<T>(scope, this, it);
+    return scope.ask("work-queue.job", [this, id], described);
   }
 
   /** Ends a job, whatever its state. Gives whether there was one. */
@@ -146,14 +143,11 @@ export class TWorkQueue<T> extends Handle {
     cursor?: string,
     limit?: number,
   ): Promise<{ jobs: JobInfo<T>[]; next: string | undefined }> {
+    const scope = scopeOf(tx);
     const described = ([jobs, next]: [Described[], string | null]) => {
-      return { jobs: jobs.map((it) => new JobInfo<T>(it)), next: next ?? undefined };
+      return { jobs: jobs.map((it) => infoOf<T>(scope, this, it)), next: next ?? undefined };
     };
-    return scopeOf(tx).ask(
-      "work-queue.page",
-      [this, state, cursor ?? null, limit ?? null],
-      described,
-    );
+    return scope.ask("work-queue.page", [this, state, cursor ?? null, limit ?? null], described);
   }
 
   /** How many times a job may be claimed. */
@@ -228,6 +222,12 @@ export class JobInfo<T> extends WithJob<T> {
     [this.state, this.priority, this.due] = [state, priority, firstDate(due)];
     [this.group, this.reason] = [group ?? undefined, reason ?? undefined];
   }
+}
+
+function infoOf<T>(scope: Scope, queue: Handle, described: Described): JobInfo<T> {
+  const info = new JobInfo<T>(described);
+  scope.floats.noteJob(queue);
+  return info;
 }
 
 /** @internal */

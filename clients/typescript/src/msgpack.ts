@@ -33,6 +33,25 @@ export type Floats = number | Map<unknown, Floats>;
 /** A `Map`'s floats have, under this, those of its keys that are themselves whole floats. */
 const KEYS = Symbol("keys");
 
+/** The floats of several values have, under this, those of the values that are whole floats. */
+const BARE = Symbol("bare");
+
+/** Adds the floats of one value to those of several, and shares no part of them. */
+export function addFloats(all: Map<unknown, Floats>, more: Floats): void {
+  const part = (key: unknown) =>
+    (all.get(key) ?? all.set(key, new Map()).get(key)) as Map<unknown, Floats>;
+  if (typeof more === "number") return void part(BARE).set(more, more);
+  for (const [key, it] of more) {
+    if (key !== KEYS) addFloats(part(key), it);
+    else for (const [name, float] of it as Map<unknown, number>) part(KEYS).set(name, float);
+  }
+}
+
+function wasFloat(value: number, floats: Floats | undefined): boolean {
+  if (typeof floats !== "object") return value === floats;
+  return (floats.get(BARE) as Map<unknown, Floats> | undefined)?.has(value) ?? false;
+}
+
 /** Those of each array, object and `Map` that was read with any. */
 const floatsIn = new WeakMap<object, Map<unknown, Floats>>();
 
@@ -57,16 +76,19 @@ export class Writer {
   bytes = Buffer.allocUnsafeSlow(4096);
   length = 0;
 
-  constructor(private readonly keepsFloats = true) {}
+  /** A canonical writer gives equal keys the same bytes. */
+  constructor(private readonly isCanonical = false) {}
 
   value(value: unknown, depth = 0, floats?: Floats): void {
     switch (typeof value) {
       case "number":
-        return Number.isSafeInteger(value) && !Object.is(value, -0) && value !== floats
+        return Number.isSafeInteger(value) && !Object.is(value, -0) && !wasFloat(value, floats)
           ? this.#integer(value)
           : void this.#room(0xcb, 8).writeDoubleBE(value, this.length - 8);
       case "bigint":
-        return this.#bigint(value);
+        return this.isCanonical && Number.isSafeInteger(Number(value))
+          ? this.#integer(Number(value))
+          : this.#bigint(value);
       case "string":
         return this.#string(value);
       case "boolean":
@@ -88,7 +110,7 @@ export class Writer {
       throw new TesselError("BadValue", "the value holds itself, or is nested too deeply");
     }
     if (value instanceof Over) return this.value(value.value, depth, value.floats);
-    const known = this.keepsFloats ? (floatsIn.get(value) ?? replaced) : undefined;
+    const known = this.isCanonical ? undefined : (floatsIn.get(value) ?? replaced);
     const floats = known instanceof Map ? known : undefined;
     if (packed in value) {
       const bytes = (value[packed] as () => Uint8Array)();
@@ -102,6 +124,9 @@ export class Writer {
       for (let i = 0; i < value.length; i++) this.value(value[i], depth, floats?.get(i));
     } else if (value instanceof Uint8Array) {
       this.#sized(0xc6, value.length).set(value, this.length - value.length);
+    } else if (this.isCanonical) {
+      const fields = () => Object.entries(plain(value)).filter(([, it]) => it !== undefined);
+      this.#sorted(value instanceof Map ? [...value] : fields(), depth);
     } else if (value instanceof Map) {
       const entries = [...value];
       this.#header(0x80, 0xdf, entries.length);
@@ -114,6 +139,17 @@ export class Writer {
     } else {
       this.#fields(plain(value), depth, floats);
     }
+  }
+
+  #sorted(entries: [unknown, unknown][], depth: number): void {
+    this.#header(0x80, 0xdf, entries.length);
+    const start = this.length;
+    const texts = entries.map((entry) => {
+      const from = this.length;
+      for (const it of entry) this.value(it, depth);
+      return this.bytes.toString("latin1", from, this.length);
+    });
+    this.bytes.write(texts.sort().join(""), start, "latin1");
   }
 
   /** A field that is undefined is left out, so the count is filled in afterwards. */
@@ -188,9 +224,9 @@ export class Writer {
   }
 }
 
-const namer = new Writer(false);
+const namer = new Writer(true);
 
-/** Text that equal values share. */
+/** Text that equal keys share, in whatever order their fields are. */
 export function textOf(value: unknown): string {
   namer.length = 0;
   namer.value(value);

@@ -18,6 +18,11 @@ export function withSpellings(verb: string, args: readonly unknown[]): readonly 
   return spelled === key ? args : [map, spelled, ...args.slice(2)];
 }
 
+/** The spelling that other languages give the same key. */
+export function unpadded(key: unknown): unknown {
+  return respelled(key, () => "Z", new Set());
+}
+
 function spell(key: unknown): unknown {
   let times = 0;
   respelled(key, () => (times++, "Z"), new Set());

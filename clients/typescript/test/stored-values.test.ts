@@ -50,6 +50,9 @@ async function hexOf(read: (tx: Tx) => Promise<unknown>): Promise<string> {
 
 const inRecord = (count: number, part: string) => `82a5636f756e740${count}a470617274${part}`;
 
+/** Items with another whole float, 77.0, and with none. */
+const OTHERS = [new Raw(inRecord(1, "cb4053400000000000")), new Raw(inRecord(1, "c0"))];
+
 /** A copy that shares no array, object or `Map` with the original. */
 const changed = (record: any) => ({ ...structuredClone(record), count: 2 });
 
@@ -101,6 +104,54 @@ const WAYS: Record<string, (raw: any) => Promise<(tx: Tx) => Promise<unknown>>> 
       await jobs.submit(tx, changed((await jobs.claim(tx, 3_600_000)).job), { id: "new" });
     });
     return (tx) => jobs.job(tx, "new");
+  },
+  async "a pop that is not the last"(raw) {
+    const queue = await tessel.atomically((tx) => tx.queue<any>());
+    for (const it of [raw, ...OTHERS]) await tessel.atomically((tx) => queue.push(tx, it));
+    await tessel.atomically(async (tx) => {
+      const first = await queue.pop(tx);
+      for (const _ of OTHERS) await queue.pop(tx);
+      await queue.push(tx, changed(first));
+    });
+    return (tx) => queue.pop(tx);
+  },
+  async "a claim that is not the last"(raw) {
+    const jobs = await tessel.atomically((tx) => tx.workQueue(1));
+    for (const it of [raw, ...OTHERS]) await tessel.atomically((tx) => jobs.put(tx, it));
+    await tessel.atomically(async (tx) => {
+      const { job } = await jobs.claim(tx, 3_600_000);
+      for (const _ of OTHERS) await jobs.claim(tx, 3_600_000);
+      await jobs.submit(tx, changed(job), { id: "new" });
+    });
+    return (tx) => jobs.job(tx, "new");
+  },
+  async "a page of jobs"(raw) {
+    const jobs = await tessel.atomically((tx) => tx.workQueue(1));
+    for (const it of [raw, ...OTHERS]) await tessel.atomically((tx) => jobs.put(tx, it));
+    await tessel.atomically(async (tx) => {
+      const [first] = (await jobs.page(tx, "ready")).jobs;
+      await jobs.submit(tx, changed(first!.job), { id: "new" });
+    });
+    return (tx) => jobs.job(tx, "new");
+  },
+  async "a key whose fields are in another order"(raw) {
+    const map = await tessel.atomically((tx) => tx.map<object, any>());
+    const key = { zone: "a", bin: { shelf: 2n, row: 1 } };
+    await tessel.atomically((tx) => map.insert(tx, key, raw));
+    await tessel.atomically(async (tx) => {
+      const [entry] = await map.entries(tx);
+      await map.insert(tx, key, changed(entry![1]));
+    });
+    return (tx) => map.get(tx, key);
+  },
+  async "a key whose time has another spelling"(raw) {
+    const map = await tessel.atomically((tx) => tx.orderedMap<string, any>({}));
+    const key = "2031-02-03T11:04:05Z";
+    await tessel.atomically((tx) => map.insert(tx, key, raw));
+    await tessel.atomically(async (tx) => {
+      await map.insert(tx, new Date(key).toISOString(), changed(await map.get(tx, key)));
+    });
+    return (tx) => map.get(tx, key);
   },
   async "a range of only one field, between a read and its write"(raw) {
     const map = await tessel.atomically((tx) => tx.orderedMap<number, any>({}));

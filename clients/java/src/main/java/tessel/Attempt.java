@@ -18,6 +18,7 @@ final class Attempt {
   private final Thread owner = Thread.currentThread();
   private final List<Runnable> actions = new ArrayList<>();
   private final Map<Long, AtomicReference<Result>> slots = new HashMap<>();
+  private final List<Handle> untyped = new ArrayList<>();
   private final long bodyScope;
   private long scope;
   private volatile boolean wasRefused;
@@ -75,8 +76,18 @@ final class Attempt {
     }
   }
 
+  /**
+   * Has a new handle keep its first value until this attempt ends, for {@link Handle#as} to check.
+   */
+  void awaitType(Handle handle, Object first) {
+    handle.first = first;
+    untyped.add(handle);
+  }
+
   /** Returns the next attempt, or null if this one's result stands. */
   List<Object> end(String outcome) {
+    untyped.forEach(it -> it.first = null);
+    untyped.clear();
     if (owner.isInterrupted()) {
       connection.cancel(call);
     }

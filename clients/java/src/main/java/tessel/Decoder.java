@@ -46,6 +46,9 @@ final class Decoder {
   private final Unpacker unpacker;
   private final List<UnknownFields.Loss> losses = new ArrayList<>();
 
+  /** The classes of the outermost record that is being read, and of those inside it. */
+  private final List<Class<?>> records = new ArrayList<>();
+
   /** Where the latest value starts. */
   private int start;
 
@@ -85,6 +88,10 @@ final class Decoder {
       case WildcardType wildcard -> raw(wildcard.getUpperBounds()[0]);
       default -> Object.class;
     };
+  }
+
+  static Class<?> boxed(Class<?> type) {
+    return type.isPrimitive() ? BOXES.getOrDefault(type, type) : type;
   }
 
   /** Whether an array can be read as this class. */
@@ -174,7 +181,7 @@ final class Decoder {
     if (found != null && Codec.of(raw) instanceof Codec<?, ?> codec) {
       return codec.fromStored(convert(found, codec.stored()));
     }
-    Class<?> boxed = raw.isPrimitive() ? BOXES.getOrDefault(raw, raw) : raw;
+    Class<?> boxed = boxed(raw);
     Object value =
         switch (found) {
           case Number number -> number(number, boxed);
@@ -197,9 +204,10 @@ final class Decoder {
   private Object convertAndCompare(Object found, Type type) {
     int from = start;
     isInRecord = true;
+    records.clear();
     try {
       Object value = convert(found, type);
-      losses.addAll(UnknownFields.lossesOf(unpacker.since(from), value));
+      losses.addAll(UnknownFields.lossesOf(unpacker.since(from), value, records));
       return value;
     } finally {
       isInRecord = false;
@@ -278,6 +286,9 @@ final class Decoder {
   /** Only an {@code Optional} component may be missing. See also {@link Field#UNKNOWN}. */
   private Object fields(int count, Type type) {
     RecordShape shape = RecordShape.of(raw(type));
+    if (!records.contains(raw(type))) {
+      records.add(raw(type));
+    }
     Map<Object, Object> found = new LinkedHashMap<>();
     Map<Object, Object> unknown = new LinkedHashMap<>();
     found.put(Field.UNKNOWN, unknown);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -72,6 +73,9 @@ final class Encoder {
   private boolean isInKey;
   private boolean isInRecord;
 
+  /** Whether the value is already stored, and a program may read it as any other type. */
+  private boolean isStored;
+
   /** Gets the class of each record that is not part of a key. It may be null. */
   private final List<Class<?>> records;
 
@@ -91,14 +95,31 @@ final class Encoder {
     return encode(Arrays.asList(items), 0, null);
   }
 
+  /** Fails if a value that has been stored, or a part of it, is behind an interface in a type. */
+  static void checkStored(Object value, Type type) {
+    Encoder encoder = new Encoder(null);
+    encoder.isStored = true;
+    encoder.value(value, type, 0);
+  }
+
+  /** The type that a stored value must be readable as. It is {@code Object} for a conversion. */
+  private static Type declaredFor(Object value, Type type) {
+    Class<?> raw = Decoder.raw(type);
+    if (raw.isInstance(value) || value instanceof Collection && Decoder.holdsItems(raw)) {
+      return type;
+    }
+    return raw == Optional.class ? declaredFor(value, Decoder.argument(type, 0)) : Object.class;
+  }
+
   private static byte[] encode(Object value, int depth, List<Class<?>> records) {
     Encoder encoder = new Encoder(records);
     encoder.value(value, Object.class, depth);
     return encoder.packer.toBytes();
   }
 
-  /** {@code type} is what it would be read back as. */
-  private void value(Object value, Type type, int depth) {
+  /** {@code read} is what it would be read back as. */
+  private void value(Object value, Type read, int depth) {
+    Type type = isStored ? declaredFor(value, read) : read;
     if (depth > MAX_DEPTH) {
       throw new TesselException(BAD_VALUE, "the value holds itself, or is nested too deeply");
     }
@@ -106,6 +127,7 @@ final class Encoder {
       case null -> packer.nil();
       case Long number -> packer.signed(number);
       case String text -> string(text);
+      case Handle _ when isStored -> packer.nil(); // It may have been closed since.
       case Handle handle -> {
         handles.add(handle);
         packer.handle(handle.packed().bytes());
@@ -154,9 +176,17 @@ final class Encoder {
     }
   }
 
-  /** Nothing of a value's class is stored, so its reader must know that from {@code type} alone. */
-  private static void refuseUnless(boolean isKnown, Object value, Type type) {
-    if (!isKnown && Decoder.raw(type) != Object.class && type != Decoder.Unknown.class) {
+  /**
+   * Nothing of a value's class is stored, so its reader must know that from {@code type} alone. A
+   * key finds its entry without being read.
+   */
+  private void refuseUnless(boolean isKnown, Object value, Type type) {
+    if (isKnown) {
+      return;
+    }
+    if (isInKey) {
+      SealedKeys.check(value, Decoder.raw(type));
+    } else if (Decoder.raw(type) != Object.class && type != Decoder.Unknown.class) {
       throw new TesselException(
           BAD_VALUE,
           "this %s could not be read back as a %s, since its class is not stored; declare a record's own class, or a List, Set or Map"
@@ -194,7 +224,9 @@ final class Encoder {
   private void items(Collection<?> collection, Type type, int depth) {
     refuseUnless(Decoder.holdsItems(Decoder.raw(type)), collection, type);
     boolean isSet = collection instanceof Set;
-    Object[] items = (isSet ? sorted(collection, item -> item, depth) : collection).toArray();
+    boolean isOrdered =
+        !isSet || !isInKey && SequencedSet.class.isAssignableFrom(Decoder.raw(type));
+    Object[] items = (isOrdered ? collection : sorted(collection, item -> item, depth)).toArray();
     if (isSet && isInKey) {
       packer.array(1 + items.length);
       packer.mark('s');
@@ -265,7 +297,9 @@ final class Encoder {
     try {
       return shape.accessors().get(index).invoke(fields);
     } catch (ReflectiveOperationException e) {
-      throw new TesselException(BAD_VALUE, "cannot read a " + fields.getClass() + ": " + e);
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      String why = "cannot read a " + fields.getClass() + ": " + cause.getClass().getName();
+      throw (TesselException) new TesselException(BAD_VALUE, why).initCause(cause);
     }
   }
 

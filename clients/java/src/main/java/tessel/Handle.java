@@ -64,6 +64,9 @@ public abstract sealed class Handle implements AutoCloseable
   private final Cleaner.Cleanable release;
   private volatile boolean closed;
 
+  /** Its first value, if that does not show its type. It is null once the attempt has ended. */
+  volatile Object first;
+
   Handle(byte[] bytes, Type type) {
     this.packed = new Encoder.Packed(bytes);
     this.type = ownType(type);
@@ -87,8 +90,17 @@ public abstract sealed class Handle implements AutoCloseable
     return handle;
   }
 
-  /** Another handle on the same variable, which reads its values as {@code type} says. */
+  /**
+   * Another handle on the same variable, which reads its values as {@code type} says. In the
+   * attempt that made the variable, this is {@code BAD_VALUE} if it puts the first value behind an
+   * interface.
+   */
   public <H extends Handle> H as(TypeOf<H> type) {
+    if (first instanceof Object value) {
+      Type held = Decoder.argument(type.type, 0);
+      boolean isArray = this instanceof TArray || this instanceof TSpreadArray;
+      Encoder.checkStored(value, isArray ? Decoder.argument(held, 0) : held);
+    }
     return retyped(type.type);
   }
 

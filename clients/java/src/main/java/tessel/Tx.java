@@ -410,7 +410,12 @@ public final class Tx {
   private <H> H create(Type type, String kind, Object... contents) {
     List<Object> arguments = new ArrayList<>(Arrays.asList(kind, host));
     Collections.addAll(arguments, contents);
-    return ask(type, "new", arguments.toArray());
+    H handle = ask(type, "new", arguments.toArray());
+    if (arguments.getLast() instanceof Encoder.Declared(Object first, Type declared)
+        && declared == Decoder.Unknown.class) {
+      attempt.awaitType((Handle) handle, first);
+    }
+    return handle;
   }
 
   private static Object declared(Object value) {

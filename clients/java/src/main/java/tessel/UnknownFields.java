@@ -53,9 +53,21 @@ final class UnknownFields {
     return type.isRecord() || type == float.class || type == Float.class || Codec.of(type) != null;
   }
 
-  /** What {@code value}, which {@link #mayLose}, lacks of the bytes that it was decoded from. */
-  static List<Loss> lossesOf(byte[] stored, Object value) {
-    Encoder.Rewrite again = Encoder.Rewrite.of(value);
+  /**
+   * What {@code value}, which {@link #mayLose}, lacks of the bytes that it was decoded from. If it
+   * cannot be encoded, any of the {@code records} in it may have a loss.
+   */
+  static List<Loss> lossesOf(byte[] stored, Object value, List<Class<?>> records) {
+    Encoder.Rewrite again;
+    try {
+      again = Encoder.Rewrite.of(value);
+    } catch (RuntimeException e) {
+      String change = "lose a value that could not be encoded again (" + e.getMessage() + ")";
+      return records.stream()
+          .filter(it -> it.getNestHost() != Codec.class)
+          .map(it -> new Loss(it, change))
+          .toList();
+    }
     if (Arrays.equals(stored, again.bytes())
         || again.classes().stream().allMatch(it -> OBJECTIONS.get(it).get() != null)) {
       return List.of();
