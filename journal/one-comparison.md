@@ -25,16 +25,17 @@ gets back the types that may hold a loss. That replaced Rust's watch on its dese
 - **A time's offset is stored data.** To read `+01:00` as an instant in UTC is a loss, as it is to read a float in 32 bits.
 - **A blank field that Rust leaves out is no loss.** `skip_serializing_if = "Option::is_none"` beside a stored nil is too common to refuse. A struct with a flattened field does not report what it skips,
   so it is asked once whether it keeps an unknown field. If it does, a field that it has dropped was its own.
+  A boolean or a zero is excused only if the type keeps another value in that field, which it is also asked once.
 - **A part that two encodings store differently shows nothing.** Otherwise a field with a nonce could never be rewritten.
 - **Python bars a changed value, and not its class.** Python keeps an untouched field's stored form when it rewrites in place, and validators that tidy text are common. So the process remembers
-  the value that the reading made, and refuses only a write that stores it anew. Past 10,000 such values it bars the class. A dropped field bars the class at once, as before.
+  the value that the reading made, and refuses only a write that stores it anew. Past a million such values it refuses any new value of the field. A dropped field bars the class at once, as before.
 - **Python compares only an inexact reading.** A simple dataclass is read by the library's own code, which says when it has changed a form. Any of the program's code, and pydantic's, counts as inexact.
 
 ## Wrong guesses
 
 - We first took a flattened struct for a barred one if the fields of either were among the other's. A test's unrelated `Stock { count }` was then refused after a loss in `{ count, reserved }`.
   Now it needs every field of the barred struct, but for those of a generic type such as `Option` or `Vec`, which a record may leave out. A struct that leaves out another kind of field
-  when it is flattened, and did not when it was read, still escapes.
+  when it is flattened, and did not when it was read, still escapes. That is a known issue.
 - Python first stood `None` in for a part that cannot be stored, such as a URL with no codec. That barred later writes of a real `None` there.
 - Python first refused a changed value anywhere in a write that had an instance of its class. After an enum's name had been read and stored as 2, every write with that enum and any 2 was refused.
   Now the instance itself must be stored as that value.

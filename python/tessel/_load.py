@@ -128,14 +128,14 @@ class Load:
             return None
         client, map, hint = self._client, self._map, self._map._type(1)
         timeout = None if self._deadline is None else self._deadline - time.monotonic()
-        keys, values = check_writes(keys, map._type(0)), map._checked(values)
+        keys, stored = check_writes(keys, map._type(0)), map._checked(values)
         replace = partial(client._insert_all, map, list(zip(keys, values, strict=True)), timeout)
         if has_met_newer_values():  # Only an attempt refuses a value that may hold a loss.
             self._length = _CHECKED_CHUNK
             return Chunk(len(keys), replace)
         # Only `insert_many` can see that a record would replace one that has more fields.
         may_replace = hint is None or is_plain_type(hint)
-        task = self._connection.load(map._reference, map._keys(keys), values, may_replace, timeout)
+        task = self._connection.load(map._reference, map._keys(keys), stored, may_replace, timeout)
         return Chunk(len(keys), replace, task)
 
     def note_stored(self, chunk: Chunk, reply: int | None) -> object:

@@ -192,7 +192,9 @@ class TMap(Handle, Generic[K, T]):
                 if read_aside(stored, hint) is not None:
                     self._replaced(tx, stored, values[at])
 
-        return tx._ask(self, "insert_many", Key(self._keys(keys)), values, then=check)
+        return tx._ask(
+            self, "insert_many", Key(self._keys(keys)), self._converted(values), then=check
+        )
 
     def _guard(self, tx: Attempt, keys: list[K], values: list[Any]) -> None:
         for place, parts in enumerate((keys, values) if tx._is_guarded() else ()):
@@ -208,7 +210,11 @@ class TMap(Handle, Generic[K, T]):
 
     def _checked(self, values: list[T]) -> list[Any]:
         """What to store for values that replace nothing which the attempt has read."""
-        return check_writes(values, self._type(1))
+        return self._converted(check_writes(values, self._type(1)))
+
+    def _converted(self, values: list[T]) -> list[Any]:
+        """The guard must see values before this, since it may turn a record into plain data."""
+        return values
 
     def _prepared(self, tx: Attempt, key: K, value: T) -> Any:
         hint = self._type(1)

@@ -125,11 +125,15 @@ class TOrderedMap(TRecordMap[K, T]):
         return Key(given | {"conversions": on_fields, "uuids": uuids} | more)
 
     # An index sorts by what is stored, so plain data must be stored as its declared type is.
-    def _checked(self, values: list[T]) -> list[Any]:
-        return [whole(it, converted(it, self._type(1))) for it in super()._checked(values)]
+    def _converted(self, values: list[T]) -> list[Any]:
+        hint = self._type(1)
+        return [whole(it, converted(it, hint), hint) for it in values]
 
     def _prepared(self, tx: Attempt, key: K, value: T) -> Any:
-        return super()._prepared(tx, key, *self._checked([value]))
+        (own,) = self._checked([value])
+        if own is not value and tx._is_guarded():
+            super()._prepared(tx, key, value)
+        return super()._prepared(tx, key, own)
 
 
 class Only(Generic[K]):

@@ -5,7 +5,7 @@ import contextlib
 import enum
 import sys
 from collections import deque
-from dataclasses import dataclass, make_dataclass
+from dataclasses import dataclass, make_dataclass, replace
 from datetime import datetime, time, timedelta
 from decimal import Decimal
 from traceback import format_exc
@@ -308,3 +308,196 @@ def test_a_changed_value_bars_no_equal_one_of_another_class(t):
     t.atomically(t.var("Refunded").of(Status).read)
     stored = t.atomically(t.var((Status.PAID, "Unknown")).of().read)
     assert stored == ["Paid", "Unknown"]
+
+
+def read_as(t, stored, hint):
+    return t.atomically(t.var(stored).of(hint).read)
+
+
+def stored_as(t, value):
+    return t.atomically(t.var(value).of().read)
+
+
+@dataclass
+class Recent:
+    count: int
+    items: list[int]
+
+    def __post_init__(self):
+        self.items = self.items[-2:]
+
+
+def holder_of(hint):
+    return create_model("Holder", count=int, items=hint)
+
+
+WITHOUT_EMPTY = pydantic.AfterValidator(lambda items: [it for it in items if it.count])
+
+
+@pytest.mark.parametrize(
+    ("holder", "items"),
+    [
+        (Recent, [1, 2, 3]),
+        (holder_of(list[pydantic.OnErrorOmit[Literal["cold"]]]), ["cold", "hazard"]),
+        (holder_of(list[pydantic.OnErrorOmit[Model]]), [{"count": 1}, {"kit": 2}]),
+        (holder_of(Annotated[list[Model], WITHOUT_EMPTY]), [{"count": 1}, {"count": 0, "due": 5}]),
+        (holder_of(set[int]), [1, 1, 2]),
+    ],
+)
+def test_an_item_that_a_reading_leaves_out_is_kept_in_place_and_refused_elsewhere(t, holder, items):
+    var = t.var({"count": 1, "items": items}).of(holder)
+    read = t.atomically(var.modify, lambda it: with_count(it, 2))
+    with pytest.raises(tessel.Misuse, match="drop the stored item"):
+        t.var(read)
+    with pytest.raises(tessel.Misuse, match="drop the stored item"):
+        t.atomically(var.modify, lambda it: holder(count=3, items=type(it.items)()))
+    assert t.atomically(var.of().read) == {"count": 2, "items": items}
+    assert stored_as(t, Model(count=1)) == {"count": 1}
+
+
+def test_a_set_that_has_merged_a_repeat_bars_no_other(t):
+    with pytest.raises(tessel.Misuse, match="drop the stored item 1"):
+        t.var(read_as(t, [1, 1, 2], set[int]))
+    assert stored_as(t, {1, 7}) == [1, 7]
+
+
+@pytest.mark.parametrize("how", ["insert", "insert_many", "load"])
+def test_an_ordered_map_refuses_a_barred_record_in_a_field_with_no_type(t, how):
+    event = make_dataclass("Event", [("payload", Any)])
+    events, value = t.ordered_map(of=(int, event)), event(read_as(t, NEWER, Model))
+    with pytest.raises((tessel.Misuse, tessel.PartlyLoaded), match="`note`"):
+        if how == "load":
+            t.load(events, {0: value})
+        else:
+            t.atomically(getattr(events, how), *((0, value) if how == "insert" else ({0: value},)))
+    assert t.atomically(events.len) == 0
+
+
+def test_a_dataclass_cannot_edit_the_stored_value_through_an_inner_one(t):
+    meta = make_dataclass("Meta", [("labels", dict)])
+    tidy = {"__post_init__": lambda self: self.meta.labels.pop("legacy", None)}
+    order = make_dataclass("Order", [("count", int), ("meta", meta)], namespace=tidy)
+    var = t.var({"count": 1, "meta": {"labels": {"legacy": 2}}}).of(order)
+    with pytest.raises(tessel.Misuse, match="`legacy`"):
+        t.atomically(var.modify, lambda it: replace(it, count=2))
+
+
+def test_a_stored_field_that_a_model_would_compute_otherwise_is_lost(t):
+    class Line(pydantic.BaseModel):
+        count: int
+
+        @pydantic.computed_field
+        def total(self) -> int:
+            return 5 * self.count
+
+    t.var(read_as(t, {"count": 2, "total": 10}, Line))
+    with pytest.raises(tessel.Misuse, match="`total`"):
+        t.var(read_as(t, {"count": 2, "total": 9}, Line))
+
+
+LOWERED = Annotated[str, pydantic.AfterValidator(str.lower)]
+
+
+def test_a_changed_value_is_known_under_a_key_that_is_respelled(t):
+    stored = {"count": 1, "items": {str(UUID(int=2**100)): "AB"}}
+    with pytest.raises(tessel.Misuse, match='"AB"'):
+        t.var(read_as(t, stored, holder_of(dict[UUID, LOWERED])))
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="a flag has no boundary")
+def test_a_value_that_has_lost_a_part_is_refused_however_it_is_changed(t):
+    rights = enum.IntFlag("Rights", ["READ", "WRITE"], boundary=enum.CONFORM)
+    user = make_dataclass("User", [("rights", rights)])
+    with pytest.raises(tessel.Misuse, match="stored 9"):
+        t.atomically(t.var({"rights": 9}).of(user).modify, lambda it: user(it.rights | 2))
+    bare = pydantic.BeforeValidator(lambda it: it["cents"] if type(it) is dict else it)
+    price = create_model("Price", sum=Annotated[int, bare])
+    var = t.var({"sum": {"cents": 5, "currency": "EUR"}}).of(price)
+    with pytest.raises(tessel.Misuse, match="currency"):
+        t.atomically(var.modify, lambda it: price(sum=it.sum + 1))
+
+
+def test_a_class_that_has_changed_many_values_can_still_be_written(t, monkeypatch):
+    user = create_model("User", count=int, email=LOWERED)
+    read_as(t, [{"count": 0, "email": f"U{it}"} for it in range(10_050)], list[user])
+    t.var(user(count=0, email="new"))
+    with pytest.raises(tessel.Misuse, match="its reading has changed"):
+        t.var(user(count=0, email="u10049"))
+
+    monkeypatch.setattr(unknown, "_MOST_CHANGES", 10_050)
+    var = t.var({"count": 0, "email": "One too many"}).of(user)
+    read = t.atomically(var.modify, lambda it: with_count(it, 1))
+    assert t.atomically(var.of().read) == {"count": 1, "email": "One too many"}
+    with pytest.raises(tessel.Misuse, match="its reading has changed"):
+        t.var(read)
+
+
+@pytest.mark.skipif(not hasattr(pydantic.Field(), "exclude_if"), reason="it is new in 2.12")
+def test_a_model_may_leave_out_a_blank_default(t):
+    note = pydantic.Field(None, exclude_if=lambda it: it in (None, 0))
+    sparse = create_model("Sparse", note=(int | None, note))
+    assert stored_as(t, read_as(t, {"note": None}, sparse)) == {}
+    read_as(t, {"note": 0}, sparse)
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        t.var(sparse())
+
+
+State = enum.Enum("State", {"CANCELLED": 2, "CANCELED": 2})
+
+
+@pytest.mark.parametrize(
+    ("hint", "stored", "again"),
+    [
+        (State, "CANCELED", "CANCELLED"),
+        (time, "09:30", "09:30:00"),
+        (datetime, "2031-02-03 09:30Z", "2031-02-03T09:30:00+00:00"),
+        (dict[time, list[Plain]], {"09:30": [{"count": 4}]}, {"09:30:00": [{"count": 4}]}),
+        (dict[State, time], {"CANCELED": "09:30"}, {"CANCELLED": "09:30:00"}),
+    ],
+)
+def test_an_alias_and_a_time_with_no_seconds_are_only_spellings(t, hint, stored, again):
+    assert t.atomically(t.var(read_as(t, stored, hint), of=hint).of().read) == again
+    slot = make_dataclass("Slot", [("part", hint)])
+    assert stored_as(t, read_as(t, {"part": stored}, slot)) == {"part": again}
+    slots = t.ordered_map(of=(int, slot))
+    t.atomically(slots.insert, 0, {"part": stored})
+    assert t.atomically(slots.of().get, 0) == {"part": again}
+
+
+def test_a_respelled_key_does_not_excuse_a_loss_in_its_value(t):
+    slots = read_as(t, {"09:30": NEWER}, dict[time, Model])
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        t.var(slots[time(9, 30)])
+
+
+def test_the_refusal_for_a_whole_float_shows_that_it_is_one(t):
+    with pytest.raises(tessel.Misuse, match=r'stored 2\.0 in the field "count" to 2;'):
+        t.var(read_as(t, {"count": 2.0}, Model))
+
+
+def test_a_typed_dict_that_allows_extras_keeps_them_inside_a_model(t):
+    size = pydantic.with_config({"extra": "allow"})(TypedDict("Size", {"count": int}))
+    stored = {"count": 1, "items": NEWER}
+    assert stored_as(t, read_as(t, stored, holder_of(size))) == stored
+
+
+def test_a_class_that_exits_as_it_is_read_loses_no_item(t):
+    exiting = make_dataclass("Exiting", [], namespace={"__post_init__": lambda _: sys.exit(3)})
+    jobs = t.queue(of=exiting)
+    t.atomically(jobs.of().push, {})
+
+    def body(tx):
+        with pytest.raises(tessel.WrongType, match="SystemExit"):
+            jobs.pop(tx)
+
+    t.atomically(body)
+    assert t.atomically(jobs.len) == 1
+    with pytest.raises(tessel.Undecodable):
+        t.atomically(lambda tx: tx.take_later(jobs)).get()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_changed_value_that_is_changed_further_is_refused(t):
+    line = create_model("Line", sku=LOWERED)
+    with pytest.raises(tessel.Misuse):
+        t.atomically(t.var({"sku": "AB"}).of(line).modify, lambda it: line(sku=it.sku + "-2"))

@@ -16,7 +16,7 @@ from .overwriting import read_aside
 from .parts import Pairs, held_by
 from .serializers import serialized_fields
 from .simple import DEPTH, is_simple
-from .unknown import ANY_KEY, changed_kinds, class_of, layout_of, marked_kinds, refusal
+from .unknown import ANY, changed_kinds, class_of, harm_of_change, layout_of, marked_kinds, refusal
 
 
 def check_losses(value: Any, hint: Any, stored: Any, old: Any = None) -> None:
@@ -52,13 +52,13 @@ def check_losses(value: Any, hint: Any, stored: Any, old: Any = None) -> None:
 
 def _change_among(fresh: abc.Iterable[tuple[str, str]], kind: type, parts: list[Any]) -> str | None:
     """What a write would do, if one of its `fresh` leaves is a value that a `kind` has changed."""
-    changes, own = changed_kinds[kind], None
+    own = None
     for key, text in fresh:
-        if harm := changes.get((key, text)):
+        if harm := harm_of_change(kind, key, text):
             return harm
-        if harm := changes.get((ANY_KEY, text)):
+        if harm := harm_of_change(kind, ANY, text):
             # Under another key, an equal value may well be another part's.
-            own = own or _texts_in([it for it in parts if type(it) is kind])
+            own = own or _texts_in([it for it in parts if class_of(it) is kind])
             if own is None or text in own:
                 return harm
     return None
@@ -100,12 +100,12 @@ def _check_dataclasses_in(model: Any) -> None:
             )
 
 
-def whole(given: Any, converted: Any) -> Any:
+def whole(given: Any, converted: Any, hint: Any) -> Any:
     """What to store for plain data that has been `converted` to its declared type.
 
     It has the fields that the type lacks too, as it would in a map that converts nothing.
     """
-    again, losses = losses_of(given, converted) if converted is not given else (None, [])
+    again, losses = losses_of(given, converted, hint) if converted is not given else (None, [])
     maps = [it[0] for it in maps_in(again, None)]
     for number, change, key, old, new, harm in losses:
         if change == "dropped" and type(key) is str and type(maps[number]) is dict:

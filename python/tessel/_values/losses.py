@@ -15,12 +15,13 @@ from .._running import is_from_signal
 from .._typing import Any
 from . import unchanged
 from .codecs import codec_for
-from .hints import is_model, is_record, is_typed_dict, types_in
-from .parts import Pairs, attributes_of, held_by
+from .hints import is_enum, is_model, is_record, is_typed_dict, loaded, pydantic_fields, types_in
+from .parts import Pairs, attributes_of, held_by, walk
 from .reading import reader_of
 from .serializers import serialized_fields
+from .spellings import Respelling
 from .storing import UNSTORABLE
-from .unknown import ANY_KEY, class_of, layout_of, mark, mark_class, note_change
+from .unknown import ANY, class_of, layout_of, mark, mark_class, note_change
 
 
 def read(stored: Any, hint: Any) -> Any:
@@ -40,26 +41,32 @@ def decoded(stored: Any, hint: Any) -> Any:
         return reader_of(hint).read(stored)
     except (WrongType, Retry):
         raise
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         if is_from_signal(error):
             raise
         name = getattr(hint, "__qualname__", hint)
         raise WrongType(f"the value cannot be read as a {name}: {error!r}") from error
 
 
-def losses_of(stored: Any, made: Any) -> tuple[Any, list[Any]]:
+def losses_of(stored: Any, made: Any, hint: Any) -> tuple[Any, list[Any]]:
     """How `made` would be stored, and each `[map, change, key, old, new, harm]` that it has lost.
 
     The map is the number of the innermost one around the loss, as `maps_in` lists them.
     """
     try:
-        return _native.losses(stored, made) or (None, [])
+        again, losses = _native.losses(stored, made) or (None, [])
     except Exception as error:  # It cannot be written as it is, but its parts can.
         if is_from_signal(error):
             raise
         return None, [
             [None, "replaced", None, stored, UNSTORABLE, f"lose what is stored ({error})"]
         ]
+    if not losses:
+        return again, losses
+    spelling = Respelling(hint)
+    if any(it[1] == "dropped" and spelling.of(it[2]) for it in losses):
+        losses = (_native.losses(spelling.with_keys_of(again, stored), again) or (None, []))[1]
+    return again, [it for it in losses if it[1] != "replaced" or not spelling.is_same(*it[3:5])]
 
 
 def maps_in(again: Any, made: Any, around: tuple[Any, ...] = ()) -> abc.Iterator[tuple[Any, ...]]:
@@ -98,41 +105,114 @@ def _parts(made: Any) -> Any:
 
 
 def _note_losses(stored: Any, made: Any, hint: Any) -> None:
-    again, losses = losses_of(stored, made)
+    again, losses = losses_of(stored, made, hint)
     maps = list(maps_in(again, made)) if losses else []
     suspects: dict[Any, Any] = {}
+    containers: set[type] = set()
+    listed: dict[int, Any] = {}
     for number, change, key, old, new, harm in losses:
         change = "dropped" if change == "moved" else change
-        _, part, around = (again, _Among(made), ()) if number is None else maps[number]
-        if change == "dropped" and _is_kept(key, part, around):
+        entries, part, around = (
+            ({None: again}, _Among(made), ()) if number is None else maps[number]
+        )
+        entries = dict(entries) if type(entries) is Pairs else entries
+        if change == "dropped" and _is_kept(key, old, part, around):
             continue
+        # The key is the stored one, which the rewrite may spell in another way.
+        under = key if _has_key(entries, key) else ANY
+        if change == "removed" and under is ANY and is_record(type(part)):
+            # It is another item of the list, and holds the loss only if a set has merged the two.
+            if not (names := _merged_fields(old, entries)):
+                continue
+            change, key = "dropped", names[0]
         # The parts that cannot be told apart have the same suspects, which are found only once.
         place = (id(part.whole), change) if type(part) is _Among else (number, change, repr(key))
         if place not in suspects:
             suspects[place] = _suspects(change, part, key, around)
         records, others = suspects[place]
-        if change != "dropped" and not (new == UNSTORABLE and _has_map(old)):
-            for kind in set(map(class_of, records)) if records or others else _containers(made):
-                note_change(kind, key, new, harm)
+        if change == "dropped" or (new == UNSTORABLE and _has_map(old)):
+            if not (records or others):
+                raise WrongType(f"to read the value as a {hint} would {harm}")
+            if (place, repr(key)) not in suspects:
+                suspects[place, repr(key)] = None
+                for record in records:
+                    mark(record, [key])
+                for kind in others | _unseen(records, change, part):
+                    mark_class(kind, [key])
+            continue
+        if change == "removed":
+            others = set(filter(_may_hold_items, others))
+        if records or others:
+            is_for_good = change == "removed" or _has_map(old) or _are_flags(old, others)
+            kinds, values = set(map(class_of, records)), [ANY if is_for_good else new]
+        else:
+            kinds, values = (containers := containers or _containers(made)), [new]
+            if change == "removed":  # A plain set has merged a repeat, and other sets have not.
+                around_it = entries if under is ANY else entries[key]
+                values = [] if id(around_it) in listed else _lists_in(around_it)
+                listed[id(around_it)] = around_it
+        if type(old) is float and type(new) is int:
+            harm = harm.replace(f"stored {new} ", f"stored {old} ")
+        for value in values:
+            for kind in kinds:
+                note_change(kind, under, value, harm)
             for kind in others:
-                note_change(kind, ANY_KEY, new, harm)
-        elif not (records or others):
-            raise WrongType(f"to read the value as a {hint} would {harm}")
-        elif (place, repr(key)) not in suspects:
-            suspects[place, repr(key)] = None
-            for record in records:
-                mark(record, [key])
-            for kind in others | _unseen(records, change, part):
-                mark_class(kind, [key])
+                note_change(kind, ANY, value, harm)
 
 
-def _is_kept(key: Any, part: Any, around: tuple[Any, ...]) -> bool:
-    """Whether a dropped field is one that a model computes, or that a dataclass in one holds."""
+def _has_key(entries: Any, key: Any) -> bool:
+    with contextlib.suppress(TypeError):  # A key that is a list has no hash.
+        return key in entries
+    return False
+
+
+def _merged_fields(removed: Any, item: dict[Any, Any]) -> list[Any]:
+    """The fields of a removed record that an item lacks, if the two are otherwise alike."""
+    if type(removed) is not dict or not (shared := removed.keys() & item.keys()):
+        return []
+    is_alike = all(removed[it] == item[it] for it in shared)
+    return [it for it in removed if it not in item] if is_alike else []
+
+
+def _lists_in(again: Any) -> list[Any]:
+    return [it for it in walk(again) if type(it) is list]
+
+
+def _may_hold_items(kind: type) -> bool:
+    is_standard = getattr(codec_for(kind), "is_standard", False)
+    return not (is_standard or is_enum(kind) or issubclass(kind, (int, float, str, bytes)))
+
+
+def _are_flags(old: Any, kinds: set[type]) -> bool:
+    """Flags lack a bit that they have dropped, whichever others are then set."""
+    return type(old) is int and any(
+        is_enum(it) and issubclass(it, loaded("enum", "Flag")) for it in kinds
+    )
+
+
+def _is_kept(key: Any, old: Any, part: Any, around: tuple[Any, ...]) -> bool:
+    """Whether a dropped field is one that a model makes again, or that a dataclass in one holds."""
     with contextlib.suppress(TypeError):  # A key that is a list has no hash.
         if key in layout_of(part):  # The guard refuses to drop it, unless a serializer does.
             return not any(serialized_fields(class_of(it)) for it in around if is_model(type(it)))
-        return key in getattr(type(part), "model_computed_fields", ())
+        if key in getattr(type(part), "model_computed_fields", ()):
+            return _computes(part, key, old)
+        field: Any = pydantic_fields(type(part)).get(key)
+        if getattr(field, "exclude_if", None) and not old:
+            is_default = old == field.default or field.default_factory is type(old)
+            return is_default and old == getattr(part, key)
     return False
+
+
+def _computes(model: Any, name: str, stored: Any) -> bool:
+    try:
+        return not losses_of(stored, model.model_dump(include={name}, by_alias=False)[name], None)[
+            1
+        ]
+    except Exception as error:  # The program's own code may raise anything.
+        if is_from_signal(error):
+            raise
+        return False
 
 
 def _suspects(

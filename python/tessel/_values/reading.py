@@ -151,12 +151,14 @@ class _Dataclass(_Helper):
         return WrongType(f"{value!r} is not a {self.kind.__qualname__}: {error}")
 
     def make(self, value: Any, stored: dict[Any, Any], found: dict[str, Any]) -> Any:
-        if hasattr(kind := self.kind, "__pydantic_validator__"):
+        if not is_simple_dataclass(kind := self.kind):
+            # Its own code may edit what `found` shares with `stored`, even inside another record.
+            stored.update({key: copied(it) for key, it in stored.items()})
+        if hasattr(kind, "__pydantic_validator__"):
             made = validated(kind, stored, copied(found), construct)
         else:
             if not is_simple_dataclass(kind):
                 note_inexact()
-                found = copied(found)  # The class's own code may edit what it is given.
             try:
                 made = construct(kind, found)
             except TypeError as error:

@@ -24,13 +24,15 @@ from .._typing import Any
 outdated_kinds: set[type] = set()
 #: The classes that it has read without some stored fields, and the names of those.
 marked_kinds: dict[type, list[Any]] = {}
-#: The classes whose reading has changed a value. Each has what a write would do, by the text of the
-#: value's key and of the value that was made.
-changed_kinds: dict[type, dict[tuple[Any, str], str]] = {}
-#: Stands for the key of a changed value that may have been moved anywhere.
-ANY_KEY = object()
-#: A class that has made more such values than this is marked instead, which bounds the memory.
-_MOST_CHANGES = 10_000
+#: The classes whose reading has changed a value. Each has what a write would do, by the hash of
+#: the texts of the value's key and of the value that was made.
+changed_kinds: dict[type, dict[int, str]] = {}
+#: Stands for the key of a changed value that may have been moved anywhere, and for a value that
+#: lacks the same part however it is changed further.
+ANY = object()
+#: How many of a class's changes are described, and how many are told apart. Each of the others
+#: stands for any value under its key, which bounds the memory.
+_DESCRIBED_CHANGES, _MOST_CHANGES = 1000, 1_000_000
 #: How many fields a refusal names.
 _NAMED = 5
 
@@ -97,10 +99,19 @@ def mark_class(kind: type, names: list[Any]) -> None:
 
 def note_change(kind: type, key: Any, made: Any, harm: str) -> None:
     """Keeps a class from being written with the value that its reading has `made` under `key`."""
-    if len(changes := changed_kinds.setdefault(kind, {})) < _MOST_CHANGES:
-        changes.setdefault((key if key is ANY_KEY else repr(key), repr(made)), harm)
-    else:
-        mark_class(kind, [] if key is ANY_KEY else [key])
+    changes = changed_kinds.setdefault(kind, {})
+    place, text = (it if it is ANY else repr(it) for it in (key, made))
+    if len(changes) >= _MOST_CHANGES and hash((place, text)) not in changes:
+        place, text = place if len(changes) < _MOST_CHANGES + _DESCRIBED_CHANGES else ANY, ANY
+    if len(changes) >= _DESCRIBED_CHANGES:
+        harm = "store a value that its reading has changed"
+    changes.setdefault(hash((place, text)), harm)
+
+
+def harm_of_change(kind: type, place: Any, text: str) -> str | None:
+    """What `note_change` was told of a value, given its text and that of its key."""
+    changes = changed_kinds[kind]
+    return changes.get(hash((place, text))) or changes.get(hash((place, ANY)))
 
 
 def has_met_newer_values() -> bool:

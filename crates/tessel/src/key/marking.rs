@@ -253,6 +253,7 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     #[track_caller]
     fn serialize_str(self, text: &str) -> Result<S::Ok, S::Error> {
         let caller = Location::caller().file();
+        records::note_text(self.type_name, text);
         match self.text.or_else(|| KEY.then(|| mark_by_caller(caller)).flatten()) {
             Some(mark) => (mark.to_dynamic(), text).serialize(self.inner),
             None => self.inner.serialize_str(text),
@@ -365,6 +366,7 @@ impl<S: SerializeMap, const KEY: bool> SerializeMap for Entries<S, KEY> {
         V: Serialize + ?Sized,
     {
         self.add_key(key, Location::caller().file().ends_with("private/ser.rs"))?;
+        self.record.note_entry(key, value);
         self.serialize_value(value)
     }
 

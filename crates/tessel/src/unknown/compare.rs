@@ -1,16 +1,15 @@
 //! Which Rust types hold what a read has lost. The [comparison](crate::value::comparison) finds the losses.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::sync::OnceLock;
 
-use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::loss::Barred;
+use super::omitted::omits;
 use super::records::{self, Record, Written};
 use crate::Dynamic;
-use crate::handle::holding;
 use crate::value::comparison::{self, Change, Loss};
 use crate::value::{self, Addresses, Item};
 
@@ -56,7 +55,12 @@ pub(super) fn barred<T: Serialize + DeserializeOwned>(
         if seen.insert((kinds, record.and_then(|it| it.within), loss.change == Change::Rounded)) {
             barred.extend(holders(loss, record, &written));
             let harm = loss.to_string();
-            barred.extend(variants.into_iter().flatten().map(|it| Barred::named(it, &harm, false)));
+            // A map lacks an entry if the type of its keys has changed one.
+            let is_rekeyed =
+                |it: &&Record| it.is_collection && matches!(loss.change, Change::Dropped(_));
+            let keys = record.filter(is_rekeyed).into_iter().flat_map(|it| &it.keys);
+            let named = keys.filter_map(|it| written.variants.get(it)).chain(variants).flatten();
+            barred.extend(named.map(|it| Barred::named(it, &harm, false)));
         }
     }
     Ok(barred)
@@ -64,7 +68,7 @@ pub(super) fn barred<T: Serialize + DeserializeOwned>(
 
 /// The types around a loss: `record`, and if that is only a collection, the struct that it is in.
 fn holders(loss: &Loss, record: Option<&Record>, written: &Written) -> Vec<Barred> {
-    let outer = record.and_then(|it| match it.is_collection {
+    let outer = record.and_then(|it| match it.is_collection || it.is_dynamic() {
         true => it.within.map(|nth| &written.records[nth]),
         false => Some(it),
     });
@@ -75,7 +79,11 @@ fn holders(loss: &Loss, record: Option<&Record>, written: &Written) -> Vec<Barre
         None if loss.change == Change::Rounded => holders.push(Barred::loose_floats(loss)),
         None => {
             let harm = loss.to_string();
-            holders.extend(written.loose_types().map(|it| Barred::named(it, &harm, true)));
+            // A struct cannot hold a loss that is outside it, and a library's type is in too many structs.
+            let is_loose = |name| {
+                !records::is_programs_own(name) || written.records.iter().any(|it| it.owner == name)
+            };
+            holders.extend(written.loose_types().map(|it| Barred::named(it, &harm, is_loose(it))));
         }
     }
     holders
@@ -117,37 +125,4 @@ fn refuse_inexact_numbers(losses: &[Loss], again: &Item) -> Result<(), String> {
         }
     }
     Ok(())
-}
-
-/// Whether a dropped field is one that `record` declares, and leaves out while it is blank.
-fn omits<T: Serialize + DeserializeOwned>(record: &Record, loss: &Loss, again: &[u8]) -> bool {
-    let is_blank = matches!(loss.stored, [0 | 0x80 | 0x90 | 0xa0 | 0xc0 | 0xc2 | 0xc3] | [0xc4, 0])
-        || matches!(loss.stored, [0xca | 0xcb, rest @ ..] if rest.iter().all(|&it| it == 0));
-    let name = rmp_serde::from_slice::<&str>(loss.key).unwrap_or_default();
-    // A struct with a flattened field does not say which fields it omits.
-    is_blank
-        && (record.omitted.contains(&name)
-            || record.is_flattened && keeps_unknown_fields::<T>(record, again))
-}
-
-/// Whether a record of `encoded` has a place for unknown fields. An empty place leaves no trace in an
-/// encoding, so this gives the record one more field, and sees whether a `T` keeps that.
-fn keeps_unknown_fields<T: Serialize + DeserializeOwned>(record: &Record, encoded: &[u8]) -> bool {
-    const ENTRY: &[u8] = b"\xa1\0\xc0";
-    /// The answer for each type and list of fields that has been asked about.
-    type Answers = BTreeSet<(&'static str, Vec<Vec<u8>>, bool)>;
-    static ANSWERS: RwLock<Answers> = RwLock::new(BTreeSet::new());
-    let entry = |answer| (record.owner, record.declared.clone(), answer);
-    if let Some(answer) = [true, false].into_iter().find(|&it| ANSWERS.read().contains(&entry(it)))
-    {
-        return answer;
-    }
-    let mut wider = encoded[..record.header.start].to_vec();
-    _ = rmp::encode::write_map_len(&mut wider, record.keys.len() as u32 + 1);
-    wider.extend([ENTRY, &encoded[record.header.end..]].concat());
-    let read = holding::without_holds(|| value::parse::<T>(&wider[..].into()));
-    let again = read.and_then(|it| value::caught(|| value::pack(&it))).unwrap_or_default();
-    let answer = again.len() > encoded.len() && again.windows(ENTRY.len()).any(|it| it == ENTRY);
-    ANSWERS.write().insert(entry(answer));
-    answer
 }

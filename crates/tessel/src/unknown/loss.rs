@@ -70,7 +70,7 @@ impl Barred {
         match &self.shape {
             Shape::Loose => written.loose.contains(self.owner),
             _ if written.types().any(|it| it == self.owner) => true,
-            Shape::Named => false,
+            Shape::Named => written.own.contains(self.owner),
             Shape::Record(lossy) => written
                 .records
                 .iter()
@@ -112,7 +112,10 @@ fn share_a_struct(one: &Record, other: &Record) -> bool {
         fields.iter().any(is_shared)
             && fields.iter().all(|key| is_shared(key) || inner.optional.contains(key))
     };
-    flattens(one, other)
-        || flattens(other, one)
-        || one.inner.iter().any(|key| other.inner.contains(key))
+    // Many enums have a tag of the same name, so that counts only with the same variant.
+    let is_shared = |key: &Vec<u8>| match one.tags.iter().find(|[tag, _]| tag == key) {
+        Some(tag) => other.tags.contains(tag),
+        None => other.inner.contains(key),
+    };
+    flattens(one, other) || flattens(other, one) || one.inner.iter().any(is_shared)
 }

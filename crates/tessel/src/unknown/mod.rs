@@ -6,6 +6,7 @@
 
 mod compare;
 mod loss;
+mod omitted;
 pub(crate) mod records;
 
 use std::any::type_name;

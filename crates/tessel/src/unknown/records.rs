@@ -32,6 +32,8 @@ pub(crate) struct Record {
     pub(super) declared: Vec<Vec<u8>>,
     /// The declared keys that come from its flattened fields.
     pub(super) inner: Vec<Vec<u8>>,
+    /// The declared keys that are the tags of enums, each with its variant's name.
+    pub(super) tags: Vec<[Vec<u8>; 2]>,
     /// Whether it is a map such as a `HashMap`, and no struct or variant.
     pub(super) is_collection: bool,
     /// The number of the innermost struct or variant around it.
@@ -43,10 +45,13 @@ pub(crate) struct Record {
 pub(super) struct Written {
     /// One for each map, in the order in which they start.
     pub(super) records: Vec<Record>,
-    /// The encoded name of each variant with no content, and the enums that have written it.
+    /// The encoded name of each variant with no content, and the enums that have written it. A type of the
+    /// program's own that is stored as text counts as such an enum.
     pub(super) variants: BTreeMap<Vec<u8>, BTreeSet<&'static str>>,
     /// The types of the parts that are outside any struct.
     pub(super) loose: BTreeSet<&'static str>,
+    /// The types of the program's own, at any depth.
+    pub(super) own: BTreeSet<&'static str>,
     /// How many structs and variants have been started and not ended.
     open: usize,
 }
@@ -122,7 +127,27 @@ pub(crate) fn resume(records: Vec<Record>) {
 
 /// Notes that a part of the type with this name is being written.
 pub(crate) fn note_part(type_name: &'static str) {
-    note(|it| it.open == 0 && it.loose.insert(pointee(type_name)));
+    note(|it| {
+        let name = pointee(type_name);
+        it.loose.extend((it.open == 0).then_some(name));
+        it.own.extend(is_programs_own(name).then_some(name));
+    });
+}
+
+/// Whether a type is from none of the libraries whose types any struct may have.
+pub(super) fn is_programs_own(name: &str) -> bool {
+    const LIBRARIES: &str =
+        "alloc bigdecimal chrono core jiff rmpv rust_decimal serde_json std tessel time uuid";
+    name.split_once("::").is_some_and(|(root, _)| {
+        !root.starts_with(['(', '[']) && !LIBRARIES.split(' ').any(|it| it == root)
+    })
+}
+
+/// Notes that the type with this name is stored as `text`.
+pub(crate) fn note_text(type_name: &'static str, text: &str) {
+    if note(|_| is_programs_own(pointee(type_name))) == Some(true) {
+        note_variant(type_name, text);
+    }
 }
 
 /// Notes that the enum with this name has written a variant with no content.
@@ -138,7 +163,7 @@ fn describe(item: &Item, mut within: Option<usize>, records: &mut [Record]) {
         record.header = item.start..item.parts.first().map_or(item.start + 1, |it| it.start);
         record.keys = item.entries().map(|(key, _)| key.bytes.to_vec()).collect();
         record.within = within;
-        within = item.map.filter(|_| !record.is_collection).or(within);
+        within = item.map.filter(|_| !record.is_collection && !record.is_dynamic()).or(within);
     }
     item.parts.iter().for_each(|part| describe(part, within, records));
 }
@@ -180,6 +205,16 @@ impl Started {
             record.inner.extend(is_inner.then(|| key.clone()));
             record.declared.push(key);
         });
+    }
+
+    /// Notes an entry of such a struct. Only an enum's tag has a bare `str` as its value.
+    pub(crate) fn note_entry<K: Serialize + ?Sized, V: Serialize + ?Sized>(self, key: &K, it: &V) {
+        if type_name::<(&K, &V)>() == type_name::<(&str, &str)>() {
+            self.change(|record| {
+                let tag = [rmp_serde::to_vec(key), rmp_serde::to_vec(it)];
+                record.tags.push(tag.map(Result::unwrap_or_default));
+            });
+        }
     }
 
     /// Notes a field of a struct, which holds a `T`.

@@ -399,12 +399,51 @@ async fn a_field_is_found_under_an_alias_in_a_set_and_beside_a_changing_default(
         fastrand::u64(..)
     }
     let (t, _folder) = alone().await;
-    let renamed = get(&t, &typed::<Renamed>(&t, record([("before", newer())])).await).await;
-    assert!(matches!(t.var(renamed.after).await, Err(Error::Misuse(_))), "the field was dropped");
+    // The alias loses the whole field, with the `note` in it, so both types answer for that.
+    let renamed = || record([("before", newer())]);
+    assert!(names(objection(&t, renamed(), |it: Renamed| it).await, "field \"before\""));
+    assert!(names(objection(&t, renamed(), |it: Renamed| it.after).await, "field \"before\""));
+    assert!(is_refused::<Renamed>(&t, record([("after", newer())]), |_| ()).await);
     let counted = |count: i64| record([("count", count.into())]);
     let set = Dynamic::Array(vec![counted(9), counted(1), newer(), counted(0)]);
     assert!(is_refused::<BTreeSet<Member>>(&t, set, |_| ()).await);
     assert!(is_refused::<Stamped>(&t, newer(), |_| ()).await);
+}
+
+#[tokio::test]
+async fn a_decoder_that_renames_respells_or_ignores_a_maps_keys_loses_them() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeMap<String, i64>")]
+    struct Cents {
+        cents: i64,
+    }
+    impl From<BTreeMap<String, i64>> for Cents {
+        fn from(fields: BTreeMap<String, i64>) -> Self {
+            Self { cents: fields.get("cents").copied().unwrap_or_else(|| 100 * fields["euros"]) }
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeMap<String, i64>")]
+    struct Lowered(BTreeMap<String, i64>);
+    impl From<BTreeMap<String, i64>> for Lowered {
+        fn from(all: BTreeMap<String, i64>) -> Self {
+            Self(all.into_iter().map(|(key, it)| (key.to_lowercase(), it)).collect())
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Ignoring {
+        #[serde(default, skip_serializing)]
+        _keys: BTreeMap<String, serde::de::IgnoredAny>,
+    }
+    let (t, _folder) = alone().await;
+    let sum = |unit| record([(unit, 2.into())]);
+    assert!(names(objection(&t, sum("euros"), |it: Cents| it).await, "field \"euros\""));
+    assert_eq!(objection(&t, sum("cents"), |it: Cents| it).await, None);
+    let keys = |k| Dynamic::Map((0..5000).map(|n| (format!("{k}{n}").into(), n.into())).collect());
+    assert!(names(objection(&t, keys('K'), |it: Lowered| it).await, "field \"K4999\""));
+    assert_eq!(objection(&t, keys('k'), |it: Lowered| it).await, None);
+    let ignored = record([("_keys", newer())]);
+    assert!(names(objection(&t, ignored, |it: Ignoring| it).await, "field \"_keys\""));
 }
 
 #[tokio::test]

@@ -2,9 +2,11 @@
 //!
 //! That memory belongs to the whole process. So these tests have a program of their own, and take turns.
 
+mod blanks;
 mod fields;
 mod floats;
 mod moved;
+mod parts;
 mod table;
 
 use serde::Serialize;
@@ -28,6 +30,24 @@ async fn get<T: Serialize + DeserializeOwned>(tessel: &Tessel, var: &TVar<T>) ->
 
 async fn typed<T>(tessel: &Tessel, stored: Dynamic) -> TVar<T> {
     tessel.var(stored).await.unwrap().erase().cast().unwrap()
+}
+
+/// Why a process that has read `stored` as a `T` may not store what `change` makes of it, if there is a reason.
+async fn objection<T, U>(t: &Tessel, stored: Dynamic, change: fn(T) -> U) -> Option<String>
+where
+    T: Serialize + DeserializeOwned,
+    U: tessel::Storable,
+{
+    forget_losses();
+    match t.var(change(get(t, &typed::<T>(t, stored).await).await)).await.err()? {
+        tessel::Error::Misuse(why) => Some(why),
+        other => panic!("{other}"),
+    }
+}
+
+/// Whether there is an [`objection`], which must then have `text`.
+fn names(objection: Option<String>, text: &str) -> bool {
+    objection.inspect(|why| assert!(why.contains(text), "{why}")).is_some()
 }
 
 fn record<const N: usize>(fields: [(&str, Dynamic); N]) -> Dynamic {
