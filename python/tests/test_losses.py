@@ -355,6 +355,16 @@ def test_an_item_that_a_reading_leaves_out_is_kept_in_place_and_refused_elsewher
     assert stored_as(t, Model(count=1)) == {"count": 1}
 
 
+UNIQUE = pydantic.AfterValidator(lambda items: list(set(items)))
+
+
+@pytest.mark.parametrize("hint", [set[Model], Annotated[list[Model], UNIQUE]])
+def test_a_record_that_has_been_merged_with_a_newer_one_is_barred(t, hint):
+    stored = {"count": 1, "items": [{"count": 1}, {"count": 1, "note": 2}]}
+    with pytest.raises(tessel.Misuse, match="note"):
+        t.var(read_as(t, stored, holder_of(hint)).items.pop())
+
+
 def test_a_set_that_has_merged_a_repeat_bars_no_other(t):
     with pytest.raises(tessel.Misuse, match="drop the stored item 1"):
         t.var(read_as(t, [1, 1, 2], set[int]))
