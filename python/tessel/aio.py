@@ -433,6 +433,7 @@ class Tessel(Client):
         self, *, lifetime: float | None = None, timeout: float | None = None
     ) -> AsyncIterator[Snapshot]:
         """See `tessel.Tessel.snapshot`. Use it with `async with`."""
+        timeout = self._connect_within(timeout)
         call = self._outside_body().snapshot(timeout, lifetime)
         try:
             snapshot = Snapshot(await complete(call.advance(None)))
@@ -480,6 +481,7 @@ class Tessel(Client):
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
         with resolving(id):
+            timeout = self._connect_within(timeout)
             return await complete(self._connection().resolve(id, timeout))
 
     async def resolve_with_results(
@@ -487,6 +489,7 @@ class Tessel(Client):
     ) -> list[Later[Any]] | None:
         """See `tessel.Tessel.resolve_with_results`."""
         with resolving(id):
+            timeout = self._connect_within(timeout)
             results = await complete(self._connection().resolve_with_results(id, timeout))
         return untyped(results)
 
@@ -513,8 +516,19 @@ class Tessel(Client):
         connection.serve_in_background()
         return connection
 
-    def _wait(self, task: _native.Task) -> Any:
-        return complete(task)
+    async def _wait(self, task: _native.Task) -> Any:
+        unsettled.add(id(task))
+        try:
+            return await complete(task)
+        except asyncio.CancelledError as stop:
+            # A load or an alteration has left commits on their way, which a timeout must not hide.
+            if ids := getattr(stop, "in_doubt", None):
+                doubt = Cancelled(" ".join(ids))
+                vars(doubt)["in_doubt"] = ids
+                raise doubt from stop
+            raise
+        finally:
+            _note_ending(task)
 
     async def _commit(self, commit: _native.Commit, then: Then = None) -> Any:
         refuse_anyio_3()
@@ -529,7 +543,7 @@ class Tessel(Client):
             _note_ending(commit)
 
 
-def _note_ending(call: _native.Call | _native.Commit) -> None:
+def _note_ending(call: _native.Call | _native.Commit | _native.Task) -> None:
     if isinstance(sys.exc_info()[1], InDoubt):
         unsettled.add(InDoubt)
         watch_anyio()

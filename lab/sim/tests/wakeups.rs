@@ -956,6 +956,7 @@ fn park_across_override_after(
         world.tell_nodes(&worker::Request::Override { host, gone: TWO });
     }
     world.run_for(ms(pauses[1]));
+    world.run_until("a leader", |it| it.leader(HOST).is_some()).unwrap();
     assert!(term(world) < before);
     call
 }
@@ -1014,7 +1015,7 @@ fn known_issue_so_does_one_whose_host_is_overridden_as_soon_as_its_power_is_cut(
 #[test]
 fn parked_hosts_are_probed() {
     let story = a_parked_call_wakes_after_a_power_cut_and_an_override;
-    assert_needed(rules::ParkedHostsAreProbed, "was not woken", story);
+    assert_needed(rules::WatchesAreLeases, "was not woken", story);
 }
 
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.

@@ -12,6 +12,8 @@ mod errors;
 mod faults;
 mod feed;
 mod guesses;
+mod handles;
+mod indexes;
 mod job_model;
 mod jobs;
 mod keys;
