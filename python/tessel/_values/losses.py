@@ -206,9 +206,8 @@ def _is_kept(key: Any, old: Any, part: Any, around: tuple[Any, ...]) -> bool:
 
 def _computes(model: Any, name: str, stored: Any) -> bool:
     try:
-        return not losses_of(stored, model.model_dump(include={name}, by_alias=False)[name], None)[
-            1
-        ]
+        computed = model.model_dump(include={name}, by_alias=False)[name]
+        return not losses_of(stored, computed, None)[1]
     except Exception as error:  # The program's own code may raise anything.
         if is_from_signal(error):
             raise
