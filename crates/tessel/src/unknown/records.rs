@@ -136,11 +136,23 @@ pub(crate) fn note_part(type_name: &'static str) {
 
 /// Whether a type is from none of the libraries whose types any struct may have.
 pub(super) fn is_programs_own(name: &str) -> bool {
-    const LIBRARIES: &str =
-        "alloc bigdecimal chrono core jiff rmpv rust_decimal serde_json std tessel time uuid";
-    name.split_once("::").is_some_and(|(root, _)| {
-        !root.starts_with(['(', '[']) && !LIBRARIES.split(' ').any(|it| it == root)
-    })
+    const LIBRARIES: [&str; 14] = [
+        "alloc::",
+        "core::",
+        "std::",
+        "(",
+        "[",
+        "bigdecimal::",
+        "chrono::",
+        "jiff::",
+        "rmpv::",
+        "rust_decimal::",
+        "serde_json::",
+        "tessel::",
+        "time::",
+        "uuid::",
+    ];
+    !LIBRARIES.iter().any(|it| name.starts_with(it)) && name.contains(':')
 }
 
 /// Notes that the type with this name is stored as `text`.
