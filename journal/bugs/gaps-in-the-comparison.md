@@ -31,7 +31,17 @@ Three gaps are [known issues](../../docs/known-issues.md#values), each with a te
 
 ## The cost
 
-A million hashes take about 75 MB in Python. Rust decodes a value once more for each field that it first finds left out as a boolean or a zero.
+Python's `benchmarks/values.py` shows no change beyond its noise, which was up to a half. A million hashes should take about 75 MB, which was not measured.
+
+In Rust, a process that reads or writes a list of 1,000 records 20 times took these milliseconds of CPU time, of which about 33 are its start. Each is the least of 12 runs on a busy machine, in the tests' profile.
+
+| | before | now |
+| --- | --- | --- |
+| reads | 81 | 82 |
+| writes | 100 | 107 |
+| writes, once another type is barred | 151 | 173 |
+
+Rust also decodes a value once more for each field that it first finds left out as a boolean or a zero.
 
 ## The tests
 
