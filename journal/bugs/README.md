@@ -43,13 +43,16 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [`alter` and `load` hid what they had applied, or might yet apply](errors-hid-what-alter-and-load-applied.md).
 - [A `remove` that failed took effect during an alteration](failed-remove-during-an-alteration.md).
 - [A Rust struct with a place for unknown fields accepted a misspelt index](flattened-struct-hid-a-misspelt-index.md).
+- [The guard against rewrites let some losses through, and refused some sound writes](gaps-in-the-comparison.md).
 - [Rewrites in Go and Java changed what the program had not touched](go-and-java-rewrites-changed-values.md).
 - [Go could not read a taken item with no type](go-could-not-read-a-taken-item.md).
 - [Go's `Decode` kept fields of the previous item](go-decode-kept-the-previous-item.md).
 - [A handle that no host had given kept nothing](handles-that-no-host-gave.md).
 - [An index missed the records that were read with a default](index-missed-defaulted-records.md).
+- [A Java variable's first value lost its class, and a set its order](java-first-value-lost-its-class.md).
 - [Java's `insertMany` stored values under other keys](java-insert-many-mixed-up-a-concurrent-map.md).
 - [One commit's jobs were split by a later commit's](jobs-split-by-a-later-commit.md).
+- [Keys behind an interface were refused](keys-behind-an-interface-were-refused.md).
 - [Parked calls woke late, or not at all, after one cut](late-wakeups-in-splits.md).
 - [The loss of a machine swallowed the news of new leaders](lost-machine-swallowed-gossip.md).
 - [A correct call failed for good, by a layout that its worker remembered](misuse-by-a-remembered-layout.md).
@@ -58,8 +61,10 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [An override in a split left a copied variable with two values](override-in-a-split.md).
 - [A test of a pair raced the end of a stop mark](pair-test-raced-a-stop-mark.md).
 - [Python's guard of unknown fields failed open](python-guard-failed-open.md).
+- [A read failed because its value could not be encoded](read-failed-in-an-encoder.md).
 - [A reader's live handle led nowhere](readers-handle-kept-nothing.md).
 - [A rebooted node retired its own folder](rebooted-node-retired-its-own-folder.md).
+- [A set of records in another order was a false loss](reordered-set-was-a-false-loss.md).
 - [A restore from a dump or a followed folder leaves out empty hosts](restore-drops-empty-hosts.md). **Open.**
 - [A result that was delivered after a close held nothing](result-delivered-after-a-close.md).
 - [Rust and Python changed values in ways that no detector knew](rewrites-that-no-detector-knew.md).

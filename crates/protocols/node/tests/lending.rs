@@ -13,6 +13,8 @@ use tessel_wire::*;
 
 const ME: NodeId = NodeId(1);
 const NOW: Time = Time(1);
+/// A connection that has joined before any loan, and has not yet shown its secret.
+const UNIDENTIFIED: u64 = 3;
 
 fn secret(conn: u64) -> Secret {
     Secret(conn)
@@ -67,6 +69,7 @@ fn lend_a_read() -> (Node, Vec<Loan>) {
     let fence = Fence::new(ME, Runs::new(), WallClock { reading: WallTime(1), at: Time(0) }, 1);
     let mut node = Node::start(ME, map, stored, fence, None, 1, Time(0));
     join(&mut node, 1);
+    node.handle(Input::WorkerJoined(ConnId(UNIDENTIFIED), Role::Worker, String::new()), NOW);
     answered(&mut node);
     node.set_lending(true);
     read(&mut node, 1, 1);
@@ -93,17 +96,26 @@ fn another_thread_serves_a_request_while_the_gateway_takes_in_the_next() {
 
 #[test]
 fn a_request_does_not_pass_the_joining_of_its_worker() {
+    let (mut node, loans) = lend_a_read();
+    join(&mut node, 2);
+    read(&mut node, 2, 2);
+    take_back(&mut node, loans);
+    node.set_lending(false);
+    assert_eq!(answered(&mut node), [1, 2]);
+}
+
+#[test]
+fn a_request_does_not_pass_the_secret_of_its_worker() {
     let run = || {
         let (mut node, loans) = lend_a_read();
-        join(&mut node, 2);
-        read(&mut node, 2, 2);
+        send(&mut node, UNIDENTIFIED, 0, Request::Identify(secret(UNIDENTIFIED)));
+        read(&mut node, UNIDENTIFIED, 2);
         take_back(&mut node, loans);
         node.set_lending(false);
         answered(&mut node)
     };
     assert_eq!(run(), [1, 2]);
-    let broken = std::panic::catch_unwind(|| HeldInputsKeepTheirOrder.broken_in(run));
-    assert_ne!(broken.ok(), Some(vec![1, 2]));
+    assert_eq!(HeldInputsKeepTheirOrder.broken_in(run), [1]);
 }
 
 #[test]

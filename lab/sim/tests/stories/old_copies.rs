@@ -1,5 +1,7 @@
 //! Copied variables that earlier releases made. Their copies have ordinary ids, so no host would drop them.
 
+use std::cell::RefCell;
+
 use tessel_sim::rules;
 use tessel_wire::Value;
 use tessel_worker::{Copied, Error, Stop, Tx};
@@ -124,17 +126,14 @@ fn an_override_before_its_first_read_leaves_readers_one_value() {
                 world.run_for(ms(500));
             });
             give_override(world, gone);
-            // Only a first attempt replaces the copies, which would then refuse its commit.
-            let (is_first, beside) = (Cell::new(true), VarId::root(HostId(6)).head());
-            let in_a_rerun = transact_as(world, 5, async move |tx| {
-                if is_first.replace(false) {
-                    return Err(tx.rerun());
-                }
-                tx.read(beside).await?;
-                let value = var.read(tx).await?;
-                tx.write(beside, value.clone()).map(|()| value)
+            // The first attempt replaces the copies, and may then rerun. What its body was shown counts too.
+            let shown = Rc::new(RefCell::new(Vec::new()));
+            let noted = shown.clone();
+            transact_as(world, 5, async move |tx| {
+                tx.read(VarId::root(HostId(6)).head()).await?;
+                var.read(tx).await.map(|value| noted.borrow_mut().push(value))
             });
-            let mut values = [vec![in_a_rerun], reads(world, var)].concat();
+            let mut values = [shown.take(), reads(world, var)].concat();
             values.dedup();
             values
         };
