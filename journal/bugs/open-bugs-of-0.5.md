@@ -13,6 +13,7 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | A clean stop and reboot, just as another node starts, needs an operator. | The stopping node exits at the missing member's first answer (`awaits_logging_out`). It is then made one of a pair, or its partner passes its stop mark. | none |
 | A lost machine's second node cannot be removed, if the first was declared gone within ten seconds. | `check_not_second` counts a move's destination as a replica, and nothing calls off a move to an absent node. | none |
 | A move to a node that is being rebuilt ends in a needless `--accept-data-loss`. | `Knowledge::is_quorum` counts the lost log of a learner that has never voted. | none |
+| `tessel status` says healthy with a replica 9 to 17 s behind on a link of 1 Mbit/s, and the next stop stalls the host for 20 s or more. | A follower dates the commit index by when it heard it (`replica/src/lag.rs`), and that word queues behind the entries. `check_caught_up` fixes its goal once. The leader should judge the lag. | none |
 | **At the limits** | | |
 | A long turn deposes a leader, and the next repeats it. Thousands of parked claims, millions of collections or very many watches bring that about. | `Scheduler::free_job`, `Purger::new`, `Watches::sweep`, `Watches::on_new_leader` and `Gateway::handle_left` each do all their work [in one turn](../bounded-turns.md). | none |
 | After a burst at full bounded queues, the rate stays low and the backlog grows. | Each take wakes every parked push, and reruns pass admission. | none |
@@ -29,6 +30,8 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | A call that is parked on two ranges misses a change to one while the other cannot be read. | `Call::compare_ranges` reads every range again, and nothing is parked meanwhile. | none |
 | One undecided submit across hosts stops later submits to its queue, and they end in doubt. | Jobs keep the order of their commits, so later ones wait for its decision (`host/src/jobs/exposed.rs`). | `an_undecided_submit_does_not_stop_later_ones` |
 | `resolve` waits for a participant that is down, though another has the outcome. | A gateway that recovers a commit assumes that every participant places jobs (`coordinator/placing.rs`). | none |
+| A worker with parks on both sides of a split connects 29 times a second, and a contended call made 34 to 64 attempts. | Each new connection is told to move at once (`cut_off.rs`), the client moves with no least stay, and moving drops a rerun's locks. | none |
+| Across a split, a deferred take from two queues ends after 1.4 to 1.9 s, where a client of 0.5 takes 0.6 to 1.2 s. Its body reruns in time. | It was not traced. | none |
 | A take of over 1,024 items can stay parked for ever. | `first_jobs` stops at `MAX_JOBS`, and `has_passed_over` ignores the rest. | `a_long_take_gets_the_late_item_that_it_passed_over`, in `lab/sim/tests/stories/passed_over.rs` |
 | A reader's call that abandons a write reruns without end beside a writer. | `consider_cut` rules a snapshot out for an undone write, and a reader has no locks to fall back on. | `a_reader_that_abandons_a_write_reruns_on_a_snapshot` |
 | After an override, a correct write of a copied variable sometimes fails as `Misuse`. | Programs race to remake a copy under one id. The loser keeps it marked as uncommitted, so `refuse_dangling` refuses the root that lists it. | none |
