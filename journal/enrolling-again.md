@@ -10,6 +10,7 @@ A gateway remembers where each connection has enrolled directly, and repeats all
 Until then its collections keep what is older than the override (`reclaim/src/reenrolling.rs`).
 
 A sponsor can lose its record of a worker too. That worker then gets *new* variables at a host that lists only its sponsors, so during the wait such a host keeps all its garbage.
+It also goes on listing them, which [the first version missed](bugs/override-delisted-sponsors.md).
 
 ## The options
 
@@ -29,3 +30,4 @@ None but the chosen one was built, so these are arguments and not measurements.
 The question is new in format 0.6, and a gateway of 0.5 enrols no one again. So older garbage stays until finalising, even if the override was long ago.
 
 A closed connection is enrolled again even if its worker has since said goodbye through another node. That worker is then unheard until a node on its machine finds it gone.
+On a machine with no node, that is [a leak](bugs/override-revives-an-ended-worker.md).

@@ -19,6 +19,9 @@ The leader logs only what 0.5 could, so replicas of both releases agree, and not
 **What it cost.** Such puts now take a record's memory and log, as a `submit` does. On the outside test's load, three nodes used 1.95, 0.93 and 2.02 s of CPU before, and 1.68, 1.71 and 1.79 s after.
 Those were development builds in turn on a very busy machine, so they rule out only a large cost. A commit on one host, with no rival anywhere on that host, does no more work.
 
+The feed shows a record as `set`, so consumers see the change too. Beside a busy rival, an outside test got a quarter of its one-host puts as `set`. 0.5 did that to about 3% of puts
+on several hosts, though its manual said that a job from `put` is always `put`. The manual now tells consumers to handle both.
+
 **The tests** are `no_job_lands_amid_those_of_an_earlier_commit` and `two_commits_with_one_timestamp_keep_their_jobs_together`. Seeds had checked order only within groups of limit one. With `--timers` they now have commits
 of several jobs, and a last consumer checks all that is left. Of 150 seeds, 5 fail without `IndexesAreNoPlaces` and 7 without `TiedCommitsStayWhole`. With those commits at the
 start of a run, and not at its end, none of 120 failed without the first rule. Failures and reschedules must also have one timestamp.

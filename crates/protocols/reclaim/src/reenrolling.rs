@@ -6,6 +6,8 @@
 //!   the host logs that. It asks before a collection takes any snapshot, so each snapshot then has those enrolments.
 //! - Until then the host's collections keep all that is older than the override. A worker enrols in the new term before it gets
 //!   a later variable, unless it relies on its sponsors. So they also keep all that involves a host which lists sponsors.
+//! - A host lists a pair of sponsors for as long as any worker relies on that. Gateways repeat no listing, and a sponsor may have
+//!   lost its sessions, so a collection that has any doubt finds no pair vacant. News of an override arrives ahead of the sponsor's answer.
 //! - A collection during which its node hears of an override keeps everything. Some of its snapshots may predate the
 //!   news, and so have nothing that counts as older.
 //!

@@ -19,6 +19,7 @@ use tessel_wire::{Block, ClusterMap, HostId, NodeId, SessionId, Timestamp, VarId
 
 use super::exchange::{Exchange, Response};
 use super::machines::registrars;
+use super::reenrolling::Doubt;
 use crate::rules;
 
 /// How many nodes are asked whether an unheard connection's process is gone.
@@ -189,12 +190,13 @@ impl RootSet {
 
     /// Which of a host's enrolments have ended or are silent. The collection tells the host this
     /// when it asks it to validate, once it has added the [silent sponsored](Self::silent_on) sessions.
-    pub fn missing_from(&self, enrolled: &Enrolled) -> Missing {
+    pub fn missing_from(&self, enrolled: &Enrolled, doubt: Doubt) -> Missing {
         let sessions = |status| {
             let holders = enrolled.holders.iter().map(|(holder, _)| holder);
             holders.filter(|it| self.status(it) == Some(status)).map(|it| it.session).collect()
         };
-        let sponsors = enrolled.sponsors.iter().copied();
+        let is_trusted = doubt == Doubt::None || !rules::VacanciesAwaitReenrolment.kept();
+        let sponsors = enrolled.sponsors.iter().copied().filter(|_| is_trusted);
         let is_vacant = |&it: &Sponsors| {
             self.account(it).is_some_and(|it| it.iter().all(|it| it.sessions == 0))
         };

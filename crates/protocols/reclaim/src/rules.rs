@@ -35,6 +35,8 @@ tessel_base::rules! {
     OverridesReenrol,
     /// Nothing that is older than an override is deleted until every gateway has done so.
     DeletionsAwaitReenrolment,
+    /// Until then no pair of sponsors counts as vacant either.
+    VacanciesAwaitReenrolment,
     /// A collection during which its node hears of an override deletes nothing.
     OverridesSpoilCollections,
     /// A host that is absent keeps every variable that lists it.

@@ -212,6 +212,54 @@ fn a_collection_that_began_before_the_override_deletes_nothing() {
     assert!(!rules::OverridesSpoilCollections.broken_in(story));
 }
 
+/// The worker's first sponsor is host 2, which forgets it. Host 7 lists only the sponsors, and collects while the gateway is slow.
+#[test]
+fn a_host_lists_sponsors_until_their_workers_have_been_enrolled_again() {
+    const SHELF: Key = VarId::root(HostId(7)).at(1);
+    let shelve = |world: &mut World| {
+        transact_as(world, 4, async |tx| {
+            let var = tx.create(SHELF.host(), Shape::One(Content::Count(0)))?;
+            tx.write(SHELF, Value::new(b"", vec![var])).map(|()| var)
+        })
+    };
+    let grab = async |tx: &Tx| Ok(tx.worker().hold(tx.read(SHELF).await?.refs()[0]));
+    let clear = async |tx: &Tx| tx.write(SHELF, Value::default());
+    let story = || {
+        let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(7, 7) };
+        let mut world = World::ready_on(hardware, 0).unwrap();
+        world.expect_spreads();
+        let first = make_named(&mut world);
+        shelve(&mut world);
+        let mut worker = 0;
+        let gone = roll_back(&mut world, B.host(), |world| {
+            worker = world.start_worker(NodeId(2));
+            world.keep_in_place(worker);
+            let _holds = world.adopt(worker, &[first]);
+            world.run_for(ms(100));
+            world.direct(worker, GATEWAY);
+            world.inflict(Fault::Disconnect(worker));
+            transact_as(world, worker, async |tx| tx.read(NAME).await);
+            world.run_for(ms(2000));
+            transact_as(world, worker, grab);
+        });
+        let mut story = Story { world, var: first, worker, holds: Vec::new(), gone };
+        story.world.hold(|it| it.from == GATEWAY && is_enrolment(it));
+        story.give_override();
+        transact_as(&mut story.world, 4, clear);
+        story.world.run_for(MINUTES);
+        story.world.release();
+        story.world.run_for(MINUTES);
+        story.var = shelve(&mut story.world);
+        story.holds.push(transact_as(&mut story.world, worker, grab));
+        transact_as(&mut story.world, 4, clear);
+        let is_kept = story.is_kept_for_minutes();
+        story.holds.clear();
+        [is_kept, story.is_kept_for_minutes()]
+    };
+    assert_eq!(story(), [true, false]);
+    assert_eq!(rules::VacanciesAwaitReenrolment.broken_in(story), [false; 2]);
+}
+
 /// No surviving disk or memory knows of such a worker.
 #[test]
 #[should_panic(expected = "a paused worker's variable was deleted")]
@@ -220,4 +268,28 @@ fn known_issue_a_paused_worker_keeps_its_variable_though_its_node_has_restarted_
     story.world.inflict(Fault::Kill(GATEWAY));
     story.world.inflict(Fault::Restart(GATEWAY, Comeback::Intact));
     assert!(story.survives(), "a paused worker's variable was deleted");
+}
+
+/// The node that the worker left never hears its goodbye, and enrols the closed connection again.
+#[test]
+#[should_panic(expected = "a worker that had said goodbye kept a variable")]
+fn known_issue_an_override_enrols_no_worker_that_has_said_goodbye() {
+    let story = |moves: bool| {
+        let mut world = World::ready(7, 7, 0).unwrap();
+        world.expect_spreads();
+        let var = make_named(&mut world);
+        let worker = world.start_worker_on("no node".into(), GATEWAY);
+        let holds = world.adopt(worker, &[var]);
+        world.run_for(ms(100));
+        if moves {
+            world.direct(worker, NodeId(3));
+            world.inflict(Fault::Disconnect(worker));
+            world.run_for(ms(2000));
+        }
+        world.inflict(Fault::ExitWorker(worker));
+        let gone = roll_back(&mut world, B.host(), |_| {});
+        Story { world, var, worker, holds, gone }.survives()
+    };
+    assert!(!story(false));
+    assert!(!story(true), "a worker that had said goodbye kept a variable");
 }

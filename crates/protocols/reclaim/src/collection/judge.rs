@@ -130,7 +130,7 @@ impl Collection {
                 let size = page.holders.len();
                 match self.stage {
                     Stage::List => self.roots.list(page.holders.iter().map(|it| &it.0)),
-                    Stage::Tally => peer.tally(self.roots.missing_from(page)),
+                    Stage::Tally => peer.tally(self.roots.missing_from(page, self.doubt)),
                     _ => absentees = self.roots.absentees_among(page),
                 }
                 size

@@ -1,0 +1,8 @@
+# A reader's goodbye is lost at a node of 0.5
+
+**Found by** an outside test of a rolling upgrade, in two runs of two. A reader on a machine with no node got a handle through a node of 0.6, moved to a node of 0.5, and exited cleanly.
+Its variable stayed on disk after the upgrade, until `tessel gone`. The same program with a worker's certificate left nothing.
+
+**The cause.** A node of 0.6 [enrols readers](readers-handle-kept-nothing.md). A node of 0.5 drops a reader's `Attach` and `Goodbye`, so no host hears that it has ended.
+
+**It is open,** and can happen only while both releases run. The project has no test of it, since it needs a real node of 0.5.
