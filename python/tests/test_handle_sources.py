@@ -4,7 +4,9 @@ A collection asks only the connections that are enrolled at the hosts of a varia
 variables are on a host of their own, and each way has a process of its own.
 """
 
+import gc
 import pickle
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -205,3 +207,24 @@ except tessel.InDoubt as doubt:
             id = program.stdout.read().strip()
         lone.outlast_garbage()
         assert t.atomically(t.resolve_with_results(id)[0].get().read) == "kept"
+
+
+def test_the_doubt_of_a_take_that_had_succeeded_outlasts_its_connection(tmp_path):
+    def take(tx):
+        tx.after_commit(sys.exit)
+        return tx.take_later(queue)
+
+    settings = {"TESSEL_RECLAIM_EVERY": "0.1", "TESSEL_KEEP_OUTCOMES": "1"}
+    with cluster_of(1, tmp_path, **settings) as lone, tessel.connect(lone.address) as t:
+        # This connection holds the item's variable too, so no handle needs the taker's session.
+        item, queue = t.var("kept"), t.queue()
+        t.atomically(queue.push, item)
+        with tessel.connect(lone.address) as taker:
+            try:
+                taker.atomically(take)
+            except tessel.InDoubt as doubt:
+                id = doubt.id
+            gc.collect()
+        for _ in range(5):
+            lone.outlast_garbage()
+        assert t.resolve_with_results(id)[0].get() == item

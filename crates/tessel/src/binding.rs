@@ -7,7 +7,6 @@ use std::sync::{Arc, Weak};
 
 pub use tessel_process::LivenessLock;
 use tessel_wire::{Key, Value, VarId};
-pub use tessel_worker::Record;
 use tessel_worker::{self as worker, Forking, Stop};
 
 pub use crate::cells::{keeping_expiry, version_of_name};
@@ -28,6 +27,7 @@ pub use crate::kinds::spread::place_of as part_of_spread_map;
 pub use crate::later::dynamic::{
     add_later, number_result, numbered_result, numbered_results, park_before,
 };
+pub use crate::later::unresolved::Record;
 pub use crate::limited::{is_in_doubt, until};
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};

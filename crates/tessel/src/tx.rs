@@ -52,7 +52,7 @@ pub(crate) struct Notes {
     pub(crate) actions: Vec<Action>,
     pub(crate) committed_at: Option<tessel_wire::Timestamp>,
     /// Its commit's record, if that keeps the variables in its `numbered` results.
-    pub(crate) record: Option<worker::Record>,
+    pub(crate) record: Option<crate::later::unresolved::Record>,
     /// The attempt's claim, once its call has begun to withdraw that.
     pub(crate) withdrawing: Option<worker::InDoubt>,
     /// When the attempt first looked at a [`Delay`](crate::Delay).

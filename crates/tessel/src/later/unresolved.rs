@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessel_wire::TxId;
-use tessel_worker::Later;
+use tessel_worker::{self as worker, InDoubt, Later};
 
 use crate::link::anchor::Anchor;
 use crate::per_process::PerProcess;
@@ -26,4 +26,16 @@ pub(crate) fn keep(commit: TxId, session: &Arc<Anchor>, own_results: &[Later]) {
 pub(crate) fn let_go(commit: TxId) {
     // To drop this may end a session, which is not done under the lock.
     let _kept = ALL.get().lock().remove(&commit);
+}
+
+/// A finished commit's record, which keeps the variables in its results, and the session that made the commit.
+pub struct Record(pub(crate) worker::Record, pub(crate) Arc<Anchor>);
+
+impl Record {
+    /// Treats the commit as one in doubt, and returns its id.
+    pub(crate) fn keep(&self) -> InDoubt {
+        let commit = self.0.keep();
+        keep(commit.id, &self.1, &[]);
+        commit
+    }
 }
