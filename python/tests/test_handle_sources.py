@@ -228,3 +228,25 @@ def test_the_doubt_of_a_take_that_had_succeeded_outlasts_its_connection(tmp_path
         for _ in range(5):
             lone.outlast_garbage()
         assert t.resolve_with_results(id)[0].get() == item
+
+
+def test_an_error_is_reported_though_the_attempt_has_read_its_connections_first_handle(tmp_path):
+    def write_too_much(tx):
+        assert tx.attempt < 10
+        queue.pop(tx)
+        for _ in range(10):
+            tx.var(b"x" * 900_000)
+
+    script = """
+import tessel
+t = tessel.connect(address)
+t.register("queue", queue := t.queue(host=t.hosts()[1]))
+t.atomically(queue.push, t.var(1, host=t.hosts()[4]))
+print("done")
+"""
+    with cluster_of(5, tmp_path) as five:
+        with running(script, five.address) as program:
+            assert program.stdout.read()
+        with tessel.connect(five.address) as t, pytest.raises(tessel.TooLarge):
+            queue = t.lookup("queue")
+            t.atomically(write_too_much)

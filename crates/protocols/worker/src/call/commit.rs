@@ -233,6 +233,8 @@ impl Call {
         if !may_come_of_reads || !self.unchecked.is_empty() || !rules::FailuresAreConfirmed.kept() {
             return Err(error);
         }
+        // A host confirms no reference to a connection that it has not enrolled.
+        self.protect_reads(attempt).await?;
         match self.confirm_conditions(attempt, false).await? {
             Finish::Done => Err(error),
             rerun => Ok(rerun),
