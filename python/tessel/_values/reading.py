@@ -209,6 +209,8 @@ class _Collection(_Helper):
         if not issubclass(self.kind, (set, frozenset)):
             if self.kind is not tuple:
                 note_inexact()
+            elif type(stored) is Pairs and stored == tuple(items):
+                return stored  # A plain tuple would be stored as a list.
             return getattr(self.kind, "_make", self.kind)(items)
         note_inexact()  # A set is stored in an order of its own.
         made = self.kind(map(frozen, items))
