@@ -57,11 +57,15 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The loss of a machine swallowed the news of new leaders](lost-machine-swallowed-gossip.md).
 - [A correct call failed for good, by a layout that its worker remembered](misuse-by-a-remembered-layout.md).
 - [A field that was declared a number sorted as text in a later index](number-declaration-was-dropped.md).
+- [The bugs of 0.5 that are still open](open-bugs-of-0.5.md).
+- [After an override, a host stopped listing a live worker's sponsors](override-delisted-sponsors.md).
 - [An override freed a variable under a live worker's handle](override-freed-a-held-variable.md).
 - [An override in a split left a copied variable with two values](override-in-a-split.md).
+- [An override enrols a worker that has said goodbye](override-revives-an-ended-worker.md).
 - [A test of a pair raced the end of a stop mark](pair-test-raced-a-stop-mark.md).
 - [Python's guard of unknown fields failed open](python-guard-failed-open.md).
 - [A read failed because its value could not be encoded](read-failed-in-an-encoder.md).
+- [A reader's goodbye is lost at a node of 0.5](readers-goodbye-lost-at-an-old-node.md).
 - [A reader's live handle led nowhere](readers-handle-kept-nothing.md).
 - [A rebooted node retired its own folder](rebooted-node-retired-its-own-folder.md).
 - [A set of records in another order was a false loss](reordered-set-was-a-false-loss.md).
@@ -75,6 +79,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A sum passed the range of its declared type](sum-passed-its-declared-type.md).
 - [`TooLarge` came from a value that was never committed](too-large-from-a-lost-write.md).
 - [TypeScript forgot which numbers were floats](typescript-forgot-whole-floats.md).
+- [The test of an upgrade starved its nodes](upgrade-test-starved-its-nodes.md).
 - [`tessel watch` missed a path that was replaced and put back](watch-missed-a-path-that-came-back.md).
 - [Replacing every machine stranded the workers](workers-stranded-by-replaced-machines.md).
 - [A write behind an interface lost its class](write-behind-an-interface-lost-its-class.md).
