@@ -8,6 +8,9 @@
 
 **The fix.** All three leave through `confirm_error`, unless they are `Timeout`, `Closed` or `Unreachable`. An attempt that has read too many keys cannot send their conditions, so it confirms only that what it saw is durable.
 
+At first `confirm_error` did not enrol the connection, as every other confirmation does. An attempt that had read its first handle at a host was then never confirmed, and reran without end.
+An outside test found that, and `test_handle_sources.py` has the case.
+
 **What it cost.** Such an error takes one more round trip, and becomes `Unreachable` if a host that was read has gone down.
 
 **The test** is `no_call_is_too_large_because_of_a_write_that_a_crash_then_loses`, which fails without the rule `FailuresAreConfirmed`.
