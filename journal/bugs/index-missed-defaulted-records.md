@@ -9,6 +9,9 @@ So had a Go slice, since a missing one is read as a nil slice, which as a bound 
 
 **The fix.** A typed declaration makes such a field [required](../required-fields.md). Both passes of an alteration, and every later write, refuse a record that lacks it.
 
+A tester then found that an alteration which replaced a field's only index ended the requirement, since it counted only the indexes that stayed. It now counts the added ones too,
+as `a_field_stays_required_as_its_only_index_is_replaced` shows.
+
 **What it cost.** An older release of a program, which does not know the field, can no longer write to the map once the index is there. See the design for the times.
 
 **What is left.** An index that was declared with no type, a Rust enum or a mixed Python union knows no default. Workers of 0.5 do not refuse a record.

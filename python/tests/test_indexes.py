@@ -124,3 +124,23 @@ def test_known_issue_an_index_knows_every_default(t: tessel.Tessel, declared: An
         return
     if found != [(9, Shop("b"))]:
         raise Disagrees
+
+
+@dataclass
+class Offer:
+    price: str
+
+
+@pytest.mark.parametrize(
+    "how", ["command", pytest.param("type", marks=pytest.mark.xfail(strict=True, raises=Disagrees))]
+)
+def test_known_issue_a_former_decimal_is_indexed_as_text(
+    t: tessel.Tessel, cluster: Cluster, how: str
+) -> None:
+    offers = t.ordered_map(of=(int, Shop)).of(int, Offer)
+    t.load(offers, {1: Offer("1.1"), 2: Offer("1.10")})
+    t.alter(offers, add_indexes={"it": ["price"]})
+    if how == "command":
+        cluster.ask("alter", offers.id, "--drop-index=it", "--add-index=it=price", "--text=price")
+    if t.atomically(offers.range, index="it", equal="1.1") != [(1, Offer("1.1"))]:
+        raise Disagrees

@@ -118,8 +118,22 @@ async fn a_field_is_required_for_as_long_as_an_index_has_it() {
         let why = put(&t, &plain, 2, &json!({ "count": 1 })).await.unwrap_err();
         assert!(why.contains("it lacks the field `rank`"), "{why}");
     }
-    t.alter(&plain, &add.drop_index("it"), drop).await.unwrap();
+    t.alter(&plain, &Alteration::new().drop_index("it"), drop).await.unwrap();
+    t.alter(&plain, &add, drop).await.unwrap();
     put(&t, &plain, 2, &json!({ "count": 1 })).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_field_stays_required_as_its_only_index_is_replaced() {
+    let (t, _folder) = alone().await;
+    for name in ["it", "other"] {
+        let shops: Shops = t.ordered_map(&Schema::new().index("it", &["rank"])).await.unwrap();
+        let plain: Plain = shops.erase().cast().unwrap();
+        let replace = Alteration::new().drop_index("it").add_index(name, &["rank", "name"]);
+        assert!(t.alter(&plain, &replace, drop).await.unwrap());
+        let why = put(&t, &plain, 1, &json!({ "name": "b" })).await.unwrap_err();
+        assert!(why.contains("it lacks the field `rank`"), "{why}");
+    }
 }
 
 #[tokio::test]

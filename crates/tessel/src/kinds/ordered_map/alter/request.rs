@@ -186,7 +186,8 @@ impl Alteration {
             records.as_ref().map(|it| RecordLayout::placing_of(prefix_len, it.hosts.len()));
         let placing = placing.filter(|&it| it != tables.placing()).unwrap_or(keys.placing);
         let choices = self.choices_for(&orders, layout)?;
-        let kept = keys.required.iter().filter(|it| self.keeps_index_on(it, layout));
+        let is_indexed = |field: &&String| orders.iter().any(|it| it.fields.contains(field));
+        let kept = keys.required.iter().filter(is_indexed);
         let required = Vec::from_iter(BTreeSet::from_iter(kept.chain(&self.defaulted).cloned()));
         let only_drops = self.builds_nothing() && !self.dropped.is_empty();
         for order in &mut orders {
