@@ -43,6 +43,18 @@ pub fn expect_refusal(rig: &Rig) {
     assert!(refusal.contains("one that `tessel status` does not list"), "{refusal}");
 }
 
+/// Waits until a node's disk has every host's whole log. The other two replicas can commit without it.
+fn await_all_flushed(rig: &Rig, node: NodeId) {
+    eventually("a node has flushed every log", || {
+        let survey = rig.survey().ok()?;
+        let is_flushed = |&host| {
+            let end = survey.replica(host, survey.leader(host)?)?.replica.last_index;
+            (survey.replica(host, node)?.replica.applied_index >= end).then_some(())
+        };
+        survey.map.hosts.keys().try_for_each(is_flushed)
+    });
+}
+
 /// Node 3 is down while the node at index `heir` takes over its replicas and acknowledges a write, so
 /// node 3 has neither the write nor the map. Then nodes 1 and 2 lose their disks, and the heir is the last
 /// to start again.
@@ -52,6 +64,7 @@ async fn lose_two_after_a_repair(mut rig: Rig, heir: impl FnOnce(&mut Rig) -> us
     let heir = heir(&mut rig);
     succeed(&rig, &["drain", "3"]);
     succeed(&rig, &["set", "stock", "8"]);
+    await_all_flushed(&rig, rig.node(heir).id());
     rig.kill_all();
     for index in (0..rig.nodes().len()).filter(|&index| index != heir) {
         if index != 2 {
@@ -99,6 +112,7 @@ fn a_recovery_does_not_begin_from_a_retired_folder() {
     rig.tessel(&["set", "--create", "stock", "7"]).ok();
     let retired = replace(&mut rig, 2);
     succeed(&rig, &["set", "stock", "8"]);
+    await_all_flushed(&rig, rig.node(2).id());
     rig.kill_all();
     rig.nodes()[..2].iter().for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
     let latest = rig.node(2).dir().with_extension("latest");
