@@ -87,7 +87,7 @@
     - { tx: [item, [work-queue.claim, $jobs, [seconds, 3600]], 2], gives: later }
     - { tx: [work-queue.len, $jobs], gives: 0 }
 
-- case: dead letters and an element are kept after what they were part of
+- case: dead letters outlast their queue, and an element keeps its array
   cluster: reclaiming
   steps:
     - do: [let, hosts, [hosts]]
@@ -95,5 +95,7 @@
     - tx: [do, [let, dead, [dead_letters, $jobs]], [let, element, [spread-array.at, $array, 3]], null]
     - live_variables: 5
     - do: [do, [forget, jobs], [forget, array]]
-    - live_variables: 2
+    - live_variables: 4
     - { tx: [list, [queue.len, $dead], [counter.get, $element]], gives: [0, 4] }
+    - do: [forget, element]
+    - live_variables: 1
