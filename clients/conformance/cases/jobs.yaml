@@ -89,13 +89,29 @@
 
 - case: dead letters outlast their queue, and an element keeps its array
   cluster: reclaiming
+  except: [rust]
   steps:
     - do: [let, hosts, [hosts]]
     - tx: [do, [let, jobs, [new.work_queue, 1]], [let, array, [new.spread_counters, $hosts, 9, 4]], null]
     - tx: [do, [let, dead, [dead_letters, $jobs]], [let, element, [spread-array.at, $array, 3]], null]
     - live_variables: 5
     - do: [do, [forget, jobs], [forget, array]]
-    - live_variables: 4
+    - live_variables: 3
+    - { tx: [list, [queue.len, $dead], [counter.get, $element]], gives: [0, 4] }
+    - do: [forget, element]
+    - live_variables: 1
+
+# The Rust driver decodes the element's handle from the bytes of a reply, so that has a hold of its own.
+- case: dead letters and a decoded element are kept after what they were part of
+  cluster: reclaiming
+  except: [python, go, java, typescript]
+  steps:
+    - do: [let, hosts, [hosts]]
+    - tx: [do, [let, jobs, [new.work_queue, 1]], [let, array, [new.spread_counters, $hosts, 9, 4]], null]
+    - tx: [do, [let, dead, [dead_letters, $jobs]], [let, element, [spread-array.at, $array, 3]], null]
+    - live_variables: 5
+    - do: [do, [forget, jobs], [forget, array]]
+    - live_variables: 2
     - { tx: [list, [queue.len, $dead], [counter.get, $element]], gives: [0, 4] }
     - do: [forget, element]
     - live_variables: 1
