@@ -111,6 +111,7 @@ pub fn play(
     }
 
     world.settle()?;
+    world.finalise_after_an_override()?;
     if plan.reads_results {
         // By then a collection has had its chance to delete what only a killed worker's results refer to.
         world.run_for(3 * world.pace().0);

@@ -127,6 +127,18 @@ impl World {
         true
     }
 
+    /// What is older than an override is reclaimed only once the upgrade is finalised, so the operator sees to that.
+    pub(crate) fn finalise_after_an_override(&mut self) -> crate::Verdict {
+        // It takes two steps, and the second is refused until every node has saved the first.
+        for _ in 0..10 {
+            if self.has_ordered_override && self.map().formats.in_use < Format::NEWEST {
+                self.inflict(Fault::Order(Order::Finalise));
+                self.settle()?;
+            }
+        }
+        Ok(())
+    }
+
     fn have_all_saved(&self, map: &ClusterMap) -> bool {
         map.members.keys().all(|&node| {
             self.machines
