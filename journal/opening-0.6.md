@@ -24,3 +24,6 @@ for 30 s in the simulator. It is back, with a story of its own. With it they reg
 **Tests that went.** Three expected failures needed a node, a client or the format of 0.4: a stale copy after an override, a node of 0.4 that comes back after one, and two restarts before finalising. None of those can now happen.
 `mixed_overrides.py` also gave a real override in the middle of an upgrade, and no test does that from 0.5 yet. A second reader found no other gap.
 The other tests that went asserted only what a cluster in format 0.4 does. Five were ported: the old copies' two stories, the outgrown folder, the wrong name of a machine, and the clients of two releases.
+
+**Two seeds of upgrades.** Seeds 668 and 967 of `--upgrade --deferred --reshape` kept garbage for good. Each had had an override, and had ended with its upgrade unfinalised, and such garbage waits for finalising by design.
+The simulated operator now finalises before garbage is judged, but only in a run that has ordered an override.
