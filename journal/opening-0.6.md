@@ -27,3 +27,6 @@ The other tests that went asserted only what a cluster in format 0.4 does. Five 
 
 **Two seeds of upgrades.** Seeds 668 and 967 of `--upgrade --deferred --reshape` kept garbage for good. Each had had an override, and had ended with its upgrade unfinalised, and such garbage waits for finalising by design.
 The simulated operator now finalises before garbage is judged, but only in a run that has ordered an override.
+
+**A seed of the feed.** In seed 733 of `--deferred --timers --kinds --feed`, the test's consumer ran out of time to catch up. It gained throughout, but each of its random restarts read 200 to 400 small pages again,
+because one host's closed mark was 2 s behind its log. The wait is now repeated for as long as the consumer gains. Whether that mark lags more than in 0.5 has not been measured.

@@ -88,10 +88,18 @@ impl FeedAudit {
             return Promise::Progress.broken("no backup can be taken".into());
         };
         self.0.borrow_mut().is_catching_up = true;
-        world.run_until("the consumer to catch up", |_| {
+        let is_over = || {
             let record = self.0.borrow();
             record.reached >= end || record.lapse.is_some() || record.violation.is_some()
-        })?;
+        };
+        // It goes on restarting, and may then read hundreds of small pages again. So it has more time for as long as it gains.
+        let mut furthest = self.0.borrow().reached;
+        while let Err(violation) = world.run_until("the consumer to catch up", |_| is_over()) {
+            if self.0.borrow().reached <= furthest {
+                return Err(violation);
+            }
+            furthest = self.0.borrow().reached;
+        }
         self.0.borrow_mut().is_ending = true;
         world.run_until("the consumer to be dropped", |_| self.0.borrow().has_ended)?;
 
