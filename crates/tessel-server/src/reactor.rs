@@ -117,8 +117,10 @@ pub struct Reactor {
     pub has_cores_to_spare: bool,
     /// Whether the next wait is expected to be short, even though the loop may not be busy.
     pub expects_input: bool,
-    /// Whether the node has so many workers that its loop leaves them the CPU: it does not linger, and keeps a pace under load.
+    /// Whether the node has so many workers that its loop leaves them the CPU, and does not linger.
     pub is_crowded: bool,
+    /// Whether other nodes run on this machine.
+    pub has_neighbours: bool,
     /// Whether other threads are at work for the next turn. The loop then rests until that is due.
     pub has_lent: bool,
 }
@@ -140,13 +142,15 @@ impl Reactor {
             has_cores_to_spare,
             expects_input,
             is_crowded,
+            has_neighbours: false,
             has_lent,
         })
     }
 
-    /// Whether the loop is keeping a pace.
+    /// Whether the loop is keeping a pace. Several loops could take the cores that a crowd needs. One alone
+    /// cannot, and its rests would only lengthen each hop of a commit (journal/hops.md).
     pub fn is_paced(&self) -> bool {
-        self.is_crowded && self.workload.is_streaming
+        self.has_neighbours && self.is_crowded && self.workload.is_streaming
     }
 
     pub fn registry(&self) -> io::Result<Registry> {

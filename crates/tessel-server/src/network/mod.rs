@@ -49,6 +49,7 @@ const CROWD: usize = 128;
 const ANSWERS_SHARE: usize = 12;
 
 pub struct Network {
+    me: NodeId,
     reactor: Reactor,
     acceptor: Acceptor,
     links: Links,
@@ -60,16 +61,18 @@ impl Network {
     pub fn new(
         me: NodeId,
         map: Arc<ClusterMap>,
-        reactor: Reactor,
+        mut reactor: Reactor,
         acceptor: Acceptor,
     ) -> io::Result<Self> {
+        reactor.has_neighbours = has_neighbours(me, &map);
         let links =
             Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), acceptor.identity());
         let workers = Workers::new(&reactor.registry()?, reactor.has_cores_to_spare)?;
-        Ok(Self { reactor, acceptor, links, workers, inputs: Vec::new() })
+        Ok(Self { me, reactor, acceptor, links, workers, inputs: Vec::new() })
     }
 
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        self.reactor.has_neighbours = has_neighbours(self.me, &map);
         self.links.set_map(map, Instant::now(), &mut self.inputs);
     }
 
@@ -221,4 +224,10 @@ impl Network {
         self.workers.leave_bells_to_ringer(self.reactor.is_paced());
         self.workers.flush(WORKERS_SLICE, &mut self.inputs);
     }
+}
+
+/// Whether another member is on the machine of `me`.
+fn has_neighbours(me: NodeId, map: &ClusterMap) -> bool {
+    let Some(own) = map.members.get(&me) else { return false };
+    map.members.iter().any(|(&node, it)| node != me && it.machine == own.machine)
 }

@@ -176,3 +176,18 @@ fn framed(message: &impl Serialize) -> Vec<u8> {
     frame::put(message, &mut bytes);
     bytes
 }
+
+#[test]
+fn a_crowded_node_keeps_a_pace_only_while_another_is_on_its_machine() {
+    let mut rig = Rig::first(&["127.0.0.1:1", "127.0.0.1:2"]);
+    let mut is_paced_among = |machines: [&str; 3]| {
+        let mut map = ClusterMap::clone(rig.network.links.map());
+        map.members.values_mut().zip(machines).for_each(|(it, name)| it.machine = name.into());
+        rig.network.set_map(map.into());
+        let reactor = &mut rig.network.reactor;
+        (reactor.is_crowded, reactor.workload.is_streaming) = (true, true);
+        reactor.is_paced()
+    };
+    assert!(!is_paced_among(["a", "b", "b"]));
+    assert!(is_paced_among(["a", "b", "a"]));
+}
