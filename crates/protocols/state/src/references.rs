@@ -129,21 +129,23 @@ impl References {
     /// forgotten. By then its worker has declared its own holds.
     #[inline]
     pub(super) fn add_results(&mut self, outcome: &Outcome) {
-        if !outcome.may_hold() {
-            return;
-        }
-        for var in outcome.held().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
-            self.add(Source::Name, &[var], |_| false);
+        if outcome.may_hold() {
+            self.for_each_result(outcome, |this, var| this.add(Source::Name, &[var], |_| false));
         }
     }
 
     #[inline]
     pub(super) fn remove_results(&mut self, outcome: &Outcome) {
-        if !outcome.may_hold() {
-            return;
+        if outcome.may_hold() {
+            self.for_each_result(outcome, |this, var| this.remove(Source::Name, &[var]));
         }
+    }
+
+    /// Most outcomes hold nothing, so this is kept out of the code that applies them all.
+    #[inline(never)]
+    fn for_each_result(&mut self, outcome: &Outcome, visit: impl Fn(&mut Self, VarId)) {
         for var in outcome.held().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
-            self.remove(Source::Name, &[var]);
+            visit(self, var);
         }
     }
 

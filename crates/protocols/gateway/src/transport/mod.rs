@@ -306,13 +306,12 @@ impl Transport {
     /// The node that leads `host`. If no leader is known, or the leader is suspected, starts a
     /// search and returns `None`.
     pub fn sound_leader(&mut self, host: HostId, now: Time) -> Option<NodeId> {
-        self.change_route(host, |route| {
-            let leader = route.leader.filter(|_| route.is_sound());
-            if leader.is_none() {
-                route.want(now);
-            }
-            leader
-        })
+        let route = self.route(host);
+        if route.is_sound() {
+            return route.leader;
+        }
+        self.change_route(host, |route| route.want(now));
+        None
     }
 
     pub fn is_sound(&mut self, host: HostId, now: Time) -> bool {

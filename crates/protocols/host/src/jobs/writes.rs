@@ -94,18 +94,15 @@ impl JobWrites {
 
     /// Finds the work queues in which the indexes of a part's puts could not stand in for their places.
     pub fn choose_records(&mut self, writes: &[Write], rivals: &Rivals, state: &State) {
-        let mut counts = BTreeMap::new();
-        for write in writes.iter().filter(|_| rules::JobsArePlacedByTimestamp.kept()) {
-            if let Write::Put(var, _) | Write::PutResult(var, _) = *write
-                && !counts.contains_key(&var)
-                && is_work_queue(var, state)
-            {
-                counts.insert(var, 0);
-            }
-        }
-        if counts.is_empty() {
+        let mut queues = writes.iter().filter_map(|write| match *write {
+            Write::Put(var, _) | Write::PutResult(var, _) if is_work_queue(var, state) => Some(var),
+            _ => None,
+        });
+        let Some(first) = queues.next().filter(|_| rules::JobsArePlacedByTimestamp.kept()) else {
             return;
-        }
+        };
+        let mut counts = BTreeMap::from([(first, 0)]);
+        counts.extend(queues.map(|var| (var, 0)));
         // Each of the part's writes to a queue may move the next index on by one.
         for write in writes {
             counts.entry(write.cell().var).and_modify(|count| *count += 1);
