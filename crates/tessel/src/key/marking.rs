@@ -345,7 +345,7 @@ impl<S: SerializeMap, const KEY: bool> Entries<S, KEY> {
             return self.inner.serialize_key(&Marked::<_, KEY>(key));
         };
         let declared = entries.add_key(key).map_err(ser::Error::custom)?;
-        declared.inspect(|key| self.record.note_declared(key, is_inner));
+        self.record.note_key(declared, is_inner);
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Which Rust types hold what a read has lost. The [comparison](crate::value::comparison) finds the losses.
 
 use std::collections::HashSet;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use super::loss::Barred;
 use super::omitted::omits;
 use super::records::{self, Record, Written};
+use super::specimen::Specimen;
 use crate::Dynamic;
 use crate::value::comparison::{self, Change, Loss};
 use crate::value::{self, Addresses, Item};
@@ -46,6 +47,7 @@ pub(super) fn barred<T: Serialize + DeserializeOwned>(
         _ => true,
     });
     let (mut barred, mut seen) = (Vec::new(), HashSet::new());
+    let (value, mut fields) = (Arc::new(Specimen::of::<T>(again.clone())), HashSet::new());
     // A newer program most often adds its own fields last, and the first loss of a type is the one that is named.
     for loss in losses.iter().rev() {
         let record = loss.record.and_then(record_at);
@@ -53,7 +55,7 @@ pub(super) fn barred<T: Serialize + DeserializeOwned>(
         let variants = written.variants.get(replacement);
         let kinds = (record.map(|it| (it.owner, it.name, &it.keys)), variants);
         if seen.insert((kinds, record.and_then(|it| it.within), loss.change == Change::Rounded)) {
-            barred.extend(holders(loss, record, &written));
+            barred.extend(holders(loss, record, &written, &value));
             let harm = loss.to_string();
             // A map lacks an entry if the type of its keys has changed one.
             let is_rekeyed =
@@ -62,18 +64,28 @@ pub(super) fn barred<T: Serialize + DeserializeOwned>(
             let named = keys.filter_map(|it| written.variants.get(it)).chain(variants).flatten();
             barred.extend(named.map(|it| Barred::named(it, &harm, false)));
         }
+        let holder = record.filter(|_| !matches!(loss.change, Change::Dropped(_)));
+        if let Some(record) = holder.filter(|it| fields.insert((it.owner, &it.own, loss.key))) {
+            let plain = written.plain_types_in(record, loss.key).into_iter();
+            barred.extend(plain.map(|it| Barred::named(it, &loss.to_string(), false)));
+        }
     }
     Ok(barred)
 }
 
 /// The types around a loss: `record`, and if that is only a collection, the struct that it is in.
-fn holders(loss: &Loss, record: Option<&Record>, written: &Written) -> Vec<Barred> {
+fn holders(
+    loss: &Loss,
+    record: Option<&Record>,
+    written: &Written,
+    value: &Arc<Specimen<'static>>,
+) -> Vec<Barred> {
     let outer = record.and_then(|it| match it.is_collection || it.is_dynamic() {
         true => it.within.map(|nth| &written.records[nth]),
         false => Some(it),
     });
     let typed = record.into_iter().chain(outer).filter(|it| !it.is_dynamic());
-    let mut holders = Vec::from_iter(typed.map(|it| Barred::record(it, loss)));
+    let mut holders = Vec::from_iter(typed.map(|it| Barred::record(it, value, loss)));
     match outer {
         Some(_) => {}
         None if loss.change == Change::Rounded => holders.push(Barred::loose_floats(loss)),

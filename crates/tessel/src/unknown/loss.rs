@@ -5,10 +5,8 @@
 
 use std::sync::Arc;
 
-use serde::Serialize;
-
 use super::records::{self, Record, Written};
-use crate::value;
+use super::specimen::Specimen;
 use crate::value::comparison::{Change, Loss};
 
 /// A type that may not be written.
@@ -22,7 +20,8 @@ pub(super) struct Barred {
 /// How a barred type is known.
 #[derive(Clone)]
 enum Shape {
-    Record(Arc<Record>),
+    /// By a record of it, which is in this value.
+    Record(Arc<Record>, Arc<Specimen<'static>>),
     /// By its name alone, wherever it is.
     Named,
     /// By its name alone, where it is outside any struct.
@@ -30,7 +29,7 @@ enum Shape {
 }
 
 impl Barred {
-    pub(super) fn record(record: &Record, loss: &Loss) -> Self {
+    pub(super) fn record(record: &Record, value: &Arc<Specimen<'static>>, loss: &Loss) -> Self {
         let remedy = match loss.change {
             Change::Dropped(_) if !record.is_collection => {
                 "add `#[serde(flatten)] unknown: BTreeMap<String, tessel::Dynamic>` to it"
@@ -40,7 +39,8 @@ impl Barred {
         };
         let what = format!("a `{}`", record.owner);
         let objection = objection_to(&what, &loss.to_string(), remedy);
-        Self { owner: record.owner, shape: Shape::Record(Arc::new(record.clone())), objection }
+        let shape = Shape::Record(Arc::new(record.clone()), value.clone());
+        Self { owner: record.owner, shape, objection }
     }
 
     /// A write of the type `owner` could do this `harm`.
@@ -60,21 +60,23 @@ impl Barred {
     /// What tells it from other barred types. The variants of one enum may wrap or flatten different structs.
     pub(super) fn identity(&self) -> Identity {
         match &self.shape {
-            Shape::Record(it) => (self.owner, it.name, it.inner.clone()),
+            Shape::Record(it, _) => (self.owner, it.name, it.inner.clone()),
             Shape::Named => (self.owner, "*", Vec::new()),
             Shape::Loose => (self.owner, "-", Vec::new()),
         }
     }
 
-    fn is_in(&self, written: &Written) -> bool {
+    fn is_in(&self, written: &Written, value: &Specimen) -> bool {
         match &self.shape {
             Shape::Loose => written.loose.contains(self.owner),
             _ if written.types().any(|it| it == self.owner) => true,
             Shape::Named => written.own.contains(self.owner),
-            Shape::Record(lossy) => written
-                .records
-                .iter()
-                .any(|it| is_rewrapped(lossy, it) || share_a_struct(lossy, it)),
+            Shape::Record(lossy, read) => written.records.iter().any(|it| {
+                is_rewrapped(lossy, it)
+                    || share_a_struct(lossy, it)
+                    || value.would_flatten(it, read, lossy)
+                    || read.would_flatten(lossy, value, it)
+            }),
         }
     }
 }
@@ -89,14 +91,9 @@ fn objection_to(what: &str, harm: &str, remedy: &str) -> Arc<str> {
     .into()
 }
 
-/// Why `value`, which is `encoded`, may not be written while these types are barred.
-pub(super) fn objection(
-    barred: &[Barred],
-    value: &impl Serialize,
-    encoded: &[u8],
-) -> Option<String> {
-    let written = records::of(value, value::outline(encoded).as_ref());
-    barred.iter().find(|it| it.is_in(&written)).map(|it| it.objection.to_string())
+/// Why a value may not be written while these types are barred.
+pub(super) fn objection(barred: &[Barred], written: &Written, value: &Specimen) -> Option<String> {
+    barred.iter().find(|it| it.is_in(written, value)).map(|it| it.objection.to_string())
 }
 
 /// Whether these may be one struct, which has been put into a wrapper or taken out of one.
@@ -106,16 +103,10 @@ fn is_rewrapped(one: &Record, other: &Record) -> bool {
 
 /// Whether one of these may have the other in a flattened field, or both may have the same struct in one.
 fn share_a_struct(one: &Record, other: &Record) -> bool {
-    let flattens = |outer: &Record, inner: &Record| {
-        let fields = if inner.name.is_empty() { &inner.declared } else { &inner.keys };
-        let is_shared = |key| outer.inner.contains(key);
-        fields.iter().any(is_shared)
-            && fields.iter().all(|key| is_shared(key) || inner.optional.contains(key))
-    };
     // Many enums have a tag of the same name, so that counts only with the same variant.
     let is_shared = |key: &Vec<u8>| match one.tags.iter().find(|[tag, _]| tag == key) {
         Some(tag) => other.tags.contains(tag),
         None => other.inner.contains(key),
     };
-    flattens(one, other) || flattens(other, one) || one.inner.iter().any(is_shared)
+    one.flattens(other) || other.flattens(one) || one.inner.iter().any(is_shared)
 }

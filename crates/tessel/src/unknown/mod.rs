@@ -8,6 +8,7 @@ mod compare;
 mod loss;
 mod omitted;
 pub(crate) mod records;
+mod specimen;
 
 use std::any::type_name;
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use tessel_wire::Value;
 use tessel_worker as worker;
 
 use self::loss::{Barred, Identity};
+use self::specimen::Specimen;
 use crate::handle::holding;
 use crate::value::read_back;
 use crate::{Error, Id, Result, Storable, Tx, exact, value};
@@ -71,7 +73,8 @@ impl Tx {
         };
         // The program's own code runs below, and may read, so the lock is not held.
         let losses = Vec::from_iter(losses.read().values().cloned());
-        let objection = loss::objection(&losses, value, encoded.bytes());
+        let written = records::of(value, value::outline(encoded.bytes()).as_ref());
+        let objection = loss::objection(&losses, &written, &Specimen::of::<T>(encoded.bytes()));
         objection.map_or(Ok(()), |why| self.refuse_to_drop(why))
     }
 

@@ -70,9 +70,7 @@ fn keeps<T: Serialize + DeserializeOwned>(
     if let Some(&answer) = ANSWERS.read().get(&question) {
         return answer;
     }
-    let mut wider = encoded[..record.header.start].to_vec();
-    _ = rmp::encode::write_map_len(&mut wider, record.keys.len() as u32 + 1);
-    wider.extend([key, field, &encoded[record.header.end..]].concat());
+    let wider = record.widened(encoded, &[[key, field]]);
     let read = holding::without_holds(|| value::parse::<T>(&wider[..].into()));
     let again = read.and_then(|it| value::caught(|| value::pack(&it))).unwrap_or_default();
     // Another field may differ, as one with a nonce does.

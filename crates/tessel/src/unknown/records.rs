@@ -38,6 +38,11 @@ pub(crate) struct Record {
     pub(super) is_collection: bool,
     /// The number of the innermost struct or variant around it.
     pub(super) within: Option<usize>,
+    /// The types of the program's own that it has outside any inner record, each with its field's encoded key. That is
+    /// empty where the field is not known.
+    pub(super) own: BTreeSet<(Vec<u8>, &'static str)>,
+    /// The key of the field that is being written.
+    field: Vec<u8>,
 }
 
 /// The types that a value is written with.
@@ -52,8 +57,8 @@ pub(super) struct Written {
     pub(super) loose: BTreeSet<&'static str>,
     /// The types of the program's own, at any depth.
     pub(super) own: BTreeSet<&'static str>,
-    /// How many structs and variants have been started and not ended.
-    open: usize,
+    /// The numbers of the structs and variants that have been started and not ended.
+    open: Vec<usize>,
 }
 
 /// The name that [`Written::loose`] has for any float of 32 bits.
@@ -64,6 +69,13 @@ impl Written {
     pub(super) fn types(&self) -> impl Iterator<Item = &'static str> {
         let records = self.records.iter().filter(|it| !it.is_dynamic()).map(|it| it.owner);
         records.chain(self.variants.values().flatten().copied())
+    }
+
+    /// The types of the program's own under one `key` of a record, such as a newtype of a set. A struct, an enum or a
+    /// text is not among them, since its own losses are told apart, and nor is a type that `serde` has derived.
+    pub(super) fn plain_types_in(&self, record: &Record, key: &[u8]) -> Vec<&'static str> {
+        let own = record.own.iter().filter(|it| it.0.is_empty() || it.0 == key).map(|it| it.1);
+        own.filter(|&name| !name.contains("::__") && self.types().all(|it| it != name)).collect()
     }
 
     /// The types that may hold a loss which is outside any struct. A `String` changes only bytes, so it counts
@@ -85,6 +97,27 @@ impl Record {
     /// A [`Dynamic`] keeps all that it is given.
     pub(super) fn is_dynamic(&self) -> bool {
         self.owner == type_name::<Dynamic>()
+    }
+
+    /// The keys that are fields of a struct.
+    pub(super) fn fields(&self) -> &[Vec<u8>] {
+        if self.name.is_empty() { &self.declared } else { &self.keys }
+    }
+
+    /// Whether it may have `inner` in a flattened field.
+    pub(super) fn flattens(&self, inner: &Self) -> bool {
+        let is_shared = |key| self.inner.contains(key);
+        inner.fields().iter().any(is_shared)
+            && inner.fields().iter().all(|key| is_shared(key) || inner.optional.contains(key))
+    }
+
+    /// The `encoded` value that it is in, with these keys and values added to it.
+    pub(super) fn widened(&self, encoded: &[u8], added: &[[&[u8]; 2]]) -> Vec<u8> {
+        let mut wider = encoded[..self.header.start].to_vec();
+        _ = rmp::encode::write_map_len(&mut wider, (self.keys.len() + added.len()) as u32);
+        wider.extend(added.as_flattened().concat());
+        wider.extend(&encoded[self.header.end..]);
+        wider
     }
 
     /// Whether it is a struct in a transparent type, or in a variant that adds no map of its own.
@@ -129,8 +162,13 @@ pub(crate) fn resume(records: Vec<Record>) {
 pub(crate) fn note_part(type_name: &'static str) {
     note(|it| {
         let name = pointee(type_name);
-        it.loose.extend((it.open == 0).then_some(name));
-        it.own.extend(is_programs_own(name).then_some(name));
+        it.loose.extend(it.open.is_empty().then_some(name));
+        if is_programs_own(name) {
+            it.own.insert(name);
+            if let Some(record) = it.open.last().and_then(|&number| it.records.get_mut(number)) {
+                record.own.insert((record.field.clone(), name));
+            }
+        }
     });
 }
 
@@ -189,7 +227,7 @@ impl Started {
     pub(crate) fn by(type_name: &'static str) -> Self {
         Self(note(|it| {
             it.records.push(Record { owner: pointee(type_name), ..Record::default() });
-            it.open += 1;
+            it.open.push(it.records.len() - 1);
             it.records.len() - 1
         }))
     }
@@ -210,12 +248,14 @@ impl Started {
         self.change(|record| record.is_flattened = true);
     }
 
-    /// Notes a field of a struct that has a flattened one.
-    pub(crate) fn note_declared(self, key: &Dynamic, is_inner: bool) {
+    /// Notes the next key of a struct that has a flattened field. It is given only if it is declared.
+    pub(crate) fn note_key(self, declared: Option<&Dynamic>, is_inner: bool) {
         self.change(|record| {
-            let key = rmp_serde::to_vec(key).unwrap_or_default();
-            record.inner.extend(is_inner.then(|| key.clone()));
-            record.declared.push(key);
+            record.field = declared.and_then(|it| rmp_serde::to_vec(it).ok()).unwrap_or_default();
+            if declared.is_some() {
+                record.inner.extend(is_inner.then(|| record.field.clone()));
+                record.declared.push(record.field.clone());
+            }
         });
     }
 
@@ -232,8 +272,10 @@ impl Started {
     /// Notes a field of a struct, which holds a `T`.
     pub(crate) fn note_field<T: ?Sized>(self, field: &str) {
         self.change(|record| {
+            record.field.clear();
+            _ = rmp::encode::write_str(&mut record.field, field);
             if type_name::<T>().ends_with('>') {
-                record.optional.extend(rmp_serde::to_vec(field).ok());
+                record.optional.push(record.field.clone());
             }
         });
     }
@@ -244,7 +286,7 @@ impl Started {
 
     pub(crate) fn end(self) {
         if self.0.is_some() {
-            note(|it| it.open -= 1);
+            note(|it| it.open.pop());
         }
     }
 

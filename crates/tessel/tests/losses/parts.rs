@@ -107,24 +107,80 @@ async fn an_enum_is_not_barred_for_the_name_of_its_tag() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the repeated item was dropped")]
-async fn known_issue_a_changed_part_that_is_no_record_does_not_leave_its_struct() {
+async fn a_changed_part_that_is_no_record_does_not_leave_its_struct() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Weight(f32);
+    #[derive(Serialize, Deserialize)]
+    enum Labelled {
+        With(Tags),
+    }
     let (t, _folder) = alone().await;
-    let moved = objection(&t, record([("part", twice())]), done::<Tags>).await;
+    let stored = || record([("part", twice())]);
+    assert!(names(objection(&t, stored(), done::<Tags>).await, "\"cold\""));
+    assert!(names(objection(&t, stored(), |it: Flat<Order<Tags>>| it.part.part).await, "\"cold\""));
+    let (with, unwrap) = (record([("With", twice())]), |Labelled::With(was)| Done { was });
+    assert!(names(objection(&t, with, unwrap).await, "\"cold\""));
+    let weights = record([("part", vec![Dynamic::from(0.1)].into())]);
+    assert!(names(objection(&t, weights, done::<Vec<Weight>>).await, "0.1"));
+}
+
+#[tokio::test]
+async fn a_part_that_has_lost_nothing_may_leave_its_struct() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Id(u64);
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Label {
+        Cold,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Parcel {
+        id: Id,
+        labels: BTreeSet<Label>,
+    }
+    let (t, _folder) = alone().await;
+    let labels = vec![Dynamic::from("Cold"); 2].into();
+    let stored = record([("id", 1.into()), ("labels", labels), ("note", "new".into())]);
+    let parts = |mut it: Parcel| Done { was: (it.id, it.labels.pop_first()) };
+    assert_eq!(objection(&t, stored, parts).await, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the repeated item was dropped")]
+async fn known_issue_a_changed_part_of_a_standard_type_does_not_leave_its_struct() {
+    let (t, _folder) = alone().await;
+    let moved = objection(&t, record([("part", twice())]), done::<BTreeSet<String>>).await;
     assert!(moved.is_some(), "the repeated item was dropped");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_struct_that_skips_a_field_only_once_it_is_flattened_stays_barred() {
+async fn a_struct_that_skips_a_field_only_while_it_is_flattened_stays_barred() {
     #[derive(Serialize, Deserialize)]
     struct Pick {
+        #[serde(default, skip_serializing_if = "is_zero")]
         count: i64,
         #[serde(default, skip_serializing_if = "String::is_empty")]
         by: String,
     }
+    fn is_zero(count: &i64) -> bool {
+        *count == 0
+    }
     let (t, _folder) = alone().await;
-    let stored = record([("count", 1.into()), ("by", "Ann".into()), ("note", "new".into())]);
-    let flattened = |it: Pick| Flat { part: Pick { by: String::new(), ..it } };
-    assert!(objection(&t, stored, flattened).await.is_some(), "the field was dropped");
+    let stored = || record([("count", 1.into()), ("by", "Ann".into()), ("note", "new".into())]);
+    let flattened = |it: Pick| vec![Flat { part: Pick { by: String::new(), ..it } }];
+    assert!(names(objection(&t, stored(), flattened).await, "\"note\""));
+    let emptied = |_: Pick| Flat { part: Pick { count: 0, by: String::new() } };
+    assert!(names(objection(&t, stored(), emptied).await, "\"note\""));
+    let skipped = record([("count", 1.into()), ("note", "new".into())]);
+    let taken_out = |it: Flat<Pick>| Pick { by: "Ann".into(), ..it.part };
+    assert!(names(objection(&t, skipped, taken_out).await, "\"note\""));
+
+    #[derive(Serialize, Deserialize)]
+    struct Count {
+        count: i64,
+        #[serde(flatten)]
+        unknown: BTreeMap<String, Dynamic>,
+    }
+    let other = |it: Pick| Flat { part: Count { count: it.count, unknown: BTreeMap::new() } };
+    assert_eq!(objection(&t, stored(), other).await, None);
 }
