@@ -328,6 +328,7 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 				unknown.Set(reflect.ValueOf(map[string]any{}))
 			}
 			unknown.Interface().(map[string]any)[name], err = decodeAs[any](e)
+			e.noteKept(layout, name)
 		} else {
 			err = e.decoder.Skip()
 		}

@@ -169,7 +169,7 @@ func (l *level) UnmarshalText(text []byte) error { l.name = string(text); return
 
 func TestALossIsNotBlamedOnTheStructsBesideIt(t *testing.T) {
 	type older struct{ Count int }
-	type sibling struct{ Count int }
+	type sibling struct{ Size int }
 	type settings struct {
 		Level level
 		Parts map[string]struct {

@@ -33,6 +33,7 @@ func forgetLosses() {
 	looseFloats.objection.Store(nil)
 	for _, it := range layouts.Range {
 		it.(*layout).objection.Store(nil)
+		it.(*layout).withoutPlace.Store(nil)
 	}
 }
 

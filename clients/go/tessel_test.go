@@ -25,6 +25,7 @@ func must[T any](value T, err error) T {
 func connect(t *testing.T) *Client {
 	client := must(Connect(t.Context()))
 	t.Cleanup(func() { client.Close() })
+	t.Cleanup(forgetLosses)
 	return client
 }
 

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 )
 
 // Once this process has read a type of struct with a loss, it writes no struct of that type. A loss is
@@ -26,7 +28,34 @@ func (tx *Tx) DropUnknownFields() {
 }
 
 // looseFloats stands in for the struct of a float32 that is in none.
-var looseFloats = &layout{of: reflect.TypeFor[float32]()}
+var looseFloats = &layout{of: reflect.TypeFor[float32](), bars: new(bars)}
+
+// bars says why a type of struct may not be written. Each reason is nil until there is a loss.
+type bars struct {
+	objection atomic.Pointer[string]
+	// This holds only for a record with no place for unknown fields. The struct has been read inside
+	// one that has such a place, and would leave those fields behind.
+	withoutPlace atomic.Pointer[string]
+}
+
+var (
+	barsLock sync.Mutex
+	allBars  = map[reflect.Type]*bars{}
+)
+
+// barsOf gives the same bars to structs that can be converted to each other, since a conversion leaves
+// no trace. An empty struct has nothing to convert.
+func barsOf(t reflect.Type) *bars {
+	barsLock.Lock()
+	defer barsLock.Unlock()
+	for other, shared := range allBars {
+		if t == other || t.NumField() > 0 && t.ConvertibleTo(other) {
+			return shared
+		}
+	}
+	allBars[t] = new(bars)
+	return allBars[t]
+}
 
 // A record is a struct in a request, and the offset at which it starts.
 type record struct {
@@ -39,6 +68,18 @@ type record struct {
 type loss struct {
 	owner  *layout
 	change string
+	keeper *layout // The struct that embeds the owner and has kept the field, if one has.
+}
+
+// noteKept notes that a struct has put a field in its place for unknown ones. The field may belong to
+// any struct that it embeds.
+func (e *exchange) noteKept(keeper *layout, name string) {
+	for _, inner := range keeper.embedded {
+		isNoted := func(it loss) bool { return it.owner == inner && it.keeper != nil }
+		if inner.unknown == nil && inner.withoutPlace.Load() == nil && !slices.ContainsFunc(e.losses, isNoted) {
+			e.losses = append(e.losses, loss{inner, fmt.Sprintf("drop the stored field %.40q", name), keeper})
+		}
+	}
 }
 
 // decodeAndCompare decodes a struct or a float32 that is in no struct, and notes what it has lost.
@@ -120,12 +161,16 @@ func lossesOf(stored, again []byte, records []record) (losses []loss, err error)
 		err = e.read(reply, &found)
 	}
 	for _, it := range found {
-		losses = append(losses, loss{types[it.owner], it.change})
+		losses = append(losses, loss{owner: types[it.owner], change: it.change})
 	}
 	return losses, err
 }
 
 func (it loss) objection() string {
+	if it.keeper != nil {
+		return fmt.Sprintf("this process has read a %v inside a %v that has unknown fields, so to write one without them could %s; "+
+			"move the place for unknown fields to the embedded struct, or call tx.DropUnknownFields() first", it.owner.of, it.keeper.of, it.change)
+	}
 	what, remedy := it.owner.of.String(), "use a type that keeps the value, such as a float64 for a float32"
 	if it.owner == looseFloats {
 		what += " outside any struct"
@@ -143,7 +188,10 @@ func (it loss) objection() string {
 // belongs to a struct or to one that it embeds, so a loss counts for them all.
 func remember(losses []loss) {
 	for _, it := range losses {
-		if it.owner.objection.Load() == nil {
+		if it.keeper != nil {
+			why := it.objection()
+			it.owner.withoutPlace.CompareAndSwap(nil, &why)
+		} else if it.owner.objection.Load() == nil {
 			why := it.objection()
 			for _, inner := range it.owner.embedded {
 				inner.objection.CompareAndSwap(nil, &why)
@@ -156,16 +204,24 @@ func remember(losses []loss) {
 // objectionTo says why these structs may not be written. It is nil if they may.
 func objectionTo(written []record) *string {
 	for _, it := range written {
-		if why := it.objection.Load(); why != nil {
+		if why := it.objectionIn(it.layout); why != nil {
 			return why
 		}
 		for _, inner := range it.embedded {
-			if why := inner.objection.Load(); why != nil {
+			if why := inner.objectionIn(it.layout); why != nil {
 				return why
 			}
 		}
 	}
 	return nil
+}
+
+// objectionIn says why its struct may not be written as this record, or embedded in it.
+func (it *bars) objectionIn(record *layout) *string {
+	if why := it.objection.Load(); why != nil || record.unknown != nil {
+		return why
+	}
+	return it.withoutPlace.Load()
 }
 
 // embeddedLayouts lists the structs, at any depth, whose fields are stored as those of t.

@@ -7,8 +7,6 @@ import (
 	"testing"
 )
 
-// Each test has types of its own, since the process remembers which have lost a field.
-
 func newer() any { return map[string]any{"Count": 1, "Note": "new"} }
 
 func TestALoadKeepsUnknownFields(t *testing.T) {
@@ -95,18 +93,16 @@ func TestATypeThatHasRoundedAFloatIsNotWritten(t *testing.T) {
 	expectWords(t, store(t, c, read(0.1)), ErrMisuse, "0.1", `"Weights"`, "float64")
 	expectError(t, store(t, c, []any{label{0.1}, float32(0.1)}), nil)
 
-	t.Cleanup(func() { looseFloats.objection.Store(nil) })
 	expectWords(t, store(t, c, must(readAs[[]float32](t, c, []any{0.1}))), ErrMisuse, "outside any struct")
 	expectError(t, store(t, c, []any{label{0.1}, 0.1}), nil)
 }
 
 func TestAStructThatEntersOrLeavesAnEmbeddingKeepsUnknownFields(t *testing.T) {
-	c := connect(t)
 	t.Run("from one struct to another", func(t *testing.T) {
 		type pick struct{ Count int }
 		type order struct{ pick }
 		type invoice struct{ pick }
-		expectError(t, move(t, c, func(it order) invoice { return invoice(it) }), ErrMisuse)
+		expectError(t, move(t, connect(t), func(it order) invoice { return invoice(it) }), ErrMisuse)
 	})
 	t.Run("to a struct with a place of its own", func(t *testing.T) {
 		type pick struct{ Count int }
@@ -115,17 +111,17 @@ func TestAStructThatEntersOrLeavesAnEmbeddingKeepsUnknownFields(t *testing.T) {
 			pick
 			Unknown map[string]any `tessel:"*"`
 		}
-		expectError(t, move(t, c, func(it order) invoice { return invoice{pick: it.pick} }), ErrMisuse)
+		expectError(t, move(t, connect(t), func(it order) invoice { return invoice{pick: it.pick} }), ErrMisuse)
 	})
 	t.Run("out", func(t *testing.T) {
 		type pick struct{ Count int }
 		type order struct{ pick }
-		expectError(t, move(t, c, func(it order) pick { return it.pick }), ErrMisuse)
+		expectError(t, move(t, connect(t), func(it order) pick { return it.pick }), ErrMisuse)
 	})
 	t.Run("in", func(t *testing.T) {
 		type pick struct{ Count int }
 		type invoice struct{ pick }
-		expectError(t, move(t, c, func(it pick) invoice { return invoice{it} }), ErrMisuse)
+		expectError(t, move(t, connect(t), func(it pick) invoice { return invoice{it} }), ErrMisuse)
 	})
 }
 
@@ -160,22 +156,49 @@ func expectKnownIssue(t *testing.T, shows bool, issue string) {
 	}
 }
 
-func TestKnownIssueAConversionKeepsUnknownFields(t *testing.T) {
+func TestAConversionKeepsUnknownFields(t *testing.T) {
 	type job struct{ Count int }
 	type done job
+	type tagged struct {
+		Count int `tessel:"count"`
+	}
+	type other struct{ Count int64 }
+	type ignored struct{}
 	c := connect(t)
-	converted := done(must(readAs[job](t, c, newer())))
-	expectKnownIssue(t, !keepsNote(t, c, converted), "a conversion dropped a field")
+	expectError(t, store(t, c, done{1}), nil)
+	expectWords(t, move(t, c, func(it job) done { return done(it) }), ErrMisuse, "job", `"Note"`)
+	expectError(t, move(t, c, func(it job) tagged { return tagged(it) }), ErrMisuse)
+	expectError(t, store(t, c, other{1}), nil)
+	expectError(t, move(t, c, func(ignored) struct{} { return struct{}{} }), nil)
 }
 
-func TestKnownIssueAStructThatLeavesItsOuterPlaceKeepsUnknownFields(t *testing.T) {
+func TestAStructThatLeavesItsOuterPlaceKeepsUnknownFields(t *testing.T) {
 	type pick struct{ Count int }
 	type order struct {
 		pick
 		Unknown map[string]any `tessel:"*"`
 	}
+	type invoice struct{ pick }
 	c := connect(t)
-	moved := must(readAs[order](t, c, newer())).pick
+	expectError(t, store(t, c, must(readAs[order](t, c, pick{1})).pick), nil)
+	read := must(readAs[order](t, c, newer()))
+	expectWords(t, store(t, c, read.pick), ErrMisuse, "pick", "order", `"Note"`, "move the place")
+	expectError(t, store(t, c, invoice{read.pick}), ErrMisuse)
+	if !keepsNote(t, c, read) {
+		t.Error("the note was dropped")
+	}
+	expectError(t, store(t, c, order{pick: pick{2}}), nil)
+}
+
+func TestKnownIssueAStructThatGoesToAnotherPlaceKeepsUnknownFields(t *testing.T) {
+	type pick struct{ Count int }
+	type order struct {
+		pick
+		Unknown map[string]any `tessel:"*"`
+	}
+	type invoice order
+	c := connect(t)
+	moved := invoice{pick: must(readAs[order](t, c, newer())).pick}
 	expectKnownIssue(t, !keepsNote(t, c, moved), "a move dropped a field")
 }
 
