@@ -17,7 +17,7 @@ import pytest
 from conftest import ROOT
 from pydantic import create_model
 from test_aio import asynchronous
-from test_rewrites import NANOS, NEWER, with_count
+from test_rewrites import NANOS, NEWER, Lower, Status, with_count
 from typing_extensions import TypedDict
 
 import tessel
@@ -60,20 +60,6 @@ def keeps(old, new):
     if type(old) is str and type(new) is bytes:
         return old.replace("-", "") == new.hex()
     return repr(old) == repr(new)
-
-
-class Status(str, enum.Enum):
-    PAID = "Paid"
-    UNKNOWN = "Unknown"
-
-    @classmethod
-    def _missing_(cls, _):
-        return cls.UNKNOWN
-
-
-class Lower(str):
-    def __new__(cls, text):
-        return super().__new__(cls, text.lower())
 
 
 class Counted(TypedDict):
@@ -369,6 +355,20 @@ def test_a_set_that_has_merged_a_repeat_bars_no_other(t):
     with pytest.raises(tessel.Misuse, match="drop the stored item 1"):
         t.var(read_as(t, [1, 1, 2], set[int]))
     assert stored_as(t, {1, 7}) == [1, 7]
+
+
+@pytest.mark.parametrize("key", [None, "tags"])
+def test_a_set_that_has_merged_a_repeat_is_not_changed_in_its_place(t, key):
+    def add(stored, items):
+        var = t.var({key: stored}).of(dict[str, set[int]]) if key else t.var(stored).of(set[int])
+        t.atomically(var.modify, lambda it: {key: it[key] | items} if key else it | items)
+        now = t.atomically(var.of().read)
+        return now[key] if key else now
+
+    with pytest.raises(tessel.Misuse, match="drop the stored item 1"):
+        add([1, 1, 2], {3})
+    assert add([1, 1, 2], set()) == [1, 1, 2]
+    assert add([1, 2], {3}) == [1, 2, 3]
 
 
 @pytest.mark.parametrize("how", ["insert", "insert_many", "load"])

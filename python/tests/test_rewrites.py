@@ -337,8 +337,8 @@ def test_the_value_of_an_enum_does_not_become_another_member_of_its_union(t):
 class Status(str, enum.Enum):
     """It reads a newer program's members as unknown."""
 
-    PAID = "paid"
-    UNKNOWN = "unknown"
+    PAID = "Paid"
+    UNKNOWN = "Unknown"
 
     @classmethod
     def _missing_(cls, _):
@@ -519,8 +519,8 @@ class Float64(float):
     [
         (float, Float64("nan"), float("nan")),
         (int | float, Float64(1.5), 1.5),
-        (int | str, Status.PAID, "paid"),
-        (Literal["paid", "due"], Status.PAID, "paid"),
+        (int | str, Status.PAID, "Paid"),
+        (Literal["Paid", "due"], Status.PAID, "Paid"),
         (dict, defaultdict(list, a=[(1, 2)]), {"a": [[1, 2]]}),
     ],
 )

@@ -16,7 +16,16 @@ from .overwriting import read_aside
 from .parts import Pairs, held_by
 from .serializers import serialized_fields
 from .simple import DEPTH, is_simple
-from .unknown import ANY, changed_kinds, class_of, harm_of_change, layout_of, marked_kinds, refusal
+from .unknown import (
+    ANY,
+    MERGED,
+    changed_kinds,
+    class_of,
+    harm_of_change,
+    layout_of,
+    marked_kinds,
+    refusal,
+)
 
 
 def check_losses(value: Any, hint: Any, stored: Any, old: Any = None) -> None:
@@ -40,9 +49,11 @@ def check_losses(value: Any, hint: Any, stored: Any, old: Any = None) -> None:
         raise Misuse(refusal(kind, marked_kinds[kind]))
     if not (changed := kinds & changed_kinds.keys()):
         return
-    fresh = Counter(_leaves(_native.as_stored(stored))) - Counter(_leaves(old))
+    after = Counter(_leaves(_native.as_stored(stored)))
+    before = Counter(() if old is None else _leaves(old))
+    fresh, gone = after - before, before - after
     for kind in changed:
-        if harm := _change_among(fresh, kind, parts):
+        if harm := _change_among(fresh, kind, parts) or _repeat_among(gone, kind):
             raise Misuse(
                 f"this process has read a {kind.__qualname__} with a loss, so this write could "
                 f"{harm}; read that as a type which keeps it, or call `tx.drop_unknown_fields()` "
@@ -62,6 +73,11 @@ def _change_among(fresh: abc.Iterable[tuple[str, str]], kind: type, parts: list[
             if own is None or text in own:
                 return harm
     return None
+
+
+def _repeat_among(gone: abc.Iterable[tuple[str, str]], kind: type) -> str | None:
+    """What a write would do, if a leaf that is `gone` is an item that a set has merged."""
+    return next(filter(None, (harm_of_change(kind, repr(MERGED), it) for _, it in gone)), None)
 
 
 def _texts_in(instances: list[Any]) -> set[str] | None:

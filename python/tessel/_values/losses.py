@@ -21,7 +21,7 @@ from .reading import reader_of
 from .serializers import serialized_fields
 from .spellings import Respelling
 from .storing import UNSTORABLE
-from .unknown import ANY, class_of, layout_of, mark, mark_class, note_change
+from .unknown import ANY, MERGED, class_of, layout_of, mark, mark_class, note_change
 
 
 def read(stored: Any, hint: Any) -> Any:
@@ -151,6 +151,8 @@ def _note_losses(stored: Any, made: Any, hint: Any) -> None:
                 around_it = entries if under is ANY else entries[key]
                 values = [] if id(around_it) in listed else _lists_in(around_it)
                 listed[id(around_it)] = around_it
+                for kind in kinds:
+                    note_change(kind, MERGED, old, harm)
         if type(old) is float and type(new) is int:
             harm = harm.replace(f"stored {new} ", f"stored {old} ")
         for value in values:

@@ -30,6 +30,8 @@ changed_kinds: dict[type, dict[int, str]] = {}
 #: Stands for the key of a changed value that may have been moved anywhere, and for a value that
 #: lacks the same part however it is changed further.
 ANY = object()
+#: Stands for the key of a stored item that a set has merged with an equal one.
+MERGED = object()
 #: How many of a class's changes are described, and how many are told apart. Each of the others
 #: stands for any value under its key, which bounds the memory.
 _DESCRIBED_CHANGES, _MOST_CHANGES = 1000, 1_000_000
