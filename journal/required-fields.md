@@ -20,7 +20,8 @@ Only the last was built, so the others have no numbers.
 ## Where it is stored
 
 A client of 0.5 refuses a layout that has one more item, and must keep working through an upgrade. It does pass over a number field that no index has.
-So a required field is in that list, behind a prefix that begins with NUL. Dumps and backups carry it with no change.
+So a required field was first in that list, behind a prefix. But [0.5's `alter` prunes the list](bugs/old-alter-erased-required-fields.md).
+Required fields are now in the stored name of the keys' order, which 0.5 copies and never looks up. Dumps and backups carry it with no change.
 
 A worker of 0.5 was run against such a map. It read and wrote it, and stored a record without the field. So the check is only on new records and in an alteration's two passes,
 and a record that slipped in can still be replaced, removed or restored. `--rebuild-index` names it.
@@ -33,6 +34,7 @@ That holds for one read. `value/sample.rs` reads until it has a value: it adds e
 - A field that was never reported missing, and is not nil in the sample, has a default.
 - A field that, once given, is only in a flattened map or nowhere, is not the struct's.
 - A flattened enum or `Option` has values with other fields. It shows by an unknown variant, or by an error that the type ignores, and the sample then proves nothing.
+- An enum whose tag is among its fields is sampled once for each variant. As in a Python union, a field is required only if every variant has it.
 - With no sample, the struct's own field counts as defaulted if it rejects nil. That may require a field without need, but only of records that the type could not read.
 
 ## What it costs

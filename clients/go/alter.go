@@ -40,7 +40,7 @@ func (m OrderedMap[K, V]) Alter(ctx context.Context, c *Client, a Alteration) (c
 	if a.PartitionBy != 0 {
 		options["partition_by"] = a.PartitionBy
 	}
-	err = c.ask(ctx, &changed, "alter", m.Handle, options, numbersOf[V](Schema{}), namesOf[V](), defaultedOf[V]())
+	err = c.ask(ctx, &changed, "alter", m.Handle, options, decimalsOf[V](), namesOf[V](), defaultedOf[V]())
 	if partly, ok := err.(*PartlyAlteredError); ok {
 		partly.Cause = contextError(ctx, partly.Cause)
 	}

@@ -92,6 +92,25 @@ func TestAnIndexAgreesWithTheTypedRecords(t *testing.T) {
 	}
 }
 
+func TestAFormerDecimalIsIndexedAsTextUnlessItWasDeclaredANumber(t *testing.T) {
+	type Decimal struct{ cents }
+	type shop struct{ Price Decimal }
+	type offer struct{ Price string }
+	c := connect(t)
+	for least, numbers := range map[string][]string{"10": nil, "9.5": {"Price"}} {
+		offers := must(Atomically(t.Context(), c, func(tx *Tx) (offers OrderedMap[int, offer], err error) {
+			offers.Handle = must(NewOrderedMap[int, shop](tx, Schema{Numbers: numbers})).Handle
+			_, err = offers.InsertMany(tx, []Entry[int, offer]{{1, offer{"9.5"}}, {2, offer{"10"}}})
+			return offers, err
+		}))
+		must(offers.Alter(t.Context(), c, Alteration{AddIndexes: map[string][]string{"it": {"Price"}}}))
+		found := must(Atomically(t.Context(), c, func(tx *Tx) ([]Entry[int, offer], error) { return offers.Range(tx, Range{Index: "it"}) }))
+		if found[0].Value.Price != least {
+			t.Errorf("with the numbers %v, the index gives %v", numbers, found)
+		}
+	}
+}
+
 func oneIf(it bool) int {
 	if it {
 		return 1

@@ -1,9 +1,6 @@
 package tessel
 
-import (
-	"reflect"
-	"slices"
-)
+import "reflect"
 
 // An OrderedMap can be read in the order of its keys, or of an index on its records' fields. It may
 // have counter fields, as a [RecordMap] does.
@@ -30,16 +27,16 @@ type Schema struct {
 	PartitionBy int
 }
 
-func numbersOf[V any](schema Schema) []string {
-	numbers := slices.Clone(schema.Numbers)
+func decimalsOf[V any]() []string {
+	var names []string
 	if record := pointee(reflect.TypeFor[V]()); record.Kind() == reflect.Struct {
 		for _, f := range layoutOf(record).fields {
 			if isDecimal(pointee(record.FieldByIndex(f.index).Type)) {
-				numbers = append(numbers, f.name)
+				names = append(names, f.name)
 			}
 		}
 	}
-	return numbers
+	return names
 }
 
 // defaultedOf lists the fields that are slices. A missing one is read as a nil slice, which is stored
@@ -65,12 +62,12 @@ func pointee(t reflect.Type) reflect.Type {
 
 // NewOrderedMap makes an empty ordered map.
 func NewOrderedMap[K, V any](tx *Tx, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy, defaultedOf[V]())
+	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters, schema.Numbers, namesOf[V](), schema.PartitionBy, defaultedOf[V](), decimalsOf[V]())
 }
 
 // NewSpreadOrderedMap is like [NewOrderedMap], but the entries are spread evenly over hosts.
 func NewSpreadOrderedMap[K, V any](tx *Tx, hosts []Host, schema Schema) (OrderedMap[K, V], error) {
-	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, numbersOf[V](schema), namesOf[V](), schema.PartitionBy, defaultedOf[V]())
+	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters, schema.Numbers, namesOf[V](), schema.PartitionBy, defaultedOf[V](), decimalsOf[V]())
 }
 
 // A Range is some of an [OrderedMap]'s entries, in some order. The zero Range is all of them, in the

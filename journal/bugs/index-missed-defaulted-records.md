@@ -12,8 +12,10 @@ So had a Go slice, since a missing one is read as a nil slice, which as a bound 
 A tester then found that an alteration which replaced a field's only index ended the requirement, since it counted only the indexes that stayed. It now counts the added ones too,
 as `a_field_stays_required_as_its_only_index_is_replaced` shows.
 
+A Rust enum showed no default at first. One whose tag is among its fields now does, as `an_enum_shows_the_defaults_of_the_fields_that_all_its_variants_have` shows.
+
 **What it cost.** An older release of a program, which does not know the field, can no longer write to the map once the index is there. See the design for the times.
 
-**What is left.** An index that was declared with no type, a Rust enum or a mixed Python union knows no default. Workers of 0.5 do not refuse a record.
+**What is left.** An index that was declared with no type, or with a mixed union or enum, [knows no default](../what-the-guard-cannot-see.md#defaults-that-no-declaration-shows). Workers of 0.5 do not refuse a record.
 
 **The tests** are `tests/library/indexes.rs`, `test_indexes.py`, `indexes_test.go` and `IndexesTest.java`. Each compares indexes with the sorted records.

@@ -7,7 +7,7 @@
 **The cause.** A layout kept only the number fields that some index had. So dropping an index and adding it again also lost the declaration.
 Rust also never looked for decimals in the records' type, as the other typed clients do.
 
-**The fix.** A layout keeps every declaration. Only `--text` ends one, as the field gets its only index. Rust declares an indexed `Decimal` or `BigDecimal` by itself.
+**The fix.** A layout keeps every declaration. Only `--text` ends one, as the field gets its only index. (A type's decimals were kept in the same way, [which was wrong](former-decimal-sorted-as-a-number.md).) Rust declares an indexed `Decimal` or `BigDecimal` by itself.
 
 **What it cost.** A layout has a few more names. An `alter` by a client of 0.5 still drops those that no index has.
 

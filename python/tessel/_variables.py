@@ -249,8 +249,8 @@ class Variables(ABC):
         `record_map`. `alter` changes these later. If `of` gives an indexed field a default other
         than None, the map refuses a record that lacks the field.
         """
-        arguments = [dict(indexes or {}), counters, _numbers(numbers, of), _fields(of)]
-        return self._create("ordered_map", host, [*arguments, 0, _defaulted(of)], *of)
+        arguments = [dict(indexes or {}), counters, numbers, _fields(of)]
+        return self._create("ordered_map", host, [*arguments, 0, *_special_fields(of)], *of)
 
     def spread_ordered_map(
         self,
@@ -267,9 +267,9 @@ class Variables(ABC):
         With `partition_by`, each key is a tuple, and that many of its first items choose its host.
         A range of keys that share those items then involves only that host.
         """
-        arguments = [self._hosts(hosts), dict(indexes or {}), counters, _numbers(numbers, of)]
+        arguments = [self._hosts(hosts), dict(indexes or {}), counters, numbers, _fields(of)]
         return self._create(
-            "spread_ordered_map", None, [*arguments, _fields(of), partition_by, _defaulted(of)], *of
+            "spread_ordered_map", None, [*arguments, partition_by, *_special_fields(of)], *of
         )
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
@@ -331,18 +331,12 @@ class Variables(ABC):
         return None if hosts is None else self._listed(hosts)
 
 
-def _numbers(declared: Sequence[str], of: tuple[Any, ...]) -> Sequence[str]:
-    if isinstance(declared, str) or len(of) < 2:  # The library refuses text in place of a list.
-        return declared
-    return [*declared, *decimal_fields(of[1])]
-
-
 def _fields(of: tuple[Any, ...]) -> list[str] | None:
     return stored_fields(of[1]) if len(of) > 1 else None
 
 
-def _defaulted(of: tuple[Any, ...]) -> list[str]:
-    return defaulted_fields(of[1]) if len(of) > 1 else []
+def _special_fields(of: tuple[Any, ...]) -> list[list[str]]:
+    return [defaulted_fields(of[1]), decimal_fields(of[1])] if len(of) > 1 else []
 
 
 def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:

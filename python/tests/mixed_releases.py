@@ -8,6 +8,7 @@ import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -197,3 +198,36 @@ def test_the_last_release_reads_a_map_that_this_one_has_altered(address: str) ->
         assert t.alter(lots, add_indexes={"day": ["day"]}, hosts=[1])
         assert t.alter(lots, drop_indexes=["week"])
         assert run(OLD, address, "get", "lots") == run(NEW, address, "get", "lots")
+
+
+@dataclass
+class Shop:
+    name: str
+    region: str = "eu"
+    price: str = "1"
+
+
+def test_an_alteration_by_the_last_release_keeps_the_required_fields(address: str) -> None:
+    with tessel.connect(address) as t:
+        indexes = {"region": ["region"], "price": ["price"]}
+        shops = t.ordered_map(indexes=indexes, numbers=["price"], of=(int, Shop))
+        t.register("shops", shops)
+        t.load(shops, {1: Shop("a", price="10"), 2: Shop("b", price="9.5")})
+    for change in (
+        "--add-index=region=region",
+        "--add-index=name=name",
+        "--rebuild-index=region",
+        "--spread",
+        "--drop-index=price",
+    ):
+        run(OLD, address, "alter", "shops", change)
+        with tessel.connect(address) as t, pytest.raises(tessel.Misuse, match="field `region`"):
+            t.atomically(t.lookup("shops").insert, 3, {"name": "c", "price": "1"})
+    assert run(OLD, address, "get", "shops") == run(NEW, address, "get", "shops")
+
+    # That release forgets a number with its last index, and both must then sort the field alike.
+    run(OLD, address, "alter", "shops", "--drop-index=region")
+    run(OLD, address, "alter", "shops", "--add-index=price=price", "--text=price")
+    with tessel.connect(address) as t:
+        t.atomically((shops := t.lookup("shops")).insert, 3, {"name": "c", "price": "2"})
+        assert [key for key, _ in t.atomically(shops.range, index="price")] == [1, 3, 2]

@@ -131,16 +131,20 @@ class Offer:
     price: str
 
 
-@pytest.mark.parametrize(
-    "how", ["command", pytest.param("type", marks=pytest.mark.xfail(strict=True, raises=Disagrees))]
-)
-def test_known_issue_a_former_decimal_is_indexed_as_text(
-    t: tessel.Tessel, cluster: Cluster, how: str
+@pytest.mark.parametrize("numbers", [[], ["price"]])
+@pytest.mark.parametrize("how", ["ordered_map", "spread_ordered_map"])
+def test_a_former_decimal_is_indexed_as_text_unless_it_was_declared_a_number(
+    t: tessel.Tessel, how: str, numbers: list[str]
 ) -> None:
-    offers = t.ordered_map(of=(int, Shop)).of(int, Offer)
+    offers = getattr(t, how)(numbers=numbers, of=(int, Shop)).of(int, Offer)
     t.load(offers, {1: Offer("1.1"), 2: Offer("1.10")})
     t.alter(offers, add_indexes={"it": ["price"]})
-    if how == "command":
-        cluster.ask("alter", offers.id, "--drop-index=it", "--add-index=it=price", "--text=price")
-    if t.atomically(offers.range, index="it", equal="1.1") != [(1, Offer("1.1"))]:
-        raise Disagrees
+    found = [key for key, _ in t.atomically(offers.range, index="it", equal="1.1")]
+    assert found == ([1, 2] if numbers else [1])
+
+
+def test_the_command_makes_text_of_an_indexed_decimal(t: tessel.Tessel, cluster: Cluster) -> None:
+    offers = t.ordered_map(indexes={"it": ["price"]}, of=(int, Shop)).of(int, Offer)
+    t.load(offers, {1: Offer("1.1"), 2: Offer("1.10")})
+    cluster.ask("alter", offers.id, "--drop-index=it", "--add-index=it=price", "--text=price")
+    assert t.atomically(offers.range, index="it", equal="1.1") == [(1, Offer("1.1"))]

@@ -18,8 +18,8 @@ pub async fn alter(tessel: Tessel, mut args: Arguments, limit: Limit) -> Result<
         alteration = with_option(alteration, &name, given)?;
     }
     let decimals = texts(&mut args)?;
-    check_fields(&alteration.fields(), vec![args.value()].into())?;
-    let alteration = alteration.typed(&decimals, &texts(&mut args)?);
+    let known = check_fields(&alteration.fields(), vec![args.value()].into())?;
+    let alteration = alteration.typed(&known, &decimals, &texts(&mut args)?);
     match tessel.alter_until(limit.reached(), &map, &alteration, drop).await {
         Ok(has_changed) => Ok(has_changed.into()),
         Err(AlterFailure::NotApplied(error)) => Err(limit.explain(error).into()),

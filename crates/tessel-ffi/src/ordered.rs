@@ -11,7 +11,7 @@ pub const VERBS: [&str; 4] = ["range", "range_page", "first", "last"];
 
 /// Makes a map from its indexes, each a name with a list of fields, the names of its counter fields and of its
 /// numbers, perhaps those of all its records' fields, perhaps how many items of a key partition it, and perhaps the
-/// names of the fields that have a default other than nil.
+/// names of the fields that have a default other than nil, and of those that hold decimals.
 pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHandle> {
     let mut schema = Schema::new();
     for (name, mut fields) in named(args.value())? {
@@ -27,13 +27,17 @@ pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHand
     check_fields(&schema.fields(), vec![args.value()].into())?;
     let schema = schema.partition_by(args.optional(Arguments::number)?.unwrap_or(0));
     let schema = texts(&mut args)?.iter().fold(schema, |it, field| it.defaulted(field));
+    let schema = texts(&mut args)?.iter().fold(schema, |it, field| it.decimal(field));
     Ok(tx.spread_ordered_map::<Dynamic, Dynamic>(hosts, &schema)?.erase())
 }
 
-/// Checks the fields that a call `declares` against the next argument, unless that is nil.
-pub(crate) fn check_fields(declares: &[&str], mut args: Arguments) -> Result<(), Error> {
-    let Some(has) = args.optional(|it| it.list()?.rest(Arguments::text))? else { return Ok(()) };
-    tessel::binding::check_fields(declares, &Vec::from_iter(has.iter().map(String::as_str)))
+/// Checks the fields that a call `declares` against the next argument, unless that is nil. Returns that argument's fields.
+pub(crate) fn check_fields(declares: &[&str], mut args: Arguments) -> Result<Vec<String>, Error> {
+    let Some(has) = args.optional(|it| it.list()?.rest(Arguments::text))? else {
+        return Ok(Vec::new());
+    };
+    tessel::binding::check_fields(declares, &Vec::from_iter(has.iter().map(String::as_str)))?;
+    Ok(has)
 }
 
 /// Gives a list of `[key, value]`. For a page it gives that list and a bookmark. The option `only` has a list of the

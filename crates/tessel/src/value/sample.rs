@@ -9,7 +9,7 @@ use std::fmt::Display;
 use std::iter::repeat_n;
 use std::sync::LazyLock;
 
-use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
+use serde::de::value::{MapAccessDeserializer, MapDeserializer, SeqDeserializer};
 use serde::de::{
     self, DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer, MapAccess, Visitor,
 };
@@ -49,6 +49,8 @@ pub(crate) struct Sampler {
     /// One for each map and each plain value, in the order in which they are read.
     parts: RefCell<Vec<Part>>,
     next: Cell<usize>,
+    /// Whether it samples one variant of an enum whose tag is among the fields.
+    is_variant: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +58,8 @@ struct Part {
     /// A map's keys, or else a plain value's place among the [`LIKELY`] ones.
     keys: Vec<String>,
     nth: usize,
+    /// The name of a variant, which a plain value is in place of any of those.
+    variant: Option<Name>,
 }
 
 /// A value that a type has made.
@@ -66,6 +70,18 @@ pub(crate) struct Sample<T> {
 }
 
 impl Sampler {
+    /// One for each variant, if a `T` is an enum whose tag is among its fields.
+    pub fn of_variants<T: DeserializeOwned>() -> Option<Vec<Self>> {
+        let of = |tag: Name, variant| {
+            let record = Part { keys: vec![tag.into()], ..Part::default() };
+            let parts = vec![record, Part { variant: Some(variant), ..Part::default() }];
+            Self { parts: parts.into(), is_variant: true, ..Self::default() }
+        };
+        let Stop::Missing(tag) = read::<T>(OnlyTag(None))?.err()? else { return None };
+        let Stop::Variants(all) = read::<T>(OnlyTag(Some(tag)))?.err()? else { return None };
+        Some(all.iter().map(|variant| of(tag, variant)).collect())
+    }
+
     pub fn sample<T: DeserializeOwned>(&self) -> Option<Sample<T>> {
         for _ in 0..READS {
             self.next.set(0);
@@ -73,7 +89,12 @@ impl Sampler {
             match read(Source { sampler: self, depth: 0 })? {
                 Ok(value) => return Some(Sample { value, is_one_of_several: HAS_STOPPED.get() }),
                 Err(Stop::Learnt) => {}
-                Err(Stop::Hopeless) => return None,
+                // A variant's fields are looked at only once the whole map has been read.
+                Err(Stop::Missing(name)) if self.is_variant && !self.gives(name) => self.give(name),
+                Err(Stop::Variants([first, ..])) if self.is_variant => {
+                    self.parts.borrow_mut().last_mut()?.variant = Some(first);
+                }
+                Err(Stop::Hopeless | Stop::Variants(_)) => return None,
                 Err(Stop::Missing(_) | Stop::Rejected) => {
                     let mut parts = self.parts.borrow_mut();
                     parts.truncate(self.next.get());
@@ -191,6 +212,26 @@ impl<'de> MapAccess<'de> for OneEntry<'_> {
     }
 }
 
+/// A map that is empty, or has this tag with the name of no variant. Only a derived enum is given it, since a
+/// program's own code may not expect such a map.
+struct OnlyTag(Option<Name>);
+
+impl<'de> Deserializer<'de> for OnlyTag {
+    type Error = Stop;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        match type_name::<V>().contains("::TaggedContentVisitor<") {
+            true => visitor.visit_map(MapDeserializer::new(self.0.into_iter().zip(["\0"]))),
+            false => Err(Stop::Hopeless),
+        }
+    }
+
+    forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit
+        unit_struct newtype_struct seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}
+
 /// The name of a type, without its own arguments.
 fn path_of<T>() -> &'static str {
     let name = type_name::<T>();
@@ -204,6 +245,8 @@ type Name = &'static str;
 enum Stop {
     Missing(Name),
     Rejected,
+    /// It needs one of these names. If that is the tag of a flattened enum, each has different fields.
+    Variants(&'static [Name]),
     /// The next read will go further.
     Learnt,
     Hopeless,
@@ -225,9 +268,8 @@ impl de::Error for Stop {
         Self::Missing(name).noted()
     }
 
-    /// It is the tag of a flattened enum, whose variants have different fields.
-    fn unknown_variant(_: &str, _: &[Name]) -> Self {
-        Self::Hopeless.noted()
+    fn unknown_variant(_: &str, all: &'static [Name]) -> Self {
+        Self::Variants(all).noted()
     }
 }
 
@@ -244,12 +286,13 @@ impl Source<'_> {
 
     fn likely(self) -> Dynamic {
         let at = self.sampler.step();
-        LIKELY[self.sampler.parts.borrow()[at].nth].clone()
+        let part = &self.sampler.parts.borrow()[at];
+        part.variant.map_or_else(|| LIKELY[part.nth].clone(), Into::into)
     }
 
     fn entries<'de>(self, keys: Vec<String>) -> Result<impl MapAccess<'de, Error = Stop>, Stop> {
         let inner = self.inner()?;
-        Ok(de::value::MapDeserializer::new(keys.into_iter().map(move |key| (key, inner))))
+        Ok(MapDeserializer::new(keys.into_iter().map(move |key| (key, inner))))
     }
 }
 
@@ -265,6 +308,9 @@ impl<'de> Deserializer<'de> for Source<'_> {
     type Error = Stop;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        if self.sampler.is_variant && self.depth == 0 {
+            return self.deserialize_map(visitor);
+        }
         self.likely().deserialize_any(visitor).map_err(|_| Stop::Rejected)
     }
 

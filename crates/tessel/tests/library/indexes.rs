@@ -139,16 +139,16 @@ async fn a_field_stays_required_as_its_only_index_is_replaced() {
 #[tokio::test]
 async fn a_record_that_an_older_client_has_stored_without_a_required_field_can_be_removed() {
     let (t, _folder) = alone().await;
+    let root = |id: tessel::Id| -> TVar<(Dynamic, Vec<(String, Dynamic, Dynamic)>, Dynamic)> {
+        t.handle(format!("var:{}", id.variable()).parse().unwrap()).unwrap().cast().unwrap()
+    };
     let shops: Shops = t.ordered_map(&Schema::new().index("it", &["rank"])).await.unwrap();
-    let root = format!("var:{}", shops.id().variable()).parse().unwrap();
-    let root: TVar<Vec<Dynamic>> = t.handle(root).unwrap().cast().unwrap();
-    // Release 0.5 reads three items here.
-    let [.., required] = <[Dynamic; 3]>::try_from(get(&t, &root).await).unwrap();
     let plain: Plain = t.ordered_map(&Schema::new().index("it", &["rank"])).await.unwrap();
     put(&t, &plain, 1, &json!({ "name": "b" })).await.unwrap();
-    let root = format!("var:{}", plain.id().variable()).parse().unwrap();
-    let root: TVar<Vec<Dynamic>> = t.handle(root).unwrap().cast().unwrap();
-    set(&t, &root, [&get(&t, &root).await[..2], &[required]].concat()).await;
+    // Release 0.5 reads three items here. The name of the first order lists the required fields.
+    let mut layout = get(&t, &root(plain.id())).await;
+    layout.1[0].0 = get(&t, &root(shops.id())).await.1.remove(0).0;
+    set(&t, &root(plain.id()), layout).await;
     // This has the worker read the layout again.
     t.alter(&plain, &Alteration::new().add_index("name", &["name"]), drop).await.unwrap();
     put(&t, &plain, 2, &json!({ "name": "b" })).await.unwrap_err();
@@ -168,6 +168,34 @@ async fn a_field_stays_a_number_until_it_is_declared_text() {
         t.alter(&plain, &add, drop).await.unwrap();
         assert_eq!(keys(&t, &plain, "it").await, sorted);
         t.alter(&plain, &Alteration::new().drop_index("it"), drop).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_former_decimal_is_indexed_as_text_unless_it_was_declared_a_number() {
+    #[derive(Serialize, Deserialize)]
+    struct Offer {
+        price: String,
+    }
+    let (t, _folder) = alone().await;
+    let (schema, add) = (Schema::new().index("it", &["price"]), Alteration::new());
+    for (schema, declare, sorted) in [
+        (schema.clone(), add.clone(), [1, 0]),
+        (schema.clone().number("price"), add.clone(), [0, 1]),
+        (schema, add.clone().number("price"), [0, 1]),
+    ] {
+        let shops: Shops = t.ordered_map(&schema).await.unwrap();
+        let (plain, offers): (Plain, TOrderedMap<u32, Offer>) =
+            (shops.erase().cast().unwrap(), shops.erase().cast().unwrap());
+        put(&t, &plain, 0, &json!({ "price": "9.5" })).await.unwrap();
+        put(&t, &plain, 1, &json!({ "price": "10" })).await.unwrap();
+        t.alter(&plain, &declare, drop).await.unwrap();
+        // A program may read an indexed decimal as text, and that changes no index.
+        let add = add.clone().add_index("it", &["price"]);
+        assert!(!t.alter(&offers, &add, drop).await.unwrap());
+        t.alter(&plain, &Alteration::new().drop_index("it"), drop).await.unwrap();
+        t.alter(&offers, &add, drop).await.unwrap();
+        assert_eq!(keys(&t, &plain, "it").await, sorted);
     }
 }
 

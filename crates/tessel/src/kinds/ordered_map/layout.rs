@@ -84,8 +84,10 @@ pub struct Order {
     pub trees: Vec<VarId>,
     /// How it sorts. All the orders of a map have the same.
     pub collation: Collation,
-    /// The map's fields that are declared numbers.
+    /// The map's fields that sort as numbers.
     pub numbers: Vec<String>,
+    /// Those of them that a program has declared by name. A type has shown the others, and a later type may differ.
+    pub declared: Vec<String>,
     /// The map's indexed fields that every record must have. A type that has declared the index reads a missing one as
     /// a default, whereas the index would take it for nil.
     pub required: Vec<String>,

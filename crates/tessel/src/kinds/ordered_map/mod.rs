@@ -97,6 +97,7 @@ pub struct Schema {
     indexes: Vec<(String, Vec<String>)>,
     counters: Vec<String>,
     numbers: Vec<String>,
+    decimals: Vec<String>,
     defaulted: Vec<String>,
     prefix_len: usize,
 }
@@ -127,6 +128,13 @@ impl Schema {
         self
     }
 
+    /// Says that the records' type has a decimal in this field.
+    #[doc(hidden)]
+    pub fn decimal(mut self, field: &str) -> Self {
+        self.decimals.push(field.into());
+        self
+    }
+
     /// Says that the records' type reads this field as a default other than nil, where it is not stored.
     #[doc(hidden)]
     pub fn defaulted(mut self, field: &str) -> Self {
@@ -147,12 +155,14 @@ impl Schema {
         indexed.chain(&self.counters).chain(&self.numbers).map(String::as_str).collect()
     }
 
-    /// What a new map stores of its fields, if its records' type has shown this of them.
-    fn declarations(&self, typed: &TypedFields) -> Vec<String> {
+    /// The name of a new map's first order, and its number fields, if its records' type has shown this of them.
+    fn declarations(&self, typed: &TypedFields) -> (String, BTreeSet<String>) {
         let is_indexed = |field: &&String| self.indexes.iter().any(|it| it.1.contains(field));
-        let numbers = BTreeSet::from_iter(self.numbers.iter().chain(&typed.decimals));
-        let defaulted = self.defaulted.iter().chain(&typed.defaulted);
-        stored::declarations(numbers, BTreeSet::from_iter(defaulted.filter(is_indexed)))
+        let numbers = self.numbers.iter().chain(&self.decimals).chain(&typed.decimals);
+        let required = self.defaulted.iter().chain(&typed.defaulted).filter(is_indexed);
+        let name =
+            stored::name_of_keys(BTreeSet::from_iter(required), BTreeSet::from_iter(&self.numbers));
+        (name, numbers.cloned().collect())
     }
 
     fn check(&self) -> Result<(), String> {
@@ -386,13 +396,13 @@ impl Tx {
             return Err(Error::Invalid("an ordered map needs at least one host".into()).into());
         }
         schema.check().map_err(Error::Invalid)?;
-        let declarations = schema.declarations(&TypedFields::of::<V>(&schema.fields())?);
+        let (name, numbers) = schema.declarations(&TypedFields::of::<V>(&schema.fields())?);
         let counters = Vec::from_iter(schema.counters.iter().map(String::as_str));
         let records = self.record_map_on::<K, V>(hosts, &counters, schema.prefix_len)?;
-        let orders = [Default::default()].into_iter().chain(schema.indexes.clone());
+        let orders = [(name, Vec::new())].into_iter().chain(schema.indexes.clone());
         let orders = orders.map(|(name, fields)| Ok((name, fields, self.record_tables(hosts)?)));
         let orders = orders.collect::<Attempt<Vec<_>>>()?;
-        let layout = self.encode(&(records, orders, declarations))?;
+        let layout = self.encode(&(records, orders, numbers))?;
         self.create(Kind::OrderedMap, 0, Shape::One(Content::Value(layout)))
     }
 }

@@ -1,5 +1,7 @@
 //! The value in an ordered map's own variable. A map with the order of release 0.3 has only the first two items.
 
+use std::mem::take;
+
 use serde::{Deserialize, Serialize};
 use tessel_wire::{ClusterId, HostId, Value, VarId};
 
@@ -9,20 +11,36 @@ use crate::key::sorting::Collation;
 use crate::kinds::record_map::layout::RecordLayout;
 use crate::{AnyHandle, Dynamic, Id, Kind, Result, binding, value};
 
-/// What the name of a [required](Order::required) field begins with, in the list of the number fields. A client of
-/// release 0.5 would refuse a layout with one more item, but it passes over a name that no index has.
-const REQUIRED: &str = "\0required ";
+const REQUIRED: &str = "required";
+const DECLARED: &str = "declared";
 
-/// The one list in which both kinds of field are stored.
-pub(super) fn declarations<'a>(
-    numbers: impl IntoIterator<Item = &'a String>,
+/// The stored name of the keys' order, which lists the [required](Order::required) and the [declared](Order::declared)
+/// fields, as in `required 4 rank`. The number is the length of the field's name.
+///
+/// A client of release 0.5 refuses a layout with one more item, and its alterations prune the list of numbers. But it
+/// stores this name as it has found it.
+pub(super) fn name_of_keys<'a>(
     required: impl IntoIterator<Item = &'a String>,
-) -> Vec<String> {
-    let required = required.into_iter().map(|name| format!("{REQUIRED}{name}"));
-    numbers.into_iter().cloned().chain(required).collect()
+    declared: impl IntoIterator<Item = &'a String>,
+) -> String {
+    let required = required.into_iter().map(|field| (REQUIRED, field));
+    let all = required.chain(declared.into_iter().map(|field| (DECLARED, field)));
+    all.map(|(kind, field)| format!("{kind} {} {field}", field.len())).collect()
 }
 
-/// The record map, the orders, the [`declarations`], the epoch and any alteration.
+/// The fields of one kind in a [`name_of_keys`].
+fn listed_in<'a>(mut name: &'a str, wanted: &str) -> Option<Vec<&'a str>> {
+    let mut fields = Vec::new();
+    while let Some((kind, rest)) = name.split_once(' ') {
+        let (length, rest) = rest.split_once(' ')?;
+        let (field, rest) = rest.split_at_checked(length.parse().ok()?)?;
+        fields.extend((kind == wanted).then_some(field));
+        name = rest;
+    }
+    Some(fields)
+}
+
+/// The record map, the orders, the number fields, the epoch and any alteration.
 #[derive(Deserialize)]
 struct Layout(
     Dynamic,
@@ -61,7 +79,7 @@ struct NewPending<'a> {
     id: u32,
     orders: Dynamic,
     records: Option<StoredRecords<AnyHandle>>,
-    numbers: Vec<String>,
+    numbers: &'a [String],
     texts: &'a [String],
     bytes: bool,
 }
@@ -91,7 +109,7 @@ impl OrderedLayout {
                     None => None,
                 },
                 orders: orders_in(orders, Some(numbers.clone()))?,
-                choices: Choices { numbers: numbers_in(&numbers), texts, has_bytes: bytes },
+                choices: Choices { numbers, texts, has_bytes: bytes },
             }),
             None => None,
         };
@@ -102,8 +120,7 @@ impl OrderedLayout {
     /// What the variable of `map` holds if it has this layout.
     pub(super) fn to_value(&self, map: &AnyHandle, cluster: ClusterId) -> Result<Value> {
         let keys = &self.orders[0];
-        let numbers = (keys.collation != Collation::V0_3)
-            .then(|| declarations(&keys.numbers, &keys.required));
+        let numbers = (keys.collation != Collation::V0_3).then_some(&keys.numbers);
         let (records, orders) = (map.part(self.records), stored_orders(&self.orders, map));
         let pending =
             self.pending.as_ref().map(|Pending { id, orders, records, choices }| NewPending {
@@ -118,11 +135,11 @@ impl OrderedLayout {
                 }),
                 id: *id,
                 orders: stored_orders(orders, map),
-                numbers: declarations(&choices.numbers, &orders[0].required),
+                numbers: &choices.numbers,
                 texts: &choices.texts,
                 bytes: choices.has_bytes,
             });
-        match (&numbers, self.epoch, pending) {
+        match (numbers, self.epoch, pending) {
             (None, 0, None) => value::encode(&(records, orders), cluster),
             (_, 0, None) => value::encode(&(records, orders, numbers), cluster),
             (_, epoch, pending) => {
@@ -132,28 +149,44 @@ impl OrderedLayout {
     }
 }
 
-fn numbers_in(declared: &[String]) -> Vec<String> {
-    declared.iter().filter(|it| !it.starts_with(REQUIRED)).cloned().collect()
-}
-
-fn orders_in(stored: Vec<StoredOrder>, declared: Option<Vec<String>>) -> Option<Vec<Order>> {
-    let collation = if declared.is_some() { Collation::V0_4 } else { Collation::V0_3 };
-    let declared = declared.unwrap_or_default();
+fn orders_in(mut stored: Vec<StoredOrder>, numbers: Option<Vec<String>>) -> Option<Vec<Order>> {
+    let collation = if numbers.is_some() { Collation::V0_4 } else { Collation::V0_3 };
+    let (numbers, name) = (numbers.unwrap_or_default(), take(&mut stored.first_mut()?.0));
+    // Release 0.5 may have dropped a field's last index since, and then the field is no number either.
+    let listed = |kind, stays: &dyn Fn(&String) -> bool| {
+        let fields = listed_in(&name, kind)?.into_iter().map(String::from);
+        Some(Vec::from_iter(fields.filter(stays)))
+    };
+    let required = listed(REQUIRED, &|field| stored.iter().any(|order| order.1.contains(field)))?;
+    let declared = listed(DECLARED, &|field| numbers.contains(field))?;
     let order = |StoredOrder(name, fields, trees, is_added, placing)| {
         let trees = trees.iter().map(|tree| Some(binding::unheld(tree)?.id().var));
-        let (trees, numbers) = (trees.collect::<Option<_>>()?, numbers_in(&declared));
-        let required =
-            declared.iter().filter_map(|it| it.strip_prefix(REQUIRED)).map(Into::into).collect();
-        Some(Order { name, fields, trees, collation, numbers, required, is_added, placing })
+        let trees = trees.collect::<Option<_>>()?;
+        let (numbers, declared, required) = (numbers.clone(), declared.clone(), required.clone());
+        Some(Order {
+            name,
+            fields,
+            trees,
+            collation,
+            numbers,
+            declared,
+            required,
+            is_added,
+            placing,
+        })
     };
-    stored.into_iter().map(order).collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())
+    stored.into_iter().map(order).collect()
 }
 
 fn stored_orders(orders: &[Order], map: &AnyHandle) -> Dynamic {
     let handle = |&var: &VarId| map.part(Id { kind: Kind::Map, var, extent: 0 }).to_dynamic();
     let stored = |order: &Order| {
         let fields = order.fields.iter().map(String::as_str).collect();
-        let items = [order.name.as_str().into(), fields, order.trees.iter().map(handle).collect()];
+        let name = match order.fields.is_empty() {
+            true => name_of_keys(&order.required, &order.declared),
+            false => order.name.clone(),
+        };
+        let items = [name.into(), fields, order.trees.iter().map(handle).collect()];
         let more = (order.is_added || order.placing != 0)
             .then(|| [order.is_added.into(), order.placing.into()]);
         Dynamic::Array(items.into_iter().chain(more.into_iter().flatten()).collect())

@@ -12,9 +12,11 @@ use crate::value::sample::{Entry, Sample, Sampler};
 use crate::value::{self, flattened};
 use crate::{Dynamic, Error, Result};
 
-/// Those of some fields that an index must treat specially.
-#[derive(Debug, Default, PartialEq)]
+/// What a type shows of some fields.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct TypedFields {
+    /// Those of which it tells whether they hold decimals.
+    pub known: Vec<String>,
     pub decimals: Vec<String>,
     /// Where one of these is not stored, the type reads something other than nil.
     pub defaulted: Vec<String>,
@@ -26,7 +28,10 @@ impl TypedFields {
         check_fields_of::<V>(names)?;
         let mut fields = Self::default();
         for &name in names {
-            let Some(Entry { field_type, takes_nil }) = Entry::of::<V>(name) else { continue };
+            let Some(Entry { field_type, takes_nil }) = Entry::of::<V>(name) else {
+                fields.defaulted.extend(variants_default::<V>(name).then(|| name.into()));
+                continue;
+            };
             let sampler = Sampler::default();
             let (bare, is_needed) =
                 (sampler.sample::<V>().and_then(Stored::of), sampler.gives(name));
@@ -48,7 +53,11 @@ impl TypedFields {
             if !is_needed && default.map_or(field_type.is_some() && !takes_nil, |it| !it.is_nil()) {
                 fields.defaulted.push(name.into());
             }
-            let mark = full.as_ref().and_then(|it| Mark::on(it.field(name)?));
+            let given = full.as_ref().and_then(|it| it.field(name));
+            if field_type.is_some() || bare.is_some() && given.is_some() {
+                fields.known.push(name.into());
+            }
+            let mark = given.and_then(Mark::on);
             if matches!(mark, Some((Mark::Decimal | Mark::WrappedDecimal, _)))
                 || field_type.is_some_and(is_decimal)
             {
@@ -57,6 +66,18 @@ impl TypedFields {
         }
         Ok(fields)
     }
+}
+
+/// Whether some variant of a tagged enum reads the field as a default, and no variant is rightly stored without it.
+fn variants_default<V: Serialize + DeserializeOwned>(name: &str) -> bool {
+    let samplers = Sampler::of_variants::<V>().unwrap_or_default();
+    let has_field = |sampler: &Sampler| {
+        let sample = sampler.sample::<V>().and_then(Stored::of);
+        sample.is_some_and(|it| {
+            !it.is_one_of_several && it.field(name).is_some_and(|it| !it.is_nil())
+        })
+    };
+    samplers.iter().all(has_field) && samplers.iter().any(|it| !it.gives(name))
 }
 
 fn is_decimal(name: &str) -> bool {
@@ -192,10 +213,44 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the default was missed")]
-    fn known_issue_an_enum_shows_the_defaults_of_its_variants() {
+    fn an_enum_shows_the_defaults_of_the_fields_that_all_its_variants_have() {
         #[derive(Serialize, Deserialize)]
         #[serde(tag = "kind")]
+        enum Place {
+            Shop {
+                id: u32,
+                state: State,
+                #[serde(default)]
+                region: String,
+                #[serde(default)]
+                inner_zero: u32,
+                #[serde(default)]
+                rank: u32,
+                #[serde(default)]
+                needed: u32,
+                floor: Option<u8>,
+            },
+            Depot {
+                id: u32,
+                #[serde(default)]
+                region: String,
+                floor: Option<u8>,
+                #[serde(flatten)]
+                inner: Inner,
+                #[serde(flatten)]
+                unknown: Unknown,
+            },
+        }
+        let names = ["kind", "id", "state", "region", "inner_zero", "rank", "needed", "floor"];
+        let found = TypedFields::of::<Place>(&names).unwrap();
+        assert_eq!(found.defaulted, ["region", "inner_zero", "needed"]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the default was missed")]
+    fn known_issue_an_untagged_enum_shows_the_defaults_of_its_variants() {
+        #[derive(Serialize, Deserialize)]
+        #[serde(untagged)]
         enum Place {
             Shop {
                 #[serde(default)]

@@ -74,8 +74,8 @@ public record Schema(
     return new Schema(indexes, counters, numbers, items);
   }
 
-  List<String> numbersIn(Class<?> values) {
-    List<String> all = new ArrayList<>(numbers);
+  static List<String> decimalsIn(Class<?> values) {
+    List<String> all = new ArrayList<>();
     if (values.isRecord()) {
       RecordShape shape = RecordShape.of(values);
       for (int i = 0; i < shape.names().size(); i++) {

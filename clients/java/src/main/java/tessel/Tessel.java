@@ -239,7 +239,7 @@ public final class Tessel implements AutoCloseable {
   public boolean alter(TOrderedMap<?, ?> map, Alteration alteration) {
     refuseNesting();
     Class<?> records = Decoder.raw(map.content(1));
-    List<String> decimals = new Schema().numbersIn(records);
+    List<String> decimals = Schema.decimalsIn(records);
     return ask(
         Boolean.class, "alter", map, alteration.options(), decimals, Schema.namesIn(records));
   }

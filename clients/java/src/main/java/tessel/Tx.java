@@ -235,9 +235,11 @@ public final class Tx {
         "ordered_map",
         schema.indexes(),
         schema.counters(),
-        schema.numbersIn(values),
+        schema.numbers(),
         Schema.namesIn(values),
-        schema.prefixLength());
+        schema.prefixLength(),
+        List.of(),
+        Schema.decimalsIn(values));
   }
 
   /** As {@link #orderedMap}, but its entries are spread evenly over {@code hosts}. */
@@ -250,9 +252,11 @@ public final class Tx {
         hosts,
         schema.indexes(),
         schema.counters(),
-        schema.numbersIn(values),
+        schema.numbers(),
         Schema.namesIn(values),
-        schema.prefixLength());
+        schema.prefixLength(),
+        List.of(),
+        Schema.decimalsIn(values));
   }
 
   /**

@@ -34,6 +34,21 @@ class IndexesTest {
     }
   }
 
+  @Test
+  void aFormerDecimalIsIndexedAsTextUnlessItWasDeclaredANumber() {
+    record Offer(String price) {}
+    for (var it : Map.of("10", new Schema(), "9.5", new Schema().number("price")).entrySet()) {
+      var offers =
+          tessel
+              .atomically(tx -> tx.orderedMap(Integer.class, Shop.class, it.getValue()))
+              .as(new TypeOf<TOrderedMap<Integer, Offer>>() {});
+      tessel.load(offers, Map.of(1, new Offer("9.5"), 2, new Offer("10")).entrySet(), _ -> {});
+      tessel.alter(offers, new Alteration().addIndex("it", "price"));
+      var found = tessel.atomically(tx -> offers.range(tx, Range.by("it")));
+      assertEquals(it.getKey(), found.getFirst().getValue().price());
+    }
+  }
+
   private <T extends Comparable<T>> void check(
       boolean isAdded, String name, Function<Shop, Optional<T>> field, Object... stored) {
     Schema schema = isAdded ? new Schema() : new Schema().index("it", name);

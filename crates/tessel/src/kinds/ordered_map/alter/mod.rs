@@ -134,8 +134,9 @@ impl Tessel {
     ) -> Result<Alteration> {
         // The other transactions run on another thread, where they could not tell that this is inside a body.
         self.atomically(async move |tx| Ok(tx.admit(&map).map(drop)?)).await?;
-        let TypedFields { decimals, defaulted } = TypedFields::of::<V>(&alteration.fields())?;
-        let alteration = alteration.clone().typed(&decimals, &defaulted);
+        let TypedFields { known, decimals, defaulted } =
+            TypedFields::of::<V>(&alteration.fields())?;
+        let alteration = alteration.clone().typed(&known, &decimals, &defaulted);
         if !alteration.has_one_aim() {
             return Err(Error::Invalid(
                 "to resume or cancel an alteration, give nothing else".into(),

@@ -6,6 +6,7 @@ use tessel_wire::HostId;
 
 use super::super::Schema;
 use super::super::layout::{NewRecords, Order, OrderedLayout, Pending};
+use super::super::typed_fields::TypedFields;
 use super::Choices;
 use crate::key::sorting::Collation;
 use crate::kinds::record_map::layout::RecordLayout;
@@ -25,8 +26,8 @@ pub struct Alteration {
     hosts: Option<Vec<HostId>>,
     prefix_len: Option<usize>,
     choices: Choices,
-    /// The fields of the added indexes that the records' type reads as a default other than nil.
-    defaulted: Vec<String>,
+    /// What the records' type shows of the fields of the added indexes.
+    typed: TypedFields,
     asks_about_digits: bool,
 }
 
@@ -121,16 +122,15 @@ impl Alteration {
         indexed.chain(&self.counters).chain(&self.choices.numbers).map(String::as_str).collect()
     }
 
-    /// Takes in which fields of the records' type hold decimals, and which have a default other than nil.
+    /// Takes in which fields the records' type is `known` to have, which of them hold decimals, and which have a default
+    /// other than nil.
     #[doc(hidden)]
-    pub fn typed(mut self, decimals: &[String], defaulted: &[String]) -> Self {
-        let indexed =
-            |all: &[String]| Vec::from_iter(all.iter().filter(|it| self.indexes_by(it)).cloned());
-        let (decimals, defaulted) = (indexed(decimals), indexed(defaulted));
-        self.choices
-            .numbers
-            .extend(decimals.into_iter().filter(|it| !self.choices.texts.contains(it)));
-        self.defaulted.extend(defaulted);
+    pub fn typed(mut self, known: &[String], decimals: &[String], defaulted: &[String]) -> Self {
+        let [known, decimals, defaulted] = [known, decimals, defaulted]
+            .map(|all| Vec::from_iter(all.iter().filter(|it| self.indexes_by(it)).cloned()));
+        self.typed.known.extend(known);
+        self.typed.decimals.extend(decimals);
+        self.typed.defaulted.extend(defaulted);
         self
     }
 
@@ -188,7 +188,11 @@ impl Alteration {
         let choices = self.choices_for(&orders, layout)?;
         let is_indexed = |field: &&String| orders.iter().any(|it| it.fields.contains(field));
         let kept = keys.required.iter().filter(is_indexed);
-        let required = Vec::from_iter(BTreeSet::from_iter(kept.chain(&self.defaulted).cloned()));
+        let required =
+            Vec::from_iter(BTreeSet::from_iter(kept.chain(&self.typed.defaulted).cloned()));
+        let is_named =
+            |it: &&String| keys.declared.contains(it) || self.choices.numbers.contains(it);
+        let declared = Vec::from_iter(choices.numbers.iter().filter(is_named).cloned());
         let only_drops = self.builds_nothing() && !self.dropped.is_empty();
         for order in &mut orders {
             let is_declared = |it| {
@@ -204,7 +208,7 @@ impl Alteration {
                 (order.trees, order.collation) = (Vec::new(), Collation::V0_4);
             }
             (order.numbers, order.placing) = (choices.numbers.clone(), placing);
-            order.required.clone_from(&required);
+            (order.declared, order.required) = (declared.clone(), required.clone());
         }
         Ok(Pending { id: crate::link::random() as u32, orders, records, choices })
     }
@@ -252,6 +256,7 @@ impl Alteration {
                     trees: Vec::new(),
                     collation: Collation::V0_4,
                     numbers: Vec::new(),
+                    declared: Vec::new(),
                     required: Vec::new(),
                     is_added: true,
                     placing: 0,
@@ -271,15 +276,25 @@ impl Alteration {
         if let Some(name) = texts.iter().find(|name| numbers.contains(name)) {
             return Err(format!("the field `{name}` is given as a number and as text"));
         }
-        let stays = |name: &&String| !texts.contains(name) || self.keeps_index_on(name, layout);
-        numbers.extend(layout.orders[0].numbers.iter().filter(stays).cloned());
+        numbers.extend(self.typed.decimals.iter().filter(|it| !texts.contains(it)).cloned());
+        let (keys, old) = (&layout.orders[0], layout.fields());
+        // The type that gives a field its first index outweighs an earlier type, but not a declaration.
+        let is_retyped = |name: &String| {
+            self.typed.known.contains(name)
+                && !old.contains(&name[..])
+                && !keys.declared.contains(name)
+        };
+        let stays = |name: &&String| {
+            !is_retyped(name) && (!texts.contains(name) || self.keeps_index_on(name, layout))
+        };
+        numbers.extend(keys.numbers.iter().filter(stays).cloned());
         if let Some(name) = texts.iter().find(|name| numbers.contains(name)) {
             return Err(format!(
                 "the field `{name}` is a number; to sort it as text, first drop its indexes"
             ));
         }
         if !self.asks_about_digits {
-            let (old, added) = (layout.fields(), self.added.iter().flat_map(|(_, fields)| fields));
+            let added = self.added.iter().flat_map(|(_, fields)| fields);
             texts.extend(
                 added.filter(|it| !old.contains(&it[..]) && !numbers.contains(it)).cloned(),
             );
