@@ -26,7 +26,7 @@ A record that another language wrote usually has its fields in another order, an
   since a move into it would drop the field all the same. The conformance driver had two such types on one base, and now gives each its own.
 - **An `Instant` that reads an offset** bars its record. To keep the offset, Java would need a table by the identity of each `Instant`, which that class's documentation forbids.
 
-A conversion such as `Done(job)` makes a record of another type, as a copy of each field does, and is not refused. To go by the underlying type would bar unrelated structs that have the same fields.
+A conversion such as `Done(job)` was not refused at first, since to go by the underlying type bars unrelated structs that have the same fields. [It is now](bugs/go-conversion-dropped-fields.md).
 
 ## What it costs
 

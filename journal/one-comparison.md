@@ -35,7 +35,7 @@ gets back the types that may hold a loss. That replaced Rust's watch on its dese
 
 - We first took a flattened struct for a barred one if the fields of either were among the other's. A test's unrelated `Stock { count }` was then refused after a loss in `{ count, reserved }`.
   Now it needs every field of the barred struct, but for those of a generic type such as `Option` or `Vec`, which a record may leave out. A struct that leaves out another kind of field
-  when it is flattened, and did not when it was read, still escapes. That is a known issue.
+  when it is flattened, and did not when it was read, still escaped, [until the outer struct was asked](bugs/rust-parts-escaped-the-guard.md).
 - Python first stood `None` in for a part that cannot be stored, such as a URL with no codec. That barred later writes of a real `None` there.
 - Python first refused a changed value anywhere in a write that had an instance of its class. After an enum's name had been read and stored as 2, every write with that enum and any 2 was refused.
   Now the instance itself must be stored as that value.

@@ -27,7 +27,7 @@ Three refusals stay, since each prevents a loss, and the changelog names them: 2
 
 ## What is left
 
-Three gaps are [known issues](../../docs/known-issues.md#values), each with a test that is expected to fail.
+Three gaps stayed open then. [What the guard cannot see](../what-the-guard-cannot-see.md) says what is left of them.
 
 ## The cost
 
