@@ -15,7 +15,7 @@ Each case keeps a test that is expected to fail.
 | Rust copies a rounded `f32`, or a `BTreeSet<String>`, into another struct | It stores any other `f32` or set. A bar on the type would stop every struct that has one, even those with a place for unknown fields. |
 | Python stores `sku + "-2"`, where a validator has made "ab" of "AB" | It gives that record the new code "ab-2". Text has no trace of what it was made from. |
 | Python stores a changed copy of a bare set elsewhere | It stores a new set. |
-| Go moves an embedded struct between two structs that each have a place | It makes a new record with a place, which must go on working. |
+| Go embeds a struct beside a place, once it has left another place or been converted | It makes a new record with a place, which must go on working. |
 
 We built the stricter rule for Python: once a class has changed a value, any new value of that field is refused. It did refuse the case, but of the 415 tests in the five files that cover rewrites, 18 others failed in one run and 36 in another, since a bar lasts for the process.
 A program whose validator lowercases addresses could never store another address, once it had read one in capitals. So it was dropped.

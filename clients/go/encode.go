@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -96,7 +97,8 @@ type layout struct {
 	isMarshaler bool
 	isDeclared  bool
 	readsText   bool
-	*bars
+	objection   atomic.Pointer[string] // Why it may not be written. It is nil until there is a loss.
+	kin         *kin
 }
 
 var layouts sync.Map
@@ -105,7 +107,7 @@ func layoutOf(t reflect.Type) *layout {
 	if known, ok := layouts.Load(t); ok {
 		return known.(*layout)
 	}
-	l := &layout{of: t, fields: fieldsOf(t), embedded: embeddedLayouts(t), flaw: checkFields(t), isOpaque: isOpaque(t), isMarshaler: isMarshaler(t), bars: barsOf(t)}
+	l := &layout{of: t, fields: fieldsOf(t), embedded: embeddedLayouts(t), flaw: checkFields(t), isOpaque: isOpaque(t), isMarshaler: isMarshaler(t), kin: kinOf(t)}
 	for _, f := range l.fields {
 		if f.name == unknownTag && t.FieldByIndex(f.index).Type == reflect.TypeFor[map[string]any]() {
 			l.unknown = f.index

@@ -31,9 +31,11 @@ func storedValues() map[string][]byte {
 // forgetLosses makes the process as it was when it started.
 func forgetLosses() {
 	looseFloats.objection.Store(nil)
+	looseFloats.kin.objection.Store(nil)
 	for _, it := range layouts.Range {
 		it.(*layout).objection.Store(nil)
-		it.(*layout).withoutPlace.Store(nil)
+		it.(*layout).kin.objection.Store(nil)
+		it.(*layout).kin.withoutPlace.Store(nil)
 	}
 }
 

@@ -2,6 +2,7 @@ package tessel
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -28,33 +29,33 @@ func (tx *Tx) DropUnknownFields() {
 }
 
 // looseFloats stands in for the struct of a float32 that is in none.
-var looseFloats = &layout{of: reflect.TypeFor[float32](), bars: new(bars)}
+var looseFloats = &layout{of: reflect.TypeFor[float32](), kin: new(kin)}
 
-// bars says why a type of struct may not be written. Each reason is nil until there is a loss.
-type bars struct {
+// A kin is the types of struct that can be converted to each other. A conversion leaves no trace, so
+// they share their reasons not to be written. Each reason is nil until there is a loss.
+type kin struct {
+	// One of them has been read with a loss.
 	objection atomic.Pointer[string]
-	// This holds only for a record with no place for unknown fields. The struct has been read inside
-	// one that has such a place, and would leave those fields behind.
+	// One of them has been read inside a struct whose place for unknown fields has kept some.
 	withoutPlace atomic.Pointer[string]
 }
 
 var (
-	barsLock sync.Mutex
-	allBars  = map[reflect.Type]*bars{}
+	kinsLock sync.Mutex
+	kins     = map[reflect.Type]*kin{}
 )
 
-// barsOf gives the same bars to structs that can be converted to each other, since a conversion leaves
-// no trace. An empty struct has nothing to convert.
-func barsOf(t reflect.Type) *bars {
-	barsLock.Lock()
-	defer barsLock.Unlock()
-	for other, shared := range allBars {
+// kinOf puts an empty struct in a kin of its own, since it has nothing to convert.
+func kinOf(t reflect.Type) *kin {
+	kinsLock.Lock()
+	defer kinsLock.Unlock()
+	for other, shared := range kins {
 		if t == other || t.NumField() > 0 && t.ConvertibleTo(other) {
 			return shared
 		}
 	}
-	allBars[t] = new(bars)
-	return allBars[t]
+	kins[t] = new(kin)
+	return kins[t]
 }
 
 // A record is a struct in a request, and the offset at which it starts.
@@ -76,7 +77,7 @@ type loss struct {
 func (e *exchange) noteKept(keeper *layout, name string) {
 	for _, inner := range keeper.embedded {
 		isNoted := func(it loss) bool { return it.owner == inner && it.keeper != nil }
-		if inner.unknown == nil && inner.withoutPlace.Load() == nil && !slices.ContainsFunc(e.losses, isNoted) {
+		if inner.unknown == nil && inner.kin.withoutPlace.Load() == nil && !slices.ContainsFunc(e.losses, isNoted) {
 			e.losses = append(e.losses, loss{inner, fmt.Sprintf("drop the stored field %.40q", name), keeper})
 		}
 	}
@@ -190,12 +191,14 @@ func remember(losses []loss) {
 	for _, it := range losses {
 		if it.keeper != nil {
 			why := it.objection()
-			it.owner.withoutPlace.CompareAndSwap(nil, &why)
+			it.owner.kin.withoutPlace.CompareAndSwap(nil, &why)
 		} else if it.owner.objection.Load() == nil {
 			why := it.objection()
 			for _, inner := range it.owner.embedded {
+				inner.kin.objection.CompareAndSwap(nil, &why)
 				inner.objection.CompareAndSwap(nil, &why)
 			}
+			it.owner.kin.objection.CompareAndSwap(nil, &why)
 			it.owner.objection.Store(&why) // This is last, since later reads of the type stop at it.
 		}
 	}
@@ -204,7 +207,7 @@ func remember(losses []loss) {
 // objectionTo says why these structs may not be written. It is nil if they may.
 func objectionTo(written []record) *string {
 	for _, it := range written {
-		if why := it.objectionIn(it.layout); why != nil {
+		if why := cmp.Or(it.objectionIn(it.layout), it.kin.objection.Load()); why != nil {
 			return why
 		}
 		for _, inner := range it.embedded {
@@ -216,12 +219,13 @@ func objectionTo(written []record) *string {
 	return nil
 }
 
-// objectionIn says why its struct may not be written as this record, or embedded in it.
-func (it *bars) objectionIn(record *layout) *string {
+// objectionIn says why its struct may not be written as this record, or embedded in it. A record with a
+// place for unknown fields is not refused for the kin of what it embeds.
+func (it *layout) objectionIn(record *layout) *string {
 	if why := it.objection.Load(); why != nil || record.unknown != nil {
 		return why
 	}
-	return it.withoutPlace.Load()
+	return cmp.Or(it.kin.objection.Load(), it.kin.withoutPlace.Load())
 }
 
 // embeddedLayouts lists the structs, at any depth, whose fields are stored as those of t.

@@ -163,11 +163,18 @@ func TestAConversionKeepsUnknownFields(t *testing.T) {
 		Count int `tessel:"count"`
 	}
 	type other struct{ Count int64 }
+	type embedding struct{ done }
+	type keeping struct {
+		done
+		Unknown map[string]any `tessel:"*"`
+	}
 	type ignored struct{}
 	c := connect(t)
 	expectError(t, store(t, c, done{1}), nil)
 	expectWords(t, move(t, c, func(it job) done { return done(it) }), ErrMisuse, "job", `"Note"`)
 	expectError(t, move(t, c, func(it job) tagged { return tagged(it) }), ErrMisuse)
+	expectError(t, store(t, c, embedding{}), ErrMisuse)
+	expectError(t, store(t, c, keeping{}), nil)
 	expectError(t, store(t, c, other{1}), nil)
 	expectError(t, move(t, c, func(ignored) struct{} { return struct{}{} }), nil)
 }

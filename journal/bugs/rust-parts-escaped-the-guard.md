@@ -13,4 +13,16 @@ it is read once more with those fields added. If it then flattens them all, the 
 **What it cost.** A read or write does no more until the process has met a loss. From then on it keeps one value for each barred type, and decodes once more for each pair of forms.
 A newtype is barred even if it only shares a field with the loss, as the items of a set do.
 
+These are milliseconds of the calling thread's CPU time, for 100 reads or writes of 1,000 records of five fields. Each is the least of five runs on a busy machine, with the library in the tests' profile.
+
+| | before | now |
+| --- | --- | --- |
+| reads | 38 | 36 |
+| writes | 62 | 64 |
+| writes, with a place for unknown fields | 455 | 487 |
+| writes, once another type is barred | 202 | 212 |
+| the same, with a place | 971 | 1,076 |
+
+Runs of one side differed by up to two thirds, so only the last row shows a difference.
+
 **The tests.** `a_changed_part_that_is_no_record_does_not_leave_its_struct`, `a_part_that_has_lost_nothing_may_leave_its_struct` and `a_struct_that_skips_a_field_only_while_it_is_flattened_stays_barred`.

@@ -139,7 +139,8 @@ async fn a_field_stays_required_as_its_only_index_is_replaced() {
 #[tokio::test]
 async fn a_record_that_an_older_client_has_stored_without_a_required_field_can_be_removed() {
     let (t, _folder) = alone().await;
-    let root = |id: tessel::Id| -> TVar<(Dynamic, Vec<(String, Dynamic, Dynamic)>, Dynamic)> {
+    type Layout = (Dynamic, Vec<(String, Dynamic, Dynamic)>, Dynamic);
+    let root = |id: tessel::Id| -> TVar<Layout> {
         t.handle(format!("var:{}", id.variable()).parse().unwrap()).unwrap().cast().unwrap()
     };
     let shops: Shops = t.ordered_map(&Schema::new().index("it", &["rank"])).await.unwrap();
