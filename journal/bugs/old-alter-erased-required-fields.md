@@ -13,6 +13,7 @@ The other places fail. Release 0.5 refuses a layout with one more item, and so c
 
 **What it cost.** While an alteration copies such a map, 0.5's `tessel get` lists that name among the indexes that are being built. No read or write does more.
 
-**What is left.** Release 0.5 does not check the records that it writes or indexes.
+**What is left.** Release 0.5 does not check the records that it writes or indexes. If it drops a field's last index and adds one again, the field is required again, with no check of the records
+that were stored in between. `tessel alter --rebuild-index` of 0.6 names any such record.
 
 **The test.** `test_an_alteration_by_the_last_release_keeps_the_required_fields` in `python/tests/mixed_releases.py`, which runs that release's command.
