@@ -2,10 +2,13 @@ package tessel
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 )
 
 // Once this process has read a type of struct with a loss, it writes no struct of that type. A loss is
@@ -26,7 +29,34 @@ func (tx *Tx) DropUnknownFields() {
 }
 
 // looseFloats stands in for the struct of a float32 that is in none.
-var looseFloats = &layout{of: reflect.TypeFor[float32]()}
+var looseFloats = &layout{of: reflect.TypeFor[float32](), kin: new(kin)}
+
+// A kin is the types of struct that can be converted to each other. A conversion leaves no trace, so
+// they share their reasons not to be written. Each reason is nil until there is a loss.
+type kin struct {
+	// One of them has been read with a loss.
+	objection atomic.Pointer[string]
+	// One of them has been read inside a struct whose place for unknown fields has kept some.
+	withoutPlace atomic.Pointer[string]
+}
+
+var (
+	kinsLock sync.Mutex
+	kins     = map[reflect.Type]*kin{}
+)
+
+// kinOf puts an empty struct in a kin of its own, since it has nothing to convert.
+func kinOf(t reflect.Type) *kin {
+	kinsLock.Lock()
+	defer kinsLock.Unlock()
+	for other, shared := range kins {
+		if t == other || t.NumField() > 0 && t.ConvertibleTo(other) {
+			return shared
+		}
+	}
+	kins[t] = new(kin)
+	return kins[t]
+}
 
 // A record is a struct in a request, and the offset at which it starts.
 type record struct {
@@ -39,6 +69,18 @@ type record struct {
 type loss struct {
 	owner  *layout
 	change string
+	keeper *layout // The struct that embeds the owner and has kept the field, if one has.
+}
+
+// noteKept notes that a struct has put a field in its place for unknown ones. The field may belong to
+// any struct that it embeds.
+func (e *exchange) noteKept(keeper *layout, name string) {
+	for _, inner := range keeper.embedded {
+		isNoted := func(it loss) bool { return it.owner == inner && it.keeper != nil }
+		if inner.unknown == nil && inner.kin.withoutPlace.Load() == nil && !slices.ContainsFunc(e.losses, isNoted) {
+			e.losses = append(e.losses, loss{inner, fmt.Sprintf("drop the stored field %.40q", name), keeper})
+		}
+	}
 }
 
 // decodeAndCompare decodes a struct or a float32 that is in no struct, and notes what it has lost.
@@ -120,12 +162,16 @@ func lossesOf(stored, again []byte, records []record) (losses []loss, err error)
 		err = e.read(reply, &found)
 	}
 	for _, it := range found {
-		losses = append(losses, loss{types[it.owner], it.change})
+		losses = append(losses, loss{owner: types[it.owner], change: it.change})
 	}
 	return losses, err
 }
 
 func (it loss) objection() string {
+	if it.keeper != nil {
+		return fmt.Sprintf("this process has read a %v inside a %v that has unknown fields, so to write one without them could %s; "+
+			"move the place for unknown fields to the embedded struct, or call tx.DropUnknownFields() first", it.owner.of, it.keeper.of, it.change)
+	}
 	what, remedy := it.owner.of.String(), "use a type that keeps the value, such as a float64 for a float32"
 	if it.owner == looseFloats {
 		what += " outside any struct"
@@ -143,11 +189,16 @@ func (it loss) objection() string {
 // belongs to a struct or to one that it embeds, so a loss counts for them all.
 func remember(losses []loss) {
 	for _, it := range losses {
-		if it.owner.objection.Load() == nil {
+		if it.keeper != nil {
+			why := it.objection()
+			it.owner.kin.withoutPlace.CompareAndSwap(nil, &why)
+		} else if it.owner.objection.Load() == nil {
 			why := it.objection()
 			for _, inner := range it.owner.embedded {
+				inner.kin.objection.CompareAndSwap(nil, &why)
 				inner.objection.CompareAndSwap(nil, &why)
 			}
+			it.owner.kin.objection.CompareAndSwap(nil, &why)
 			it.owner.objection.Store(&why) // This is last, since later reads of the type stop at it.
 		}
 	}
@@ -156,16 +207,25 @@ func remember(losses []loss) {
 // objectionTo says why these structs may not be written. It is nil if they may.
 func objectionTo(written []record) *string {
 	for _, it := range written {
-		if why := it.objection.Load(); why != nil {
+		if why := cmp.Or(it.objectionIn(it.layout), it.kin.objection.Load()); why != nil {
 			return why
 		}
 		for _, inner := range it.embedded {
-			if why := inner.objection.Load(); why != nil {
+			if why := inner.objectionIn(it.layout); why != nil {
 				return why
 			}
 		}
 	}
 	return nil
+}
+
+// objectionIn says why its struct may not be written as this record, or embedded in it. A record with a
+// place for unknown fields is not refused for the kin of what it embeds.
+func (it *layout) objectionIn(record *layout) *string {
+	if why := it.objection.Load(); why != nil || record.unknown != nil {
+		return why
+	}
+	return cmp.Or(it.kin.objection.Load(), it.kin.withoutPlace.Load())
 }
 
 // embeddedLayouts lists the structs, at any depth, whose fields are stored as those of t.
