@@ -5,7 +5,7 @@ if it gained under 5% on every load. **Each gains more than that on some load, s
 
 | mechanism | where it gains most | where it shows no gain |
 | --- | --- | --- |
-| [lending](cores-of-a-node.md#lending) | 19 to 30% more commits, with tasks on 3 nodes and 32 cores | worker processes, which leave no core idle |
+| [lending](cores-of-a-node.md#lending) | 19 to 30% more commits, with tasks on 3 nodes and 32 cores | worker processes on 8 nodes |
 | [the node's prefetches](counting-instructions.md) | 6 to 13% more commits with worker processes, in the two quiet pairs | `jobs` |
 | [the quick tempo](tempo.md) | a frozen leader is replaced in 90 ms, and not 300 | a killed leader, and the top rate |
 | [shared reads](joined-reads.md) | 60 to 100% more commits of `joined` on one node | not timed on other loads |
