@@ -14,4 +14,4 @@ Seed 747 failed [only in some builds](seeds-differ-between-builds.md).
 
 Of 100,000 fresh seeds from 41,000,000, over 23 modes, only 41036510 of `--trees` failed. A snapshot had a commit across three hosts, and lacked a concurrent one whose timestamp was lower. The two commute.
 The check of trees looks for each reader's state only in the order of timestamps, but a cut follows the order in which commits were accepted. Replayed in that order, all 1,215 commits and the snapshot fit,
-and the snapshot lacks no commit that had returned before it began. The check was left as it is, and `lab/sim/tests/ranges.rs` has the seed as an expected failure.
+and the snapshot lacks no commit that had returned before it began. The check was left as it is, and `lab/sim/src/check/trees.rs` has such a history as an expected failure.

@@ -90,7 +90,7 @@ pub struct History {
     /// When each worker was last sent anything.
     heard: FxHashMap<usize, Time>,
     /// The latest attempt with each priority.
-    priorities: FxHashMap<Priority, AttemptId>,
+    pub(crate) priorities: FxHashMap<Priority, AttemptId>,
     /// The attempts whose bodies have begun and not returned.
     running: FxHashSet<AttemptId>,
     /// The commit that each worker's unanswered request is about.

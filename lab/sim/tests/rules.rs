@@ -728,6 +728,7 @@ fn trees_need_their_rules() {
         InboxesAreWeighed,
         DrainsOmitRemovals,
         TakenEntriesUseRoom,
+        MergesKeepInboxes,
         RangesAreReadAgain,
     ] {
         seeds_with_options_need(rule, Options { trees: true, ..Options::default() });

@@ -165,6 +165,7 @@ struct Shared {
     layouts: layouts::Layouts,
     forwards: forwards::Known,
     pages: RwLock<tree::Cache>,
+    errands: tree::Errands,
     driver: Arc<dyn Driver>,
 }
 
@@ -180,6 +181,7 @@ impl Worker {
             layouts: Default::default(),
             forwards: Default::default(),
             pages: RwLock::default(),
+            errands: tree::Errands::default(),
             driver,
         }))
     }

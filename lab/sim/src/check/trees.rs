@@ -123,7 +123,7 @@ pub(crate) fn judge(
             None if call.is_done && last.changed_keys().next().is_some() => {
                 return Promise::Saved.broken(format!("a call succeeded with no commit: {last:?}"));
             }
-            None if call.is_done => readers.push((call, last, false)),
+            None if call.is_done => readers.push((call, last, last.fits(&mut BTreeSet::new()))),
             None if call.ended >= calm && workers.contains(&call.worker) && last.retried => {
                 parked.push(last)
             }
@@ -222,4 +222,31 @@ fn only_a_deposed_leader_excuses_a_wakeup_for_an_earlier_commit() {
     assert!(passes(&[(1, Time(11))]));
     assert!(!passes(&[]));
     assert!(!passes(&[(0, Time(11)), (1, Time(9)), (1, Time(21))]));
+}
+
+/// Two insertions are under way together, and a snapshot has only the one with the higher timestamp. That is a state of
+/// another serial order. The fault is the checker's: see journal/bugs/seeds-that-fail-in-0.5.md.
+#[test]
+#[should_panic(expected = "stale, or never all there")]
+fn known_issue_the_check_of_trees_accepts_a_snapshot_in_any_serial_order() {
+    use tessel_wire::{SessionId, Timestamp, TxId};
+
+    let priority = |drawn| Priority { drawn: Timestamp(drawn), session: SessionId(1) };
+    let call = |drawn, deed| {
+        let (priority, reason, began) = (priority(drawn), Reason::First, Time(0));
+        let attempts =
+            vec![TreeAttempt { priority, reason, began, deeds: vec![deed], retried: false }];
+        TreeCall { ended: Time(9), is_done: true, attempts, ..TreeCall::new(0, began) }
+    };
+    let (mut history, mut calls) = (History::default(), Vec::new());
+    for key in [1, 2] {
+        let (attempt, verdicts) = ((calls.len(), 0), vec![(Time(9), Some(Timestamp(key)))]);
+        let (hosts, shown, evaluated) = Default::default();
+        let commit = Commit { attempt, hosts, sent: Time(1), verdicts, shown, evaluated };
+        history.commits.insert(TxId::new(Timestamp(key), SessionId(1), []), commit);
+        history.priorities.insert(priority(key), attempt);
+        calls.push(call(key, Deed::Set { key, was_there: false, is_there: true }));
+    }
+    calls.push(call(3, Deed::Found(Query { keys: 0..9, is_reverse: false, limit: 9 }, vec![2])));
+    judge(&calls, &history, (Time(10), &[0])).unwrap();
 }
