@@ -44,7 +44,7 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | An audit line does not name the certificate of a command that runs on a node's machine. | The command has moved to the Unix socket, which has no certificate (`Caller::describe`). | `an_audit_line_names_a_caller_on_the_nodes_machine` |
 | **Speed** | | |
 | A lead stays on a machine that is slow in bursts, beside mildly slow followers, or behind a shared, narrow or busy link. | `compare_machines` starts its count again at one good window or large write, and needs an idle follower. `DelayMeter` takes the nearest neighbour of any host. | none |
-| An index on a status or on a time of update cuts the rate of writes by 5 to 20 times. | Removals rewrite one leaf, which takes one commit in each round trip. | none |
+| An index on a time of update, or on a status with a long backlog, takes a third to a half of the writes that other indexes do. | Old entries are in small leaves, whose merges take turns at their parent ([the measurements](../commuting-removals.md)). | none |
 
 The simulator has two more. `--seed 1 --kinds --sponsors` fails its check of progress, with nine attempts against no rival. That pair of modes is not one that CI runs, and it has not been traced.
 The excuse for a wakeup that a split delays is too wide: it covers every earlier commit on several hosts, even if all of them are on one side.
