@@ -107,6 +107,8 @@ pub const MOVE_SEARCH_TIMEOUT: Duration = times(WAKE_DEADLINE, 2);
 pub const HEAD_START: Duration = times(MIN_TIMEOUT, 2);
 /// Once it has found one, how long it gives its own node to reach the host too.
 pub const MOVE_GRACE: Duration = times(MIN_TIMEOUT, 2);
+/// Having moved, how long it stays before it looks again. It may have parks on both sides of a split.
+pub const LEAST_STAY: Duration = WATCH_LEASE;
 
 // Locks and priorities.
 
@@ -211,6 +213,8 @@ const _: () = {
     assert!(fits(&[times(HEARTBEAT, ELECTION_TICKS + 1)], WATCH_LEASE));
     let search = times(MIN_TIMEOUT.saturating_add(SWEEP_INTERVAL), 3);
     assert!(fits(&[WATCH_LEASE, search, HEAD_START, MOVE_GRACE, WAVE_TIMEOUT], WAKE_DEADLINE));
+    // It is in time too if the worker has only just left the side where the change is made.
+    assert!(fits(&[LEAST_STAY, search, HEAD_START, MOVE_GRACE, WAVE_TIMEOUT], WAKE_DEADLINE));
     // A worker has moved before its call fails.
     assert!(fits(&[OUT_OF_REACH_AFTER, MOVE_SEARCH_TIMEOUT, MOVE_GRACE], UNREACHABLE_AFTER));
     // A gateway goes on looking for a host between the repeats of a request that it has put off.

@@ -112,6 +112,8 @@ tessel_base::rules! {
     QueueWaitsForDeadLetters,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.
     ForkKeepsHolds,
+    /// A new connection declares every hold before it enrols, though its parks have gone ahead.
+    MoversDeclareHolds,
     /// A session that closes before its forked child has enrolled sends no goodbye.
     GoodbyeWaitsForChildren,
     /// An import succeeds only if the host still keeps the export after the importer holds it.

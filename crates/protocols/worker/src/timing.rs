@@ -31,6 +31,8 @@ pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
 pub const BRIEF_SET_ASIDE_PAUSE: Duration = part(WAKE_DEADLINE, 1, 4);
 /// The pause between the messages in which a worker reports many dropped references.
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
+/// How often a worker that has parks left to repeat looks whether its new connection has room for more.
+pub const REPARK_INTERVAL: Duration = part(KEEPALIVE, 1, 20);
 /// A park that follows a longer enrolment than this is woken without delay, as a repeated one is.
 pub const SLOW_ENROLMENT: Duration = part(WAKE_DEADLINE, 1, 10);
 

@@ -3,17 +3,21 @@
 //! The host may be down, and moving would then only disturb the worker's other calls. So the worker
 //! stays until the host has answered a probe through some other node, and then fails to answer one
 //! through its own. Each probe has a connection made just for that.
+//!
+//! A worker with parks on both sides of a split has to keep moving, and each move costs its calls their locks.
+//! So after such a move it stays for as long as a wakeup allows.
 
 use std::collections::BTreeSet;
 use std::io;
 
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use tessel_base::timing;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{HostId, Priority, Query, RequestId, Timestamp, frame};
 use tokio::select;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::dial::{Dialled, HEAD_START};
 use super::resolver::Resolver;
@@ -23,8 +27,15 @@ use super::{Link, Routes, random};
 /// How many hosts are looked for at a time. The node names the others again later.
 pub(super) const MAX_SEARCHES: usize = 4;
 
-/// Waits until the node at `current` says that it cannot reach a host, and another node can.
-pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) -> (Dialled, HostId) {
+/// Waits until the node at `current` says that it cannot reach a host, and another node can. If the worker
+/// `has_just_moved` for that reason, no search begins until it has had its least stay.
+pub(super) async fn await_detour(
+    link: &Link,
+    routes: &Routes,
+    current: &str,
+    has_just_moved: bool,
+) -> (Dialled, HostId) {
+    let stays_until = has_just_moved.then(|| Instant::now() + timing::LEAST_STAY);
     let mut hints = link.unreachable.subscribe();
     let (mut sought, mut searches) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
@@ -32,7 +43,10 @@ pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) ->
             hint = hints.recv() => {
                 if let Ok((host, replicas)) = hint && sought.len() < MAX_SEARCHES && sought.insert(host) {
                     let others = in_order(routes.all(None, &link.fallbacks()), replicas, current);
-                    searches.push(async move { (search(&routes.resolver, current, others, host).await, host) });
+                    searches.push(async move {
+                        OptionFuture::from(stays_until.map(sleep_until)).await;
+                        (search(&routes.resolver, current, others, host).await, host)
+                    });
                 }
             }
             Some((found, host)) = searches.next() => match found {

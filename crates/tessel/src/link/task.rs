@@ -114,11 +114,13 @@ async fn flush_when_due(link: &Link) -> Infallible {
 async fn stay_connected(link: &Arc<Link>, routes: &Routes, first: Dialled) {
     let mut home = first.1.clone().filter(|_| !routes.is_inside());
     let (mut dialled, mut failures, mut lost_at_home) = (first, 0, None);
+    let mut is_detour = false;
     loop {
         let (began, (connection, address)) = (Instant::now(), dialled);
         let way_back = await_home(link, routes, &mut home, address.as_deref(), lost_at_home);
         let current = address.as_deref().filter(|_| !routes.is_inside());
-        let detour = current.map(|current| await_detour(link, routes, current));
+        let has_just_moved = std::mem::take(&mut is_detour);
+        let detour = current.map(|current| await_detour(link, routes, current, has_just_moved));
         let socket = connection.socket().clone();
         let elsewhere = async {
             select! {
@@ -131,6 +133,7 @@ async fn stay_connected(link: &Arc<Link>, routes: &Routes, first: Dialled) {
                 Some((other, host)) = OptionFuture::from(detour) => {
                     tracing::info!(address, %host, "leaving a node that cannot reach a host");
                     lost_at_home.get_or_insert(host);
+                    is_detour = true;
                     Ok(other)
                 }
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
-use tessel_base::{ConnId, Time};
+use tessel_base::{ConnId, Time, timing};
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Response, ToWorker};
 use tessel_wire::{NodeId, VarId};
@@ -49,6 +49,8 @@ pub struct Client {
     pub searches: Vec<Search>,
     /// Whether it stays on a node that cannot reach a host.
     pub stays: bool,
+    /// Once it has left such a node, no search begins before this.
+    pub stays_until: Time,
     hooks: Arc<Hooks>,
     inbox: Vec<Arrival>,
     /// While the worker has no connection: when it next dials, and which node, if that is fixed.
@@ -150,6 +152,7 @@ impl World {
             inherited: Default::default(),
             searches: Vec::new(),
             stays: false,
+            stays_until: now,
             hooks,
             inbox: Vec::new(),
             redial: (now, Some(node)),
@@ -259,6 +262,7 @@ impl World {
         self.read_inbox(worker);
         if let Some(better) = self.end_searches(worker, now) {
             self.probes.hit("worker left a node that is cut off");
+            self.clients[worker].stays_until = now + timing::LEAST_STAY;
             self.direct(worker, better);
             self.hang_up(worker);
         }

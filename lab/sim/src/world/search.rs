@@ -56,7 +56,8 @@ impl World {
         rest.retain(|it| !replicas.contains(it));
         replicas.retain(|it| !others.contains(it));
         others.extend(replicas.into_iter().chain(rest));
-        let (untried, try_at) = (others.into_iter(), self.now());
+        let (untried, try_at) =
+            (others.into_iter(), self.now().max(self.clients[worker].stays_until));
         let (probes, ends) = (Vec::new(), try_at + timing::MOVE_SEARCH_TIMEOUT);
         self.clients[worker].searches.push(Search {
             host,

@@ -1,8 +1,12 @@
 //! The variables that a session holds, and what its gateway has been told of them.
 //!
 //! - A new hold is declared ahead of the next request, and so before a program can rely on it.
-//! - Each connection is told everything afresh, and then who the worker is. Its calls wait behind that, and so do the
-//!   node's other workers. So many holds go as bitmaps, whose cost is for each [`Block`] and not for each variable.
+//! - Each connection is told everything afresh, and only then who the worker is, or anything that enrols it. Until a
+//!   host has enrolled it, the old connection's enrolment stands there, and keeps all that the session held.
+//! - Parks and requests to resolve a commit go ahead of that. They need no enrolment, since a reference in a wakeup
+//!   is unconfirmed, and one in an outcome is held by its record until the release.
+//! - Other calls wait behind the holds, and so do the node's other workers. So many holds go as bitmaps, whose cost is
+//!   for each [`Block`] and not for each variable, in messages that each take the gateway only a moment.
 //! - A hold that comes from no attempt is *adopted*, and the variable's host [is told of it](super::enrolments).
 //! - A hold that comes from an attempt is *unconfirmed*. It is confirmed only once a commit or a confirmation has
 //!   created the variable, or has relied on a host's word that it stores the reference.
@@ -38,6 +42,8 @@ use crate::timing;
 const DROPS: usize = 256;
 /// Fewer new holds than this are listed one by one, since sorting them into blocks would gain little.
 const MANY: usize = 16;
+/// The most blocks in one message, since the gateway does nothing else meanwhile.
+const BLOCKS: usize = 1024;
 /// An idle worker pings its node after this many heartbeats, which is when it would count as quiet.
 const BEATS_TO_A_PING: u32 = 6;
 
@@ -296,7 +302,9 @@ impl Holds {
             self.drop_if_spare(var);
         }
         self.unused.clear();
-        self.untold = self.held.keys().copied().collect();
+        if rules::MoversDeclareHolds.kept() {
+            self.untold = self.held.keys().copied().collect();
+        }
         self.enrolments.reconnect(welcome.sponsors);
     }
 
@@ -330,7 +338,7 @@ impl Holds {
         let untold = std::mem::take(&mut self.untold);
         if self.may_use_blocks && untold.len() >= MANY {
             return in_blocks(untold)
-                .chunks(BATCH)
+                .chunks(BLOCKS)
                 .for_each(|it| say(Request::HoldsInBlocks(it.to_vec())));
         }
         for taken in untold.chunks(BATCH) {

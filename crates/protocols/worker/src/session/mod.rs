@@ -17,6 +17,7 @@ mod keeper;
 mod names;
 mod open;
 mod releases;
+mod reparking;
 mod room;
 mod sending;
 mod sharing;
@@ -48,6 +49,7 @@ use self::names::Names;
 pub use self::names::scramble;
 use self::open::{Open, Stage, call_of};
 use self::releases::Releases;
+use self::reparking::Reparking;
 pub use self::room::Need;
 use self::room::Room;
 pub use self::sharing::{Seat, Sharing};
@@ -119,6 +121,8 @@ pub struct Session {
     unsent: VecDeque<RequestId>,
     /// Requests that are also unsent, but may not be sent yet.
     deferred: DeferredReads,
+    /// Parks that are also unsent, since the connection is new and has yet to take them.
+    reparking: Reparking,
     /// The parks and requests to resolve that the gateway was not ready for, each with the end of its
     /// pause, soonest first. Their calls have started, so they wait for no credit.
     put_off: VecDeque<(Time, RequestId)>,
@@ -172,6 +176,7 @@ impl Session {
             last_id: NO_ID,
             unsent: VecDeque::new(),
             deferred: DeferredReads::default(),
+            reparking: Reparking::default(),
             put_off: VecDeque::new(),
             due_parks: BTreeSet::new(),
             room: Room::default(),
@@ -235,7 +240,7 @@ impl Session {
 
     /// Whether one more claim may stand. Each takes some of the room for open requests, as a park does not.
     pub fn may_stand(&self) -> bool {
-        self.parks + self.unsent.len() < limits::OPEN_REQUESTS / 4
+        self.parks + self.unsent.len() + self.reparking.len() < limits::OPEN_REQUESTS / 4
     }
 
     pub fn notify(&mut self, request: Request) {
@@ -305,6 +310,7 @@ impl Session {
         self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
         self.put_off.clear();
+        self.reparking = Reparking::default();
         self.credits.forget_set_aside();
         self.end_calls();
     }
@@ -325,6 +331,7 @@ impl Session {
         let mut open = self.open.remove(&id)?;
         open.dismiss_riders(&mut self.woken);
         self.deferred.cancel(id);
+        self.reparking.note_ended(id);
         match open.stage {
             Stage::Unsent => {
                 self.unsent.retain(|&unsent| unsent != id);
@@ -422,7 +429,7 @@ impl Session {
         self.connections_lost += 1;
         self.notices.clear();
         self.unsent.clear();
-        (self.deferred, self.put_off, self.room) = Default::default();
+        (self.deferred, self.reparking, self.put_off, self.room) = Default::default();
         self.credits.forget_set_aside();
         self.releases.disconnected();
         for (&id, open) in self.open.iter_mut() {
@@ -522,6 +529,9 @@ impl Session {
             self.names.clock.observe(timestamp, now);
         }
         self.deferred.note_back(id);
+        if park && !self.reparking.is_empty() {
+            self.reparking.note_ended(id);
+        }
         let stage = match response {
             response if is_shared => Stage::Ended(Ok(response)),
             Response::Later => {

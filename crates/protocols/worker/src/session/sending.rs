@@ -2,6 +2,9 @@
 //!
 //! A transaction costs the driver a poll for each round and nothing else: requests made between
 //! two polls leave together, and a busy session seldom moves its timer.
+//!
+//! On a new connection, the requests that a wakeup may depend on go ahead of the [holds](super::holds). Those are
+//! [parks](super::reparking), and requests to resolve a commit, which may be a claim that stood.
 
 use std::hint::cold_path;
 use std::mem;
@@ -13,6 +16,7 @@ use tessel_wire::{RequestId, frame};
 use super::credits::Start;
 use super::health::{Expecting, Verdict};
 use super::open::Stage;
+use super::reparking::{Reparking, UNWRITTEN_BYTES};
 use super::{Link, NO_ID, Session};
 use crate::aside::rarely;
 use crate::timing;
@@ -91,7 +95,7 @@ impl Session {
     fn has_output(&self, now: Time) -> bool {
         let due = self.releases.due().min(self.tally.due());
         let is_due = due <= now || (self.closed && due != Time::NEVER);
-        let unprompted = is_due || self.holds_due() <= now;
+        let unprompted = is_due || self.holds_due().min(self.reparking.due()) <= now;
         self.link == Link::Up && (self.can_send() || !self.notices.is_empty() || unprompted)
     }
 
@@ -120,6 +124,7 @@ impl Session {
         if !mem::replace(&mut self.is_identified, true) {
             cold_path();
             put(NO_ID, &Request::Identify(self.names.secret), out);
+            self.repeat_waits(out, now);
         }
         if self.tally.is_ripe(now) || (self.closed && self.tally.due() != Time::NEVER) {
             rarely(|| put(NO_ID, &Request::Report(self.tally.take_report()), out));
@@ -134,25 +139,66 @@ impl Session {
         while !self.closed
             && let Some(id) = self.next_to_send()
         {
-            let open = self.open.get_mut(&id).expect("an unsent request is open");
-            if let Some(conflict) = open.unsendable(&self.holds) {
-                cold_path();
-                // The request was made for an earlier connection. Its rerun enrols this one.
-                self.advance(id, Stage::Ended(Ok(conflict)), now);
-                continue;
-            }
-            open.need.inspect(|&need| self.room.take(need));
-            put(id, &open.request, out);
-            self.health.sent(matches!(open.request, Request::Query { .. }));
-            open.note_sent();
-            let park = open.is_park();
-            *self.tally(park) += 1;
+            self.send(id, out, now);
+        }
+        if self.reparking.due() <= now {
+            self.repark(out, now);
         }
         if self.awaited > 0 {
             self.health.asked(now);
         }
         self.releases.hold_back(|host| !self.holds.enrolments.has_accepted(host), now);
         self.releases.tell(self.names.secret, now, |request| put(NO_ID, request, out));
+    }
+
+    #[inline(always)]
+    fn send(&mut self, id: RequestId, out: &mut Vec<u8>, now: Time) {
+        let open = self.open.get_mut(&id).expect("an unsent request is open");
+        if let Some(conflict) = open.unsendable(&self.holds) {
+            cold_path();
+            // The request was made for an earlier connection. Its rerun enrols this one.
+            return self.advance(id, Stage::Ended(Ok(conflict)), now);
+        }
+        open.need.inspect(|&need| self.room.take(need));
+        put(id, &open.request, out);
+        self.health.sent(matches!(open.request, Request::Query { .. }));
+        open.note_sent();
+        let park = open.is_park();
+        *self.tally(park) += 1;
+    }
+
+    /// Sends a new connection the requests that pass the holds, and leaves the others unsent.
+    #[cold]
+    fn repeat_waits(&mut self, out: &mut Vec<u8>, now: Time) {
+        let mut parks = Vec::new();
+        for id in mem::take(&mut self.unsent) {
+            let open = &self.open[&id];
+            match open.request {
+                Request::Park(_) => parks.push(id),
+                Request::Resolve { .. } => {
+                    if open.need.is_none_or(|need| self.room.admit(id, need)) {
+                        self.send(id, out, now);
+                    }
+                }
+                _ => self.unsent.push_back(id),
+            }
+        }
+        self.reparking =
+            Reparking::new(parks.into_iter().map(|id| match &self.open[&id].request {
+                Request::Park(park) => (id, &park.reads[..]),
+                _ => unreachable!("only parks were listed"),
+            }));
+        self.repark(out, now);
+    }
+
+    #[cold]
+    fn repark(&mut self, out: &mut Vec<u8>, now: Time) {
+        while out.len() < UNWRITTEN_BYTES
+            && let Some(id) = self.reparking.take_next()
+        {
+            self.send(id, out, now);
+        }
+        self.reparking.resume_at = now + timing::REPARK_INTERVAL;
     }
 
     #[inline(always)]
@@ -177,7 +223,10 @@ impl Session {
         self.credits.next_timer(now).min(pause_ends.min(overdue)).min(match self.link {
             Link::Down => unreachable,
             Link::Greeting => check,
-            Link::Up => check.min(self.releases.due()).min(self.holds_due()).min(self.tally.due()),
+            Link::Up => {
+                let output = self.releases.due().min(self.holds_due()).min(self.tally.due());
+                check.min(output).min(self.reparking.due())
+            }
         })
     }
 
