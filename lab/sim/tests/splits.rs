@@ -183,6 +183,20 @@ fn so_does_one_that_is_parked_on_both_sides() {
     });
 }
 
+/// It goes back and forth, and each move would end the locks of its other calls.
+#[test]
+fn that_worker_stays_on_each_side_for_long_enough_to_work() {
+    let world = &mut World::ready(20, 20, 0).unwrap();
+    for host in [2, 12] {
+        world.call(5, [AwaitChange(VarId::root(HostId(host)).at(0))]);
+    }
+    world.run_for(SECOND);
+    world.inflict(Fault::Split((1..=10).map(NodeId).collect()));
+    world.run_for(10 * SECOND);
+    let moves = world.detours_taken();
+    assert!((10..=20).contains(&moves), "it moved {moves} times");
+}
+
 /// The gateway and host 1 are on one side, and the decision has yet to reach host 4 on the other.
 #[test]
 #[should_panic(expected = "the wakeup waited for the decision")]

@@ -133,3 +133,19 @@ fn the_silent_replicas_are_tried_after_one_usual_address() {
     assert!(["bxycd", "byxcd"].contains(&&*order), "{order}");
     assert_eq!(in_order(list("abc"), list(""), "b").concat(), "ac");
 }
+
+#[tokio::test]
+async fn a_worker_that_has_just_moved_dials_no_node_during_its_least_stay() {
+    let other = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let replicas = vec![other.local_addr().unwrap().to_string()];
+    let (link, routes, began) = (Link::new(), Routes::default(), Instant::now());
+    let hint = async {
+        link.unreachable.send((HostId(1), replicas)).unwrap();
+        other.accept().await.unwrap()
+    };
+    select! {
+        biased;
+        _ = await_detour(&link, &routes, "", true) => panic!("no node has answered"),
+        _ = hint => assert!(began.elapsed() >= timing::LEAST_STAY),
+    }
+}

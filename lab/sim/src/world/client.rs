@@ -16,7 +16,7 @@ use tessel_wire::{NodeId, VarId};
 use tessel_worker::{Driver, Hold, Next, Worker};
 
 use super::agenda::{LocalClock, Schedule};
-use super::search::Search;
+use super::search::{DETOUR, Search};
 use super::{Event, World};
 use crate::dice::{ms, us};
 use crate::work::Context;
@@ -261,7 +261,7 @@ impl World {
         self.history.borrow_mut().now = now;
         self.read_inbox(worker);
         if let Some(better) = self.end_searches(worker, now) {
-            self.probes.hit("worker left a node that is cut off");
+            self.probes.hit(DETOUR);
             self.clients[worker].stays_until = now + timing::LEAST_STAY;
             self.direct(worker, better);
             self.hang_up(worker);

@@ -10,6 +10,8 @@ use super::client::Arrival;
 use crate::dice::us;
 
 const MAX_SEARCHES: usize = 4;
+/// The rare path that a search leads to.
+pub(super) const DETOUR: &str = "worker left a node that is cut off";
 
 pub struct Search {
     host: HostId,
@@ -33,6 +35,11 @@ impl World {
     /// Keeps a worker from looking for a better node, like a program that is its own node.
     pub fn keep_in_place(&mut self, worker: usize) {
         self.clients[worker].stays = true;
+    }
+
+    /// How often any worker has left a node that could not reach a host.
+    pub fn detours_taken(&self) -> u64 {
+        self.probes.0.get(DETOUR).copied().unwrap_or(0)
     }
 
     /// The worker's node has said that it cannot reach `host`, nor the `replicas` at these addresses.

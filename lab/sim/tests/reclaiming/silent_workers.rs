@@ -249,3 +249,20 @@ fn only_an_operator_ends_the_holds_of_a_machine_that_never_returns() {
         Ok(())
     });
 }
+
+/// The worker's park goes to its new node ahead of its holds. It wakes, and what it alone holds is kept.
+#[test]
+fn movers_declare_holds() {
+    needs(rules::MoversDeclareHolds, 3, |world| {
+        make(world, 2, 1)?;
+        let call = world.call(2, [AwaitChange(B)]);
+        world.run_for(ms(500));
+        world.inflict(Fault::Kill(THREE));
+        transact(world, 1, [Set(B)])?;
+        world.run_for(ms(1000));
+        assert!(world.history().calls[call].end.is_some(), "the wakeup was late");
+        world.inflict(Fault::Restart(THREE, Comeback::Intact));
+        world.run_for(PROMISED);
+        transact(world, 2, [Visit(0)])
+    });
+}

@@ -307,6 +307,7 @@ impl Session {
 
     pub fn close(&mut self) {
         self.closed = true;
+        self.releases.close();
         self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
         self.put_off.clear();
@@ -502,6 +503,9 @@ impl Session {
         }
         self.knows_several_machines |= id == Welcome::ON_SEVERAL_MACHINES;
         self.holds.welcomed(&welcome);
+        if !self.closed {
+            self.releases.welcomed(self.names.session.0, now);
+        }
         (self.link, self.welcome) = (Link::Up, Some(Arc::new(welcome)));
         Ok(())
     }

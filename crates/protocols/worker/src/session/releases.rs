@@ -5,6 +5,9 @@
 //! until each of its hosts has been seen to be up some time afterwards. Most lost releases only cost a
 //! host a little memory.
 //!
+//! A busy worker has seconds of commits to repeat, and all of a lost node's workers arrive together, in the middle of a
+//! failover. So such a worker sends no release until a moment of its own, within the next second.
+//!
 //! A commit's record keeps the variables that its results refer to. Three rules follow:
 //!
 //! - Its release waits for its [`Record`], until the program has the results. It is never sent if the program is
@@ -30,6 +33,9 @@ use crate::{InDoubt, Record, rules, timing};
 /// than a second's commits of a worker that floods.
 const MAX_KEPT: usize = 1 << 16;
 
+/// A new connection is sent up to this many releases at once.
+const FEW: usize = 16;
+
 /// How many later commits show that a host has logged a release. They are `RELEASE_LINGER` apart.
 const BEATS: usize = 3;
 
@@ -49,6 +55,8 @@ pub struct Releases {
     beats: FxHashMap<HostId, [Time; BEATS]>,
     /// Reused for the hosts of each release that is sent.
     buffer: Vec<HostId>,
+    /// No release is sent before this. It is cleared once they have gone.
+    paused_until: Option<Time>,
 }
 
 struct Release {
@@ -133,12 +141,17 @@ impl Releases {
 
     /// When the oldest unsent release has waited long enough.
     pub fn due(&self) -> Time {
-        self.recent.get(self.sent).map_or(Time::NEVER, |it| it.known + timing::RELEASE_LINGER)
+        let due = |it: &Release| self.paused_until.unwrap_or(it.known + timing::RELEASE_LINGER);
+        self.recent.get(self.sent).map_or(Time::NEVER, due)
     }
 
     /// Emits the releases that this connection has not been sent.
     #[inline(always)]
     pub fn tell(&mut self, secret: Secret, now: Time, mut say: impl FnMut(&Request)) {
+        if self.paused_until.is_some_and(|until| now < until) {
+            return;
+        }
+        self.paused_until = None;
         while let Some(release) = self.recent.get_mut(self.sent) {
             (release.last_sent, release.record) = (now, None);
             let Release { id, timestamp, ref hosts, .. } = *release;
@@ -198,6 +211,20 @@ impl Releases {
 
     fn were_up_after(&self, release: &Release, time: Time) -> bool {
         release.hosts.iter().all(|host| self.heard.get(host).is_some_and(|&heard| heard > time))
+    }
+
+    /// Puts off the repeats on a new connection, if there are many. A worker that keeps moving does not put them
+    /// off again. The `seed` differs between sessions.
+    pub fn welcomed(&mut self, seed: u64, now: Time) {
+        if self.recent.len() > FEW {
+            let share = timing::part(timing::RELEASE_LINGER, 250 + (seed % 750) as u32, 1000);
+            self.paused_until.get_or_insert(now + share);
+        }
+    }
+
+    /// Has the releases go with the session's last messages.
+    pub fn close(&mut self) {
+        self.paused_until = None;
     }
 
     pub fn disconnected(&mut self) {

@@ -3,6 +3,7 @@
 mod connections;
 mod credits;
 mod kinds;
+mod moving;
 mod presuming;
 mod reading;
 mod reports;
