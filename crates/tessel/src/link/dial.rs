@@ -3,7 +3,8 @@
 //! A dead node refuses at once, but a paused node accepts and says nothing, and an overloaded node
 //! is merely slow. So no dial is cut short. The next address is dialled too when one first fails or has
 //! had its head start, and the first node to answer wins. All of a dead node's workers dial at once, so no
-//! further dial begins during a head start. A machine that does not answer at all is
+//! further dial begins during a head start. That counts from the dial's last step, since a worker in such a crowd
+//! may itself wait that long for a core. A machine that does not answer at all is
 //! dialled afresh a few times a second, so that a worker is back soon after a silent outage ends.
 
 use std::collections::HashSet;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tessel_process::with_advice;
 use tessel_wire::HostId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -20,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::detour::dial_reaching;
 use super::random;
 use super::resolver::Resolver;
-use super::socket::Connection;
+use super::socket::{Connection, OnStep};
 use super::spread::{is_of_this_machine, spread};
 use crate::own_node::Node;
 use crate::{Error, Result};
@@ -209,7 +211,7 @@ pub(super) async fn await_return(
         sleep(jittered(2 * RETURN_EVERY)).await;
         let dialled = match lost {
             Some(host) => dial_reaching(resolver, address, host).await,
-            None => dial_after(resolver, Duration::ZERO, address).await,
+            None => dial_after(resolver, Duration::ZERO, address, &|| {}).await,
         };
         if let Ok(connection) = dialled {
             return connection;
@@ -225,8 +227,15 @@ async fn race(
 ) -> Result<Dialled> {
     let mut untried = 0..addresses.len();
     let mut errors: Vec<Option<io::Error>> = untried.clone().map(|_| None).collect();
+    let last_step = &Mutex::new(Instant::now());
     let dial = |which: usize, failures: u32, pause: Duration| async move {
-        (which, failures, dial_after(resolver, pause, &addresses[which]).await)
+        // A node that keeps accepting and then refusing must not keep the others from being tried.
+        let on_step = || {
+            if failures == 0 {
+                *last_step.lock() = Instant::now();
+            }
+        };
+        (which, failures, dial_after(resolver, pause, &addresses[which], &on_step).await)
     };
     let (mut dials, mut next_at) = (FuturesUnordered::new(), Instant::now());
     loop {
@@ -234,7 +243,10 @@ async fn race(
             dials.extend(untried.next().map(|which| dial(which, 0, Duration::ZERO)));
             next_at = Instant::now() + head_start;
         }
-        let Ok(ended) = timeout_at(next_at, dials.next()).await else { continue };
+        let Ok(ended) = timeout_at(next_at, dials.next()).await else {
+            next_at = next_at.max(*last_step.lock() + head_start);
+            continue;
+        };
         let (which, failures, result) = ended.ok_or(Error::NoAddress)?;
         match result {
             Ok(connection) => return Ok((connection, Some(addresses[which].clone()))),
@@ -256,12 +268,17 @@ async fn race(
     }
 }
 
-async fn dial_after(resolver: &Resolver, pause: Duration, address: &str) -> io::Result<Connection> {
+async fn dial_after(
+    resolver: &Resolver,
+    pause: Duration,
+    address: &str,
+    on_step: OnStep<'_>,
+) -> io::Result<Connection> {
     if !pause.is_zero() {
         sleep(pause).await;
     }
     let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the node did not answer");
-    timeout(DIAL_TIMEOUT, resolver.connect(address)).await.map_err(late)?
+    timeout(DIAL_TIMEOUT, resolver.connect_in_steps(address, on_step)).await.map_err(late)?
 }
 
 /// Waits for `connect`, and meanwhile keeps starting it afresh. The kernel repeats a lost handshake
@@ -327,5 +344,27 @@ async fn a_dead_nodes_refusals_do_not_cut_short_the_head_start_of_a_slow_one() {
     tokio::select! {
         _ = race(&resolver, &addresses, Duration::from_secs(600), None) => panic!("the race ended"),
         accepted = watch => assert!(accepted.is_err(), "a third node was dialled"),
+    }
+}
+
+/// The worker has no core from just after it begins to dial until the head start has passed.
+#[tokio::test]
+async fn a_workers_own_wait_for_a_core_is_no_part_of_a_head_start() {
+    use tokio::net::TcpListener;
+    let first = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let spare = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = [first.local_addr(), spare.local_addr()];
+    let (resolver, addresses) = (Resolver::default(), addresses.map(|it| it.unwrap().to_string()));
+    let watch = async {
+        let _ungreeted = first.accept().unwrap();
+        std::thread::sleep(HEAD_START * 3 / 2);
+        let resumed = Instant::now();
+        spare.accept().await.unwrap();
+        resumed.elapsed()
+    };
+    tokio::select! {
+        biased;
+        _ = race(&resolver, &addresses, HEAD_START, None) => panic!("the race ended"),
+        waited = watch => assert!(waited >= HEAD_START, "the next node was dialled after {waited:?}"),
     }
 }

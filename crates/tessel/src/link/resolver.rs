@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout_at};
 
 use super::dial::HEAD_START;
-use super::socket::Connection;
+use super::socket::{Connection, OnStep};
 use super::spread::{is_of_this_machine, spread};
 
 /// How soon after one lookup a name that is being dialled is looked up again.
@@ -57,9 +57,17 @@ impl Default for Resolver {
 
 impl Resolver {
     pub(super) async fn connect(&self, address: &str) -> io::Result<Connection> {
+        self.connect_in_steps(address, &|| {}).await
+    }
+
+    pub(super) async fn connect_in_steps(
+        &self,
+        address: &str,
+        on_step: OnStep<'_>,
+    ) -> io::Result<Connection> {
         match address.parse() {
-            Ok(literal) => Connection::to(literal).await,
-            Err(_) => self.race(address, Connection::to).await,
+            Ok(literal) => Connection::to(literal, on_step).await,
+            Err(_) => self.race(address, |found| Connection::to(found, on_step)).await,
         }
     }
 

@@ -40,6 +40,9 @@ const STALL: Duration = Duration::from_secs(2);
 /// A TLS session. The inbox decrypts with it, and whichever thread flushes encrypts with it.
 pub(super) type SharedSession = Arc<Mutex<Session>>;
 
+/// Called whenever a dial has heard from the other end, and so has taken a step.
+pub(super) type OnStep<'a> = &'a (dyn Fn() + Sync);
+
 /// A socket whose node has accepted this worker.
 pub(super) struct Connection {
     /// The socket is watched only for input. A Unix socket reports room to write whenever its peer
@@ -59,10 +62,10 @@ pub(super) struct Connection {
 
 impl Connection {
     /// Connects by TCP, and moves to the node's Unix socket if that is on this machine.
-    pub(super) async fn to(address: SocketAddr) -> io::Result<Self> {
+    pub(super) async fn to(address: SocketAddr, on_step: OnStep<'_>) -> io::Result<Self> {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
         let (tcp, unix_name) = loop {
-            match Self::to_tcp(address, identity).await {
+            match Self::to_tcp(address, identity, on_step).await {
                 Err(error) if error.kind() == ErrorKind::TimedOut => {}
                 greeted => break greeted?,
             }
@@ -76,12 +79,13 @@ impl Connection {
     /// Takes over a socket that already leads to a node.
     pub(super) async fn over(socket: Socket) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self::greet(socket, Hello::LocalWorker, None).await?.0)
+        Ok(Self::greet(socket, Hello::LocalWorker, None, &|| {}).await?.0)
     }
 
     async fn to_tcp(
         address: SocketAddr,
         identity: Option<&Identity>,
+        on_step: OnStep<'_>,
     ) -> io::Result<(Self, Option<String>)> {
         let stream = super::dial::connect_afresh(|| TcpStream::connect(address)).await?;
         let socket = Socket::from(stream.into_std()?);
@@ -89,7 +93,8 @@ impl Connection {
         let probes = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
         socket.set_tcp_keepalive(&probes)?;
         socket.set_tcp_user_timeout(Some(STALL))?;
-        let (connection, unix_name) = Self::greet(socket, Hello::Worker, identity).await?;
+        let (connection, unix_name) = Self::greet(socket, Hello::Worker, identity, on_step).await?;
+        on_step();
         // From here on, the session's pings show whether the node is there.
         connection.socket().set_keepalive(false)?;
         connection.socket().set_tcp_user_timeout(None)?;
@@ -120,6 +125,7 @@ impl Connection {
         socket: Socket,
         opening: Hello,
         identity: Option<&Identity>,
+        on_step: OnStep<'_>,
     ) -> io::Result<(Self, Option<String>)> {
         let mut hello = Vec::new();
         handshake::put(&opening, &mut hello);
@@ -139,6 +145,7 @@ impl Connection {
         loop {
             // After the first time, this sends only what the TLS handshake has to say.
             connection.write_opening(&std::mem::take(&mut hello))?;
+            on_step();
             connection.read_socket(&mut enclosed).await?;
             let greeting = connection.decode(handshake::take_with_format)?;
             connection.format = greeting.as_ref().map_or(connection.format, |it| it.1);
@@ -351,7 +358,7 @@ mod tests {
         };
         tokio::select! {
             () = node => {}
-            _ = Connection::to(address) => panic!("the dial ended"),
+            _ = Connection::to(address, &|| {}) => panic!("the dial ended"),
             () = tokio::time::sleep(Duration::from_secs(60)) => panic!("it was not made afresh"),
         }
     }
