@@ -183,18 +183,33 @@ fn so_does_one_that_is_parked_on_both_sides() {
     });
 }
 
-/// It goes back and forth, and each move would end the locks of its other calls.
-#[test]
-fn that_worker_stays_on_each_side_for_long_enough_to_work() {
-    let world = &mut World::ready(20, 20, 0).unwrap();
+/// That worker goes back and forth, and each move ends its calls' locks. Returns whether a call with a `body` this
+/// long commits meanwhile beside a rival, and how often the worker moves.
+fn work_between_moves(body: Duration) -> (bool, u64) {
+    let (world, busy) = (&mut World::ready(20, 20, 0).unwrap(), VarId::root(HOST).at(1));
     for host in [2, 12] {
         world.call(5, [AwaitChange(VarId::root(HostId(host)).at(0))]);
     }
     world.run_for(SECOND);
     world.inflict(Fault::Split((1..=10).map(NodeId).collect()));
-    world.run_for(10 * SECOND);
-    let moves = world.detours_taken();
-    assert!((10..=20).contains(&moves), "it moved {moves} times");
+    world.repeat(1, [Sleep(ms(20)), Set(busy)], 10 * SECOND);
+    world.run_for(SECOND);
+    let call = world.call(5, [Read(busy), Sleep(body), Set(busy)]);
+    world.run_for(8 * SECOND);
+    let has_ended = world.history().calls[call].end.is_some();
+    (has_ended, world.detours_taken())
+}
+
+#[test]
+fn that_worker_stays_on_each_side_for_long_enough_to_work() {
+    let (has_committed, moves) = work_between_moves(ms(300));
+    assert!(has_committed && (9..=18).contains(&moves), "{has_committed} after {moves} moves");
+}
+
+#[test]
+#[should_panic(expected = "the call starved")]
+fn known_issue_a_contended_call_commits_though_it_takes_longer_than_a_stay() {
+    assert!(work_between_moves(ms(800)).0, "the call starved");
 }
 
 /// The gateway and host 1 are on one side, and the decision has yet to reach host 4 on the other.

@@ -164,6 +164,12 @@ impl Leader {
         self.participant.intents.prefetch(ids, visit);
     }
 
+    /// Notes that the process of `node` seems to have ended.
+    pub fn handle_lost_node(&mut self, node: NodeId, now: Time) {
+        self.participant.on_gateway_lost(node, now);
+        self.scheduler.on_node_lost(now);
+    }
+
     /// Notes that messages to or from `node` may have been lost.
     pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
         self.watches.on_broken_link(node, now);

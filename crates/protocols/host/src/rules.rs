@@ -86,6 +86,8 @@ tessel_base::rules! {
     QueuedReadersHoldNoVotes,
     /// It does once it has waited long, or it could be blocked and queued by turns for ever.
     OldReadersKeepBarriers,
+    /// Once a node has died, no vote is held behind an intent from before that.
+    FailoversHoldNoVotes,
 
     // Deferred operations.
 

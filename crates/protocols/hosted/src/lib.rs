@@ -288,7 +288,7 @@ impl HostedReplica {
         let Some(leader) = &mut self.leader else { return };
         leader.handle_broken_link(node, now);
         if is_dead {
-            leader.participant().on_gateway_lost(node, now);
+            leader.handle_lost_node(node, now);
         }
     }
 

@@ -111,3 +111,37 @@ fn a_claim_never_waits_for_a_submit_to_a_queue_that_it_passes_over() {
     let results = [is_prompt(), rules::PreferredQueuesDecide.broken_in(is_prompt)];
     assert_eq!(results, [true, false]);
 }
+
+/// A reader of a counter waits for a transfer whose other host has lost its leader. Two transfers between healthy hosts
+/// use that counter, one before the node dies and one after another reader has come.
+#[test]
+fn a_reader_that_waits_for_a_failover_holds_up_no_transfer() {
+    let are_prompt = || {
+        let (world, dying) = (&mut World::ready(5, 5, 0).unwrap(), NodeId(5));
+        let [count, near, far] = [1, 2, 5].map(|host| {
+            world.create(0, [Create(HostId(host), Shape::One(Content::Count(0)))]).unwrap()[0]
+                .head()
+        });
+        world.run_for(ms(100));
+        world.hold(move |packet| {
+            packet.to == dying || matches!(packet.message, PeerMessage::Replica(HostId(5), _))
+        });
+        let begin = |world: &mut World, worker, steps: &[Step]| {
+            let call = world.call(worker, steps);
+            world.run_for(ms(3));
+            call
+        };
+        begin(world, 0, &[Add(count, 1), Add(far, 1)]);
+        let reader = begin(world, 1, &[Count(count)]);
+        let earlier = begin(world, 2, &[Add(count, 1), Add(near, 1)]);
+        world.inflict(Fault::Kill(dying));
+        world.run_for(ms(10));
+        let was_prompt = the_call(world, earlier).end.is_some();
+        begin(world, 3, &[Count(count)]);
+        let is_prompt = ends_within(world, ms(10), 2, &[Add(count, 1), Add(near, 1)]);
+        assert!(the_call(world, reader).end.is_none(), "the failover is not over");
+        [was_prompt, is_prompt]
+    };
+    assert_eq!(are_prompt(), [true, true]);
+    assert_eq!(rules::FailoversHoldNoVotes.broken_in(are_prompt), [false, false]);
+}

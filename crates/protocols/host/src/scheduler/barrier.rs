@@ -67,6 +67,8 @@ pub struct Barriers {
     last_voted: Option<SendOrder>,
     /// When a held vote may next be free to go.
     review_at: Option<Time>,
+    /// When a node was last found to have died.
+    node_lost_at: Time,
 
     /// The keys that each reader has closed.
     closed_by: FxHashMap<Asker, Vec<Key>>,
@@ -95,6 +97,7 @@ impl Barriers {
         let is_moving = |writer: &Prepared| {
             writer
                 .since
+                .filter(|&at| at >= self.node_lost_at)
                 .is_some_and(|at| view.now - at < timing::STUCK_INTENT_TIMEOUT || at > arrived)
         };
         let is_holding = self.holds.get(&reader).is_some_and(|hold| view.now < hold.until);
@@ -102,6 +105,13 @@ impl Barriers {
             let length = (view.now - arrived).clamp(timing::MIN_VOTE_HOLD, timing::MAX_VOTE_HOLD);
             self.hold_votes(reader, counts, view.now + length);
         }
+    }
+
+    /// Stops holding votes behind the intents that are here now, since any of them may be waiting for a failover.
+    pub fn on_node_lost(&mut self, now: Time) {
+        (self.holds, self.readers, self.node_lost_at) =
+            (Default::default(), Default::default(), now);
+        self.review_at = self.review_at.and(Some(Time(0)));
     }
 
     /// Removes both stages of a reader's barrier. Returns the keys that it had closed.

@@ -190,6 +190,13 @@ impl Scheduler {
         self.barriers.drain_held_votes()
     }
 
+    /// Notes that some node's process has ended.
+    pub fn on_node_lost(&mut self, now: Time) {
+        if crate::rules::FailoversHoldNoVotes.kept() {
+            self.barriers.on_node_lost(now);
+        }
+    }
+
     /// Removes the read barrier of a query that has ended, if it had one.
     pub fn lift_barrier(&mut self, reader: Asker) {
         self.notified.extend(self.barriers.lift(reader));
