@@ -19,7 +19,7 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | After a burst at full bounded queues, the rate stays low and the backlog grows. | Each take wakes every parked push, and reruns pass admission. | none |
 | A small host is never repaired, or a large one overfills a node. | `Items::weight` and `Living::weight` scale up a sample: the first item, or the first 256 collections. | none |
 | Parked calls, or collecting a large cycle, take a node past its memory limit. | A watch counts as 128 bytes and takes about 1.5 kB. `Collector::learn_from` raises its budget whatever memory is free. | none |
-| A worker with very many handles or parks wakes up to 2 s late when its node is lost. | It repeats them all, in order, on its new connection. | none |
+| A worker that is parked on hundreds of thousands of different keys can wake late when its node is lost. | The new node must set a watch for each, so [no order helps](movers-wake-late.md). | none |
 | Thousands of calls that wait on ranges wake up to 3 s late. | `park_with_ranges` parks on whole pages, so each insert has every range on that leaf read again. | none |
 | Millions of exports that run out together stay, and keep deposing their leader. | `Collector::advance` logs them all in one turn, so none commits. | none |
 | Past a million scattered handles on a node, reclaiming stops, and `tessel status` calls live workers unheard. | `Holds::roots` gives an empty answer past `MAX_BLOCKS`, which is taken for silence. | none |
@@ -30,7 +30,7 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | A call that is parked on two ranges misses a change to one while the other cannot be read. | `Call::compare_ranges` reads every range again, and nothing is parked meanwhile. | none |
 | One undecided submit across hosts stops later submits to its queue, and they end in doubt. | Jobs keep the order of their commits, so later ones wait for its decision (`host/src/jobs/exposed.rs`). | `an_undecided_submit_does_not_stop_later_ones` |
 | `resolve` waits for a participant that is down, though another has the outcome. | A gateway that recovers a commit assumes that every participant places jobs (`coordinator/placing.rs`). | none |
-| A worker with parks on both sides of a split connects 29 times a second, and a contended call made 34 to 64 attempts. | Each new connection is told to move at once (`cut_off.rs`), the client moves with no least stay, and moving drops a rerun's locks. | none |
+| In a worker with parks on both sides of a split, a contended call starves if its body takes half a second. | The worker must [change sides that often](worker-flaps-across-a-split.md), and moving drops a rerun's locks. | `a_contended_call_commits_though_it_takes_longer_than_a_stay`, in `lab/sim/tests/splits.rs` |
 | Across a split, a deferred take from two queues ends after 1.4 to 1.9 s, where a client of 0.5 takes 0.6 to 1.2 s. Its body reruns in time. | It was not traced. | none |
 | A take of over 1,024 items can stay parked for ever. | `first_jobs` stops at `MAX_JOBS`, and `has_passed_over` ignores the rest. | `a_long_take_gets_the_late_item_that_it_passed_over`, in `lab/sim/tests/stories/passed_over.rs` |
 | A reader's call that abandons a write reruns without end beside a writer. | `consider_cut` rules a snapshot out for an undone write, and a reader has no locks to fall back on. | `a_reader_that_abandons_a_write_reruns_on_a_snapshot` |
