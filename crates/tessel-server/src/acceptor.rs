@@ -4,6 +4,9 @@
 //! small buffer and one descriptor, for a few seconds. No number of connections can take the
 //! descriptors that the disk needs, and silent strangers are closed to make room for new ones. A
 //! hello is accepted only from a role that is allowed to send it.
+//!
+//! A dead node's workers all call at once, while this node may be electing its successor. So a crowd is let in only a
+//! few in each turn at first, which keeps turns short, and more quickly the longer it has waited.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -15,6 +18,7 @@ use std::time::{Duration, Instant};
 use mio::Interest;
 use mio::event::Event;
 use socket2::Socket;
+use tessel_base::timing;
 use tessel_process::Peer;
 use tessel_tls::{Identity, TlsError};
 use tessel_wire::Role;
@@ -31,7 +35,11 @@ use crate::{Listener, system};
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to leave callers in the backlog when the system is out of descriptors or memory.
 const PAUSE: Duration = Duration::from_millis(50);
+/// How many callers each listener lets in during one turn: at first, and at most.
+const FIRST_ACCEPTS_PER_TURN: usize = 2;
 const ACCEPTS_PER_TURN: usize = 32;
+/// That number doubles this often while callers wait, and so is at its most by the end of their head start.
+const DOUBLING: Duration = timing::part(timing::HEAD_START, 1, 4);
 /// Descriptors kept back for the disk, and for dialling peers.
 const RESERVED_FILES: u64 = 64;
 /// With more strangers than this, the one that has waited longest is turned away.
@@ -90,6 +98,8 @@ pub struct Acceptor {
     file_limit: u64,
     /// When to accept next, if a listener may have connections waiting.
     accept_at: Option<Instant>,
+    /// Since when every turn may have left some of them waiting.
+    backlog_since: Option<Instant>,
     /// In order of arrival, and so of deadline.
     strangers: BTreeMap<u64, Stranger>,
     arrivals: u64,
@@ -115,6 +125,7 @@ impl Acceptor {
             registry,
             file_limit,
             accept_at: None,
+            backlog_since: None,
             strangers,
             arrivals: 0,
             warned: None,
@@ -198,7 +209,11 @@ impl Acceptor {
     /// Accepts a few callers, and turns away those that have been silent for too long.
     pub fn poll(&mut self, now: Instant) {
         if self.accept_at.is_some_and(|at| at <= now) {
-            let accepted = Entrance::ALL.map(|entrance| self.accept(entrance));
+            let waited = now - *self.backlog_since.get_or_insert(now);
+            let doublings =
+                (waited.div_duration_f32(DOUBLING) as u32).min(ACCEPTS_PER_TURN.ilog2());
+            let most = ACCEPTS_PER_TURN.min(FIRST_ACCEPTS_PER_TURN << doublings);
+            let accepted = Entrance::ALL.map(|entrance| self.accept(entrance, most));
             self.accept_at = match accepted.into_iter().collect::<io::Result<Vec<_>>>() {
                 Ok(have_more) => have_more.contains(&true).then_some(now),
                 Err(error) => {
@@ -206,6 +221,7 @@ impl Acceptor {
                     Some(now + PAUSE)
                 }
             };
+            self.backlog_since = self.accept_at.and(self.backlog_since);
         }
         let most = (self.file_limit as usize / 16).clamp(4 * ACCEPTS_PER_TURN, STRANGERS);
         while let is_crowded = self.strangers.len() > most
@@ -224,9 +240,9 @@ impl Acceptor {
         deadline.into_iter().chain(self.accept_at).min()
     }
 
-    /// Accepts one connection. Returns whether that listener may have more waiting.
-    fn accept(&mut self, entrance: Entrance) -> io::Result<bool> {
-        for _ in 0..ACCEPTS_PER_TURN {
+    /// Accepts up to `most` connections. Returns whether that listener may have more waiting.
+    fn accept(&mut self, entrance: Entrance, most: usize) -> io::Result<bool> {
+        for _ in 0..most {
             let listening = self.listener.as_ref().and_then(|listener| listener.socket(entrance));
             let Some(listening) = listening else { return Ok(false) };
             match listening.accept() {
@@ -292,4 +308,27 @@ impl Acceptor {
             }
         }
     }
+}
+
+#[test]
+fn a_crowd_is_let_in_a_few_at_a_time_and_more_quickly_once_it_has_waited() {
+    use socket2::{Domain, SockAddr, Type};
+    let listener = Listener::bind("127.0.0.1:0").unwrap();
+    let address = SockAddr::unix(format!("\0{}", listener.unix_name)).unwrap();
+    let reactor = crate::reactor::Reactor::new().unwrap();
+    let mut acceptor = Acceptor::new(Some(listener), reactor.registry().unwrap()).unwrap();
+    let (began, mut callers) = (Instant::now(), Vec::new());
+    let mut turn = |arriving: usize, doublings: u32| {
+        for _ in 0..arriving {
+            let caller = Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();
+            caller.connect(&address).unwrap();
+            callers.push(caller);
+        }
+        let (now, before) = (began + DOUBLING * doublings, acceptor.arrivals);
+        acceptor.accept_at.get_or_insert(now);
+        acceptor.poll(now);
+        acceptor.arrivals - before
+    };
+    assert_eq!([turn(80, 0), turn(0, 0), turn(0, 1), turn(0, 4), turn(0, 9)], [2, 2, 4, 32, 32]);
+    assert_eq!([turn(0, 9), turn(10, 9)], [8, 2], "the next crowd begins afresh");
 }
