@@ -62,4 +62,4 @@ Three changes were kept:
 - **The executor** brought the news 8 ms sooner. That is within the spread of these runs, and it costs a second process.
 - **Closing the peers' sockets first,** by giving them the highest descriptors, did not bring the news sooner.
 
-A look ends about 45 ms after the new leader's first commit, and within a few if no worker moves. So the next thing to trace is that leader's polls, and the next to try is to send movers to nodes that hold no replica of the lost host.
+The slowest looks end about 45 ms after the new leader's first commit, and within a few if no worker moves. So the next thing to trace is that leader's polls, and the next to try is to send movers to nodes that hold no replica of the lost host.
