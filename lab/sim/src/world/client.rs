@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
-use tessel_base::{ConnId, Time};
+use tessel_base::{ConnId, Time, timing};
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Response, ToWorker};
 use tessel_wire::{NodeId, VarId};
 use tessel_worker::{Driver, Hold, Next, Worker};
 
 use super::agenda::{LocalClock, Schedule};
-use super::search::Search;
+use super::search::{DETOUR, Search};
 use super::{Event, World};
 use crate::dice::{ms, us};
 use crate::work::Context;
@@ -49,6 +49,8 @@ pub struct Client {
     pub searches: Vec<Search>,
     /// Whether it stays on a node that cannot reach a host.
     pub stays: bool,
+    /// Once it has left such a node, no search begins before this.
+    pub stays_until: Time,
     hooks: Arc<Hooks>,
     inbox: Vec<Arrival>,
     /// While the worker has no connection: when it next dials, and which node, if that is fixed.
@@ -150,6 +152,7 @@ impl World {
             inherited: Default::default(),
             searches: Vec::new(),
             stays: false,
+            stays_until: now,
             hooks,
             inbox: Vec::new(),
             redial: (now, Some(node)),
@@ -258,7 +261,8 @@ impl World {
         self.history.borrow_mut().now = now;
         self.read_inbox(worker);
         if let Some(better) = self.end_searches(worker, now) {
-            self.probes.hit("worker left a node that is cut off");
+            self.probes.hit(DETOUR);
+            self.clients[worker].stays_until = now + timing::LEAST_STAY;
             self.direct(worker, better);
             self.hang_up(worker);
         }

@@ -10,6 +10,8 @@ use super::client::Arrival;
 use crate::dice::us;
 
 const MAX_SEARCHES: usize = 4;
+/// The rare path that a search leads to.
+pub(super) const DETOUR: &str = "worker left a node that is cut off";
 
 pub struct Search {
     host: HostId,
@@ -35,6 +37,11 @@ impl World {
         self.clients[worker].stays = true;
     }
 
+    /// How often any worker has left a node that could not reach a host.
+    pub fn detours_taken(&self) -> u64 {
+        self.probes.0.get(DETOUR).copied().unwrap_or(0)
+    }
+
     /// The worker's node has said that it cannot reach `host`, nor the `replicas` at these addresses.
     pub(super) fn start_search(&mut self, worker: usize, host: HostId, mut replicas: Vec<String>) {
         let client = &self.clients[worker];
@@ -56,7 +63,8 @@ impl World {
         rest.retain(|it| !replicas.contains(it));
         replicas.retain(|it| !others.contains(it));
         others.extend(replicas.into_iter().chain(rest));
-        let (untried, try_at) = (others.into_iter(), self.now());
+        let (untried, try_at) =
+            (others.into_iter(), self.now().max(self.clients[worker].stays_until));
         let (probes, ends) = (Vec::new(), try_at + timing::MOVE_SEARCH_TIMEOUT);
         self.clients[worker].searches.push(Search {
             host,
