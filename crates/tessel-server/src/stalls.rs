@@ -14,9 +14,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(4);
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// Only a timer shows a stall, and a quiet node has few. So after a stall this long, the loop sleeps
 /// for at most [`WATCH_EVERY`] at a time, until [`WATCH_FOR`] has passed without another.
-const SUSPICIOUS_STALL: Duration = Duration::from_millis(8);
+const SUSPICIOUS_STALL: Duration = Duration::from_millis(4);
 const WATCH_EVERY: Duration = Duration::from_millis(15);
 const WATCH_FOR: Duration = Duration::from_secs(1);
+/// A loop that inputs keep waking never reaches a distant timer, so it would miss every stall that ends before one.
+/// It would then seem quicker than a leader beside it, whose timers are near. So it is watched this closely.
+const WATCH_WOKEN_EVERY: Duration = Duration::from_millis(3);
 
 pub struct Stalls {
     looked: Instant,
@@ -25,6 +28,8 @@ pub struct Stalls {
     elsewhere: Duration,
     last_turn: Instant,
     watch_until: Instant,
+    /// Whether the last turn began before its timer.
+    was_woken: bool,
 }
 
 /// A time for which the loop did not turn. If it used little CPU, the node was paused, or was
@@ -52,7 +57,7 @@ impl Stalls {
     /// Starts to measure the calling thread.
     pub fn new(now: Instant) -> Self {
         let (cpu, elsewhere) = (system::thread_cpu(), Duration::ZERO);
-        Self { looked: now, cpu, elsewhere, last_turn: now, watch_until: now }
+        Self { looked: now, cpu, elsewhere, last_turn: now, watch_until: now, was_woken: false }
     }
 
     /// Counts a wait for the node's other threads as the loop's own work.
@@ -62,12 +67,14 @@ impl Stalls {
 
     /// When to wake, if only to see whether the machine lets the loop run.
     pub fn next_timer(&self) -> Option<Instant> {
-        (self.last_turn < self.watch_until).then_some(self.last_turn + WATCH_EVERY)
+        let sleep = if self.was_woken { WATCH_WOKEN_EVERY } else { WATCH_EVERY };
+        (self.last_turn < self.watch_until).then_some(self.last_turn + sleep)
     }
 
     /// Call it at each turn, with the time until which the loop meant to sleep before it.
     pub fn check(&mut self, now: Instant, slept_until: Option<Instant>) -> Option<Stall> {
         let last_turn = std::mem::replace(&mut self.last_turn, now);
+        self.was_woken = slept_until.is_none_or(|timer| now < timer);
         if now - self.looked < LOOK_EVERY {
             return None;
         }
@@ -95,6 +102,8 @@ fn a_late_turn_is_a_stall_and_a_long_sleep_is_not() {
     assert_eq!(stall.length, 3 * LONG_STALL);
     assert!(stall.is_long() && stall.imposed() > 2 * LONG_STALL);
     assert_eq!(stalls.next_timer(), Some(at(12) + WATCH_EVERY));
+    stalls.check(at(12) + LOOK_EVERY, stalls.next_timer());
+    assert_eq!(stalls.next_timer(), Some(at(12) + LOOK_EVERY + WATCH_WOKEN_EVERY));
     stalls.check(at(12) + WATCH_FOR, None);
     assert_eq!(stalls.next_timer(), None);
 }

@@ -237,7 +237,7 @@ pub enum Tempo {
 /// How near a node has recently been to the others, and how much more work it could take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conditions {
-    /// The mean round trip to its nearest neighbour.
+    /// The mean round trip to a quorum of the host's replicas. Release 0.5 gives that to its nearest neighbour.
     pub round_trip_us: u32,
     /// The share of the time in which its event loop had work. It is 100 if the node is short of memory or disk.
     pub busy_percent: u8,

@@ -208,7 +208,13 @@ impl Detector {
     /// Pings `node` and forgets its distance, because it is now reached by another path.
     pub fn measure_afresh(&mut self, node: NodeId) {
         let peer = self.peers.entry(node).or_default();
-        (peer.shortest, peer.samples, peer.owes_ping) = (None, 0, true);
+        (peer.shortest, peer.samples) = (None, 0);
+        self.measure(node);
+    }
+
+    /// Pings `node`, to learn the round trip.
+    pub fn measure(&mut self, node: NodeId) {
+        self.peers.entry(node).or_default().owes_ping = true;
         self.due.push(node);
     }
 

@@ -159,11 +159,9 @@ pub const FENCE_LIFETIME: Duration = UNREACHABLE_AFTER;
 
 /// The span over which a node averages its machine's delays.
 pub const SLOWNESS_WINDOW: Duration = times(HEARTBEAT, 10);
-/// A leader transfers the leadership once its machine has been slow for this long.
-pub const SLOW_LEADER_TIMEOUT: Duration = times(SLOWNESS_WINDOW, 4);
-/// After the first such transfer, the home gets the leadership back once its machine has been quick
-/// for this long.
-pub const PROBATION: Duration = times(SLOW_LEADER_TIMEOUT, 5);
+/// A home that has given up the leadership for being slow, for the first time, gets it back once its machine has been
+/// quick for this long.
+pub const PROBATION: Duration = times(SLOWNESS_WINDOW, 20);
 
 // Membership and reports.
 

@@ -4,13 +4,15 @@
 //! leaderships would only move the load. So the driver leaves the node's own CPU time out of every
 //! stall, and times a flush on the thread that makes it.
 //!
-//! The network is measured by the mean round trip to the nearest neighbour. That includes this node's own turns and
-//! stalls, so they are taken off before the node blames its network.
+//! The network is measured for each host, by the mean round trip to a quorum of its replicas, which is what a commit
+//! would wait for if it were led here. Followers need not talk to each other, so one whose leader seems far pings the
+//! others. A round trip includes this node's own turns, which are taken off before it blames its machine, and is not
+//! counted if it queued behind this node's large messages.
 //!
 //! The stalls are also left out of the round trips that admission goes by. Sending less would not
 //! shorten them, and would only leave this node's workers with a backlog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessel_base::Time;
@@ -26,6 +28,10 @@ use crate::timing;
 /// A round trip waits this many times as long for stalls as the event loop does at one wakeup. It waits
 /// in the kernel too, in both directions, and the loop does not notice short stalls.
 const STALLS_IN_A_ROUND_TRIP: u32 = 16;
+/// A round trip below this is too short to make a machine slow, or to keep a leadership from it.
+const NEAR: Duration = timing::part(timing::HEARTBEAT, 1, 5);
+/// A neighbour that has been quiet for this much longer than another would hide a change, so it is left out.
+const QUIET: Duration = timing::times(timing::SLOWNESS_WINDOW, 4);
 
 /// See the [module](self).
 #[derive(Default)]
@@ -39,11 +45,14 @@ pub struct DelayMeter {
     flushing: Duration,
     /// The mean flush in the last window that had any, and when that window ended.
     last_flush: (Duration, Time),
-    /// The longest turn or stall in this window.
-    longest_pause: Duration,
+    /// The longest turn in this window.
+    longest_turn: Duration,
     /// The round trips to the node's neighbours.
     links: BTreeMap<NodeId, Link>,
-    latest: Measures,
+    /// Whether a replica was sending large messages at the last look, and when that was.
+    bulk: (bool, Time),
+    /// The last window's delays, and its longest round trip to a quorum.
+    latest: (Delays, Duration),
 }
 
 #[derive(Default)]
@@ -60,15 +69,15 @@ impl DelayMeter {
     /// of the work that ended the sleep is used for all of it.
     pub fn note_stall(&mut self, slept: Duration, length: Duration) {
         self.waiting += length.as_secs_f64() * (slept + length / 2).as_secs_f64();
-        self.note_turn(length);
     }
 
     pub fn note_turn(&mut self, length: Duration) {
-        self.longest_pause = self.longest_pause.max(length);
+        self.longest_turn = self.longest_turn.max(length);
     }
 
     pub fn note_round_trip(&mut self, peer: NodeId, took: Duration) {
-        if let Some(link) = self.links.get_mut(&peer) {
+        let has_queued = self.bulk.0 && took >= NEAR;
+        if let Some(link) = self.links.get_mut(&peer).filter(|_| !has_queued) {
             (link.samples, link.sum) = (link.samples + 1, link.sum + took);
         }
     }
@@ -88,27 +97,22 @@ impl DelayMeter {
         now - self.window_began >= timing::SLOWNESS_WINDOW
     }
 
-    /// The mean round trip to the nearest of the `neighbours`. Only those are measured from now on.
-    fn take_round_trip(&mut self, neighbours: impl Iterator<Item = NodeId>, now: Time) -> Duration {
-        let mut before = std::mem::take(&mut self.links);
-        for node in neighbours {
-            self.links.entry(node).or_insert_with(|| {
-                let Link { samples, sum, mean } = before.remove(&node).unwrap_or_default();
-                Link {
-                    mean: sum.checked_div(samples).map(|it| (it, now)).or(mean),
-                    ..Link::default()
-                }
-            });
-        }
-        // A neighbour that has gone quiet would hide a change. If all have, nothing newer is known.
-        let means = || self.links.values().filter_map(|link| link.mean);
+    /// The mean round trip to the `needed` nearest of these `nodes`, or to all that have been measured.
+    fn round_trip(&self, nodes: &[NodeId], needed: usize) -> Duration {
+        let means = || nodes.iter().filter_map(|node| self.links.get(node)?.mean);
         let newest = means().map(|(_, at)| at).max().unwrap_or_default();
-        let recent = means().filter(|&(_, at)| newest - at < timing::SLOW_LEADER_TIMEOUT);
-        recent.map(|(mean, _)| mean).min().unwrap_or_default()
+        let recent = means().filter(|&(_, at)| newest - at < QUIET);
+        let mut recent = Vec::from_iter(recent.map(|(mean, _)| mean));
+        recent.sort_unstable();
+        recent.into_iter().take(needed).next_back().unwrap_or_default()
     }
 
-    /// Ends the window.
-    fn measure(&mut self, neighbours: impl Iterator<Item = NodeId>, now: Time) -> Measures {
+    fn was_measured_at(&self, node: NodeId, now: Time) -> bool {
+        self.links.get(&node).and_then(|link| link.mean).is_some_and(|(_, at)| at == now)
+    }
+
+    /// Ends the window, and returns its delays. Only these `neighbours` are measured from now on.
+    fn measure(&mut self, neighbours: impl Iterator<Item = NodeId>, now: Time) -> Delays {
         let stall = self.waiting / (now - self.window_began).as_secs_f64();
         let last_flush = match self.flushing.checked_div(self.flushes) {
             Some(mean) => (mean, now),
@@ -116,44 +120,63 @@ impl DelayMeter {
             None => Default::default(),
         };
         let mean_wait = (self.mean_wait + Duration::from_secs_f64(stall)) / 2;
-        let round_trip = self.take_round_trip(neighbours, now);
-        let own_part = (2 * self.longest_pause).max(STALLS_IN_A_ROUND_TRIP * mean_wait);
-        let micros = |seconds: f64| (seconds * 1e6).round() as u32;
-        let latest = Measures {
-            delays: Delays {
-                stall_us: micros(stall),
-                flush_us: micros(last_flush.0.as_secs_f64()),
-            },
-            conditions: Conditions {
-                round_trip_us: micros(round_trip.as_secs_f64()),
-                busy_percent: 0,
-            },
-            network_delay: round_trip.saturating_sub(own_part),
-            lead_percent: 0,
-        };
-        let links = std::mem::take(&mut self.links);
-        *self = Self { window_began: now, mean_wait, last_flush, links, latest, ..Self::default() };
-        latest
+        let mut links = BTreeMap::new();
+        for node in neighbours {
+            links.entry(node).or_insert_with(|| {
+                let Link { samples, sum, mean } = self.links.remove(&node).unwrap_or_default();
+                let mean = sum.checked_div(samples).map(|it| (it, now)).or(mean);
+                Link { mean, ..Link::default() }
+            });
+        }
+        let bulk = self.bulk;
+        *self = Self { window_began: now, mean_wait, last_flush, links, bulk, ..Self::default() };
+        Delays { stall_us: (stall * 1e6).round() as u32, flush_us: last_flush.0.as_micros() as u32 }
     }
 }
 
 impl Node {
     /// Gives the replicas the window's measures, if it is over.
     pub(super) fn measure_machine(&mut self, now: Time) {
+        if now - self.delay_meter.bulk.1 >= timing::SAMPLE_INTERVAL {
+            let is_sending = self.replicas.iter().any(|(_, it)| it.replica.is_sending_bulk());
+            self.delay_meter.bulk = (is_sending, now);
+        }
         if !self.delay_meter.is_due(now) {
             return;
         }
-        let map = self.gateway.map();
+        let (map, busy_percent) = (self.gateway.map(), self.busy_percent());
+        let meter = &mut self.delay_meter;
         let holders = self.replicas.keys().flat_map(|&host| map.holders(host));
-        let neighbours = holders.filter(|&node| node != self.id);
-        let mut measures = self.delay_meter.measure(neighbours, now);
-        measures.conditions.busy_percent = self.busy_percent();
-        // The leaderships may all go to one follower, so each needs room beside those before it.
+        let own_part = 2 * meter.longest_turn;
+        let delays = meter.measure(holders.filter(|&node| node != self.id), now);
+        let (mut lead_percent, mut longest, mut unmeasured) =
+            (0u8, Duration::ZERO, BTreeSet::new());
         for (&host, hosted) in self.replicas.iter_mut() {
-            let share = if hosted.has_leader() { self.load_meter.percent_for(host) } else { 0 };
-            measures.lead_percent = measures.lead_percent.saturating_add(share);
-            hosted.replica.set_measures(measures);
+            let voters = map.settled(host).unwrap_or_default();
+            let others = Vec::from_iter(voters.iter().copied().filter(|&node| node != self.id));
+            let round_trip = meter.round_trip(&others, voters.len() / 2);
+            longest = longest.max(round_trip);
+            if hosted.has_leader() {
+                // The leaderships may all go to one follower, so each needs room beside those before it.
+                lead_percent = lead_percent.saturating_add(self.load_meter.percent_for(host));
+            } else if meter.round_trip(&others, others.len()) >= NEAR
+                && !hosted.replica.follows_at_rest()
+            {
+                unmeasured.extend(others.into_iter().filter(|&it| !meter.was_measured_at(it, now)));
+            }
+            let round_trip_us = round_trip.as_micros() as u32;
+            let conditions = Conditions { round_trip_us, busy_percent };
+            let network_delay = round_trip.saturating_sub(own_part);
+            hosted.replica.set_measures(Measures {
+                delays,
+                conditions,
+                network_delay,
+                lead_percent,
+            });
         }
+        meter.latest = (delays, longest);
+        tracing::debug!(?delays, round_trip = ?longest, ?own_part, busy_percent, lead_percent, "measured the machine");
+        unmeasured.into_iter().for_each(|node| self.detector.measure(node));
     }
 
     fn busy_percent(&self) -> u8 {
@@ -168,10 +191,11 @@ impl Node {
                 .map(|(&host, _)| host)
                 .collect()
         };
-        let Measures { delays, conditions, .. } = self.delay_meter.latest;
+        let (delays, round_trip) = self.delay_meter.latest;
+        let round_trip_us = round_trip.as_micros() as u32;
         Slowness {
             delays,
-            conditions: Conditions { busy_percent: self.busy_percent(), ..conditions },
+            conditions: Conditions { round_trip_us, busy_percent: self.busy_percent() },
             withheld: those(Replica::is_home_too_slow),
             kept: those(Replica::leads_though_slow),
         }
@@ -184,8 +208,7 @@ fn long_stalls_count_for_more_than_many_short_ones_and_an_idle_disk_is_forgotten
     (0..5).for_each(|_| meter.note_stall(ms(0), ms(50)));
     [ms(1), ms(3)].into_iter().for_each(|took| meter.note_flush(took));
     assert!(!meter.is_due(Time(0) + ms(499)));
-    let delays =
-        |meter: &mut DelayMeter, at| meter.measure([].into_iter(), Time(0) + ms(at)).delays;
+    let delays = |meter: &mut DelayMeter, at| meter.measure([].into_iter(), Time(0) + ms(at));
     assert_eq!(delays(&mut meter, 500), Delays { stall_us: 12_500, flush_us: 2000 });
     (0..250).for_each(|_| meter.note_stall(ms(0), ms(1)));
     assert_eq!(delays(&mut meter, 1000), Delays { stall_us: 250, flush_us: 2000 });
@@ -195,17 +218,18 @@ fn long_stalls_count_for_more_than_many_short_ones_and_an_idle_disk_is_forgotten
 }
 
 #[test]
-fn the_network_is_as_slow_as_the_nearest_neighbour_less_the_nodes_own_turns() {
+fn the_network_is_as_slow_as_a_quorum_of_the_neighbours_that_still_answer() {
     let (mut meter, mut now, ms) = (DelayMeter::default(), Time(0), Duration::from_millis);
-    let mut window = |samples: &[(u32, u64)], turn| {
+    let mut window = |samples: &[(u32, u64)], is_sending_bulk| {
+        meter.bulk.0 = is_sending_bulk;
         samples.iter().for_each(|&(peer, took)| meter.note_round_trip(NodeId(peer), ms(took)));
-        meter.note_turn(ms(turn));
         now = now + timing::SLOWNESS_WINDOW;
-        meter.measure([2, 3].map(NodeId).into_iter(), now).network_delay.as_millis()
+        meter.measure([2, 3, 4].map(NodeId).into_iter(), now);
+        [1, 2].map(|needed| meter.round_trip(&[2, 3].map(NodeId), needed).as_millis())
     };
-    assert_eq!(window(&[], 0), 0);
-    assert_eq!(window(&[(2, 200), (3, 1), (3, 3), (4, 0)], 0), 2);
-    assert_eq!([(); 4].map(|()| window(&[(2, 200)], 0)), [2, 2, 2, 200]);
-    assert_eq!([(); 9].map(|()| window(&[], 0)), [200; 9]);
-    assert_eq!(window(&[(2, 200), (3, 90)], 40), 10);
+    assert_eq!(window(&[], false), [0, 0]);
+    assert_eq!(window(&[(2, 200), (3, 1), (3, 3), (4, 0)], false), [2, 200]);
+    assert_eq!([(); 4].map(|()| window(&[(2, 200)], false)[0]), [2, 2, 2, 200]);
+    assert_eq!([(); 9].map(|()| window(&[], false)), [[200, 200]; 9]);
+    assert_eq!(window(&[(2, 900), (3, 900), (3, 5)], true), [5, 5]);
 }

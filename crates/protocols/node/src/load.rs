@@ -36,10 +36,12 @@ pub struct LoadMeter {
 }
 
 impl LoadMeter {
-    /// The part of [`Self::working_percent`] that the leader of `host` accounts for.
+    /// The part of the loop's work that the leader of `host` accounts for. The loop's CPU time includes spinning, and
+    /// [`Self::working_percent`] includes stalls. Neither would go with a leadership, so the smaller figure is used.
     pub fn percent_for(&self, host: HostId) -> u8 {
         let (share, _) = self.rates.get(&host).copied().unwrap_or_default();
-        (f32::from(self.working_percent) * share / self.busy.max(f32::EPSILON)) as u8
+        let percent = f32::from(self.working_percent).min(100.0 * self.busy);
+        (percent * share / self.busy.max(f32::EPSILON)) as u8
     }
 }
 

@@ -330,7 +330,7 @@ impl Replica {
         self.tick_loads();
         self.judge_followers();
         self.tell_laggards();
-        self.compare_machines();
+        self.tick_slowness();
         self.tick_leader_transfer();
     }
 

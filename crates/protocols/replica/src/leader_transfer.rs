@@ -24,6 +24,8 @@ pub struct LeaderTransfer {
     ticks: u32,
     failures: u32,
     was_offered: bool,
+    /// Whether the successor was chosen because this machine is slow.
+    is_slow: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -80,10 +82,17 @@ impl Replica {
     pub(super) fn tick_leader_transfer(&mut self) {
         let (successor, hurried) = (self.successor(), self.retiring || self.is_divergent());
         let round_trip_ticks = self.round_trip_ticks();
+        let is_slow = self.much_quicker_followers().any(|(_, node)| Some(node) == successor);
         if let Some(leader_state) =
             self.leader_state.as_mut().filter(|leader_state| leader_state.is_open)
         {
-            leader_state.leader_transfer.tick(successor, hurried, round_trip_ticks);
+            let transfer = &mut leader_state.leader_transfer;
+            if !transfer.is_draining() {
+                transfer.is_slow = is_slow;
+            }
+            // The successor has been watched for seconds already.
+            let hurried = hurried || is_slow && transfer.failures == 0;
+            transfer.tick(successor, hurried, round_trip_ticks);
         }
     }
 
@@ -117,7 +126,8 @@ impl Replica {
         if let Some(leader_state) = self.leader_state.as_mut().filter(|_| drained) {
             leader_state.leader_transfer.phase = Phase::Offered;
             leader_state.leader_transfer.was_offered = true;
-            self.note_offer(successor);
+            let is_slow = leader_state.leader_transfer.is_slow;
+            self.note_offer(successor, is_slow);
             self.tell(successor, Body::TakeOver);
         }
     }

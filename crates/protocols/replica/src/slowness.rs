@@ -1,15 +1,11 @@
 //! Moves the leadership off a machine that is slow but alive, and back. Nothing here affects
 //! safety.
 //!
-//! Followers report their machines' [`Delays`] and [`Conditions`] with their answers. A leader whose own machine
-//! has been [`SLOW_FACTOR`] times worse than a follower's for [`timing::SLOW_LEADER_TIMEOUT`] hands
-//! over to that follower, by `leader_transfer`. TiKV evicts leaders from slow stores in the same
-//! way. The comparison is relative, so load that slows every machine moves no leader.
-//!
-//! One round trip cannot say which end is slow. So a machine's network is judged by the round trip to its nearest
-//! neighbour, which is long only if all its links are slow. A follower that has no room for the leader's work counts
-//! as slower by the queue that the work would meet there. A home whose network is slow is not even tried, since
-//! its election could fail again and again.
+//! Followers report their machines' [`Delays`] and [`Conditions`] with their answers. There is one rule: a machine
+//! should not lead while the [`Evidence`] shows it to be much slower than another. So a leader hands over to such a
+//! follower, by `leader_transfer`, and does not hand back to such a home. TiKV evicts leaders from slow stores in the
+//! same way. The comparison is relative, so load that slows every machine moves no leader. A follower that has no room
+//! for the leader's work counts as slower by the queue that the work would meet there.
 //!
 //! A replica that has given up the leadership for being slow is on **probation**: it gets it back only
 //! once it has been about as quick as the leader for [`timing::PROBATION`] longer than it has been
@@ -23,12 +19,14 @@ use tessel_wire::replica::{Body, Conditions, Delays};
 use tessel_wire::{NodeId, Term};
 
 use super::Replica;
+use super::evidence::{Evidence, Measures, Waits};
 use super::leader_state::Follower;
 use crate::timing;
 
-const SLOW_FACTOR: u32 = 3;
-const SLOW_TICKS: u32 = ticks(timing::SLOW_LEADER_TIMEOUT);
+const IDLE_TICKS: u32 = ticks(timing::WAKE_DEADLINE);
 const PROBATION_TICKS: u32 = ticks(timing::PROBATION);
+/// A machine has been well for about this long by the time that its reports show it, which counts towards its probation.
+const FADING_TICKS: u32 = 5 * ticks(timing::SLOWNESS_WINDOW);
 const PROBATION_DOUBLINGS: u32 = 5;
 /// A replica is on probation once it has been deposed this often in a row, each time soon after it began to lead.
 /// One burst of faults can depose it several times. A needless probation puts off its return, and so a change of leader
@@ -39,44 +37,11 @@ const fn ticks(span: Duration) -> u32 {
     (span.as_micros() / timing::HEARTBEAT.as_micros()) as u32
 }
 
-fn micros(count: u32) -> Duration {
-    Duration::from_micros(count.into())
-}
-
-/// What a node has measured of its own machine.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Measures {
-    /// Its waits for a core and for the disk.
-    pub delays: Delays,
-    /// Its round trips, and how busy it is.
-    pub conditions: Conditions,
-    /// The part of the round trip that the node's own turns and stalls do not explain.
-    pub network_delay: Duration,
-    /// The share of the event loop that would go with this host's leadership, and with any that would leave first.
-    pub lead_percent: u8,
-}
-
-/// A flush counts for a third. A busy leader's flushes are larger, and any two disks commit anyway.
-fn total(delays: Delays) -> Duration {
-    micros(delays.stall_us) + micros(delays.flush_us) / 3
-}
-
-/// A round trip of this length is far longer than the `other`.
-fn slow_round_trip(other: Conditions) -> Duration {
-    timing::MIN_SLOW_ROUND_TRIP.max(SLOW_FACTOR * micros(other.round_trip_us))
-}
-
-/// By how much `round_trip` exceeds the `other`, if it is far longer. Otherwise it is only distance or noise.
-fn excess(round_trip: Duration, other: Conditions) -> Duration {
-    let is_slow = round_trip >= slow_round_trip(other);
-    if is_slow { round_trip - micros(other.round_trip_us) } else { Duration::ZERO }
-}
-
 /// What a replica knows of its own machine.
 #[derive(Default)]
 pub struct Slowness {
-    measures: Option<Measures>,
-    /// The term whose leader has been told those.
+    evidence: Evidence,
+    /// The term whose leader has been told the latest of it.
     reported_in: Option<Term>,
     /// The last term in which this replica offered the leadership to another because it was slow, or was deposed once
     /// too often. An election win clears it.
@@ -93,15 +58,12 @@ pub struct Slowness {
     idle_ticks: u32,
 }
 
-/// How a follower's machine compares with its leader's.
+/// What a leader knows of a follower's machine.
 #[derive(Default)]
 pub struct Comparison {
     delays: Option<Delays>,
-    /// A follower reports these only once format 0.5 is in use.
-    conditions: Option<Conditions>,
+    conditions: Conditions,
     probation_ticks: u32,
-    /// For how many ticks in a row the follower has been much quicker.
-    better_ticks: u32,
     /// The ticks in which it has been at least about as quick, less those in which it has not.
     good_ticks: u32,
 }
@@ -111,75 +73,89 @@ impl Comparison {
         self.good_ticks < self.probation_ticks
     }
 
-    /// The delay that the follower's machine would add to the `leader`'s work.
-    fn delay(&self, leader: &Measures) -> Option<Duration> {
-        let network = self.conditions.map(|it| excess(micros(it.round_trip_us), leader.conditions));
-        Some(total(self.delays?) + network.unwrap_or_default())
+    fn waits(&self) -> Waits {
+        Waits::of(self.delays.unwrap_or_default(), self.conditions)
     }
 
-    /// The same, with the queue in its event loop if that has no room for the work.
-    fn delay_under_load(&self, leader: &Measures) -> Option<Duration> {
-        let is_full = |it: Conditions| it.busy_percent.saturating_add(leader.lead_percent) >= 100;
-        let queue = self.conditions.is_some_and(is_full).then_some(timing::TARGET_DELAY);
-        Some(self.delay(leader)? + queue.unwrap_or_default())
+    /// Whether the `leader` has proved much slower than this follower would be, with such a `queue`.
+    fn outruns(&self, leader: &Evidence, queue: Duration) -> bool {
+        self.delays.is_some() && leader.proven.is_much_slower_than(self.waits(), queue)
     }
 
-    /// Whether the `leader` is much slower than this follower would be with such a `delay`.
-    fn outruns(&self, leader: &Measures, delay: Option<Duration>) -> bool {
-        let (Some(delays), Some(delay)) = (self.delays, delay) else { return false };
-        // Where machines are short of cores, the busier node waits more. Moving the leadership would
-        // only move that wait.
-        let has_cores = micros(delays.stall_us) < timing::MIN_SLOW_DELAY / 4;
-        let machine = if has_cores { total(leader.delays) } else { Duration::ZERO };
-        let network = self.conditions.map(|it| excess(leader.network_delay, it));
-        machine + network.unwrap_or_default() >= timing::MIN_SLOW_DELAY.max(SLOW_FACTOR * delay)
-    }
-
-    /// These thresholds are well short of those of [`Self::outruns`], so that a machine between the two keeps its
-    /// role.
-    fn is_about_as_quick(&self, leader: &Measures) -> bool {
-        let most = timing::MIN_SLOW_DELAY.max(SLOW_FACTOR * total(leader.delays)) / 2;
-        let is_near =
-            |it: Conditions| micros(it.round_trip_us) <= slow_round_trip(leader.conditions) / 2;
-        self.delays.is_some_and(|it| total(it) <= most) && self.conditions.is_none_or(is_near)
+    /// How long the `leader`'s commits should take on this follower's machine, if that is much less. Each wait grows
+    /// as an event loop fills, so a follower that has taken one leadership is less likely to get the next.
+    fn promise(&self, leader: &Evidence) -> Option<Duration> {
+        let taken = self.conditions.busy_percent.saturating_add(leader.latest()?.lead_percent);
+        let room = 100u32.saturating_sub(taken.into());
+        let queue = if room == 0 { timing::TARGET_DELAY } else { Duration::ZERO };
+        let waits = self.waits();
+        let wait = timing::MIN_SLOW_DELAY + waits.cost_beside(leader.proven) + waits.round_trip;
+        (self.outruns(leader, queue) && !self.is_on_probation()).then(|| wait * 100 / room.max(1))
     }
 }
 
 impl Replica {
-    /// Uses the latest measurement of this replica's machine.
+    /// Adds the latest measurement of this replica's machine.
     pub fn set_measures(&mut self, measures: Measures) {
-        (self.slowness.measures, self.slowness.reported_in) = (Some(measures), None);
+        // An idle host gains nothing by moving, and its followers' disks may not have been timed.
+        // But it may be idle only because this machine has all but stopped, as a full disk does.
+        let flush = Duration::from_micros(measures.delays.flush_us.into());
+        let is_idle = self.leader_state.is_some()
+            && self.slowness.idle_ticks >= IDLE_TICKS
+            && flush.max(2 * measures.network_delay) <= timing::WAKE_DEADLINE / 2;
+        self.slowness.evidence.add(measures, !is_idle);
+        self.slowness.reported_in = None;
     }
 
-    /// Whether this replica leads, and keeps the leadership from a home that is on probation or has a slow network.
+    /// Whether this replica leads, and keeps the leadership from a home that is on probation or is much slower. The
+    /// home's disk is left out of that, since no commit would wait for it and it may not have been timed of late.
     pub fn is_home_too_slow(&self) -> bool {
-        let own = self.slowness.measures.unwrap_or_default().conditions;
-        let is_far = |it: Conditions| micros(it.round_trip_us) >= slow_round_trip(own);
+        let is_slow = |home: &Comparison| {
+            let waits = Waits { flush: Duration::ZERO, ..home.waits() };
+            waits.is_much_slower_than(self.slowness.evidence.reported(), Duration::ZERO)
+        };
         let home = self.comparisons().find(|(node, _)| self.wanted().first() == Some(node));
-        home.is_some_and(|(_, it)| it.is_on_probation() || it.conditions.is_some_and(is_far))
+        home.is_some_and(|(_, it)| it.is_on_probation() || is_slow(it))
     }
 
-    /// Whether this replica leads on a machine that has long been much slower than a follower's, and none may take over.
+    /// Whether this replica leads on a machine that is much slower than a follower's, and none may take over.
     pub fn leads_though_slow(&self) -> bool {
-        self.comparisons().any(|(_, it)| it.better_ticks >= SLOW_TICKS)
+        self.comparisons().any(|(_, it)| it.outruns(&self.slowness.evidence, Duration::ZERO))
             && self.much_quicker_followers().next().is_none()
+    }
+
+    /// Whether this replica leads, and has large messages on their way. Those queue on any link, so the node's round
+    /// trips say nothing of its network meanwhile.
+    pub fn is_sending_bulk(&self) -> bool {
+        let is_sent_bulk = |(&node, it): (&NodeId, &Follower)| {
+            let lacks_from = self.consensus.progress(node).matched;
+            !it.is_silent()
+                && (it.snapshot_transfer.is_some()
+                    || self.consensus.log().has_large_entry_after(lacks_from))
+        };
+        let leader_state = self.leader_state.as_ref();
+        leader_state
+            .is_some_and(|it| it.loads.is_awaited() || it.followers.iter().any(is_sent_bulk))
     }
 
     /// The ticks that a round trip from this machine takes.
     pub(super) fn round_trip_ticks(&self) -> u32 {
-        self.slowness.measures.map_or(0, |it| ticks(it.network_delay))
+        self.slowness.evidence.latest().map_or(0, |it| ticks(it.network_delay))
     }
 
     /// Reports this machine's delays. Call it when an answer is leaving for `leader`, so that the
     /// report costs no packet.
     pub(super) fn report_slowness(&mut self, leader: NodeId) {
         let (term, slowness) = (self.term(), &mut self.slowness);
-        if let Some(Measures { delays, conditions, .. }) = slowness.measures
-            && slowness.reported_in.replace(term) != Some(term)
+        if slowness.evidence.latest().is_some() && slowness.reported_in.replace(term) != Some(term)
         {
-            let probation = |_| PROBATION_TICKS << (slowness.strikes - 1).min(PROBATION_DOUBLINGS);
+            let doublings = slowness.strikes.saturating_sub(1).min(PROBATION_DOUBLINGS);
+            let probation = |_| (PROBATION_TICKS << doublings) - FADING_TICKS;
             let probation_ticks = slowness.gave_way_in.map_or(0, probation);
-            self.tell(leader, Body::Slowness { delays, probation_ticks });
+            let Evidence { delays, conditions, .. } = slowness.evidence;
+            if let Some(delays) = delays {
+                self.tell(leader, Body::Slowness { delays, probation_ticks });
+            }
             self.tell(leader, Body::Conditions(conditions));
         }
     }
@@ -191,11 +167,11 @@ impl Replica {
     }
 
     pub(super) fn handle_conditions(&mut self, from: NodeId, conditions: Conditions) {
-        self.follower(from).into_iter().for_each(|it| it.comparison.conditions = Some(conditions));
+        self.follower(from).into_iter().for_each(|it| it.comparison.conditions = conditions);
     }
 
-    /// Compares this machine with each follower's. A leader calls this at each tick.
-    pub(super) fn compare_machines(&mut self) {
+    /// Counts the time for which this replica has led, and its followers' probations. A leader calls this at each tick.
+    pub(super) fn tick_slowness(&mut self) {
         let (term, end, slowness) = (self.term(), self.end().index, &mut self.slowness);
         let count = |ticks: u32, holds: bool| if holds { ticks.saturating_add(1) } else { 0 };
         slowness.gave_way_in.take_if(|gave_way_in| *gave_way_in < term);
@@ -206,30 +182,10 @@ impl Replica {
         }
         let is_unchanged = std::mem::replace(&mut slowness.end, end) == end;
         slowness.idle_ticks = count(slowness.idle_ticks, is_unchanged);
-        let (Some(mut own), Some(leader_state)) = (slowness.measures, &mut self.leader_state)
-        else {
-            return;
-        };
-        // Large messages queue on any link, and a move would throw them away.
-        let is_sent_bulk = |(&node, it): (&NodeId, &Follower)| {
-            let lacks_from = self.consensus.progress(node).matched;
-            !it.is_silent()
-                && (it.snapshot_transfer.is_some()
-                    || self.consensus.log().has_large_entry_after(lacks_from))
-        };
-        if leader_state.loads.is_awaited() || leader_state.followers.iter().any(is_sent_bulk) {
-            own.network_delay = Duration::ZERO;
-        }
-        let own = &own;
-        // An idle host gains nothing by moving, and its followers' disks may not have been timed.
-        // But it may be idle only because this machine has all but stopped, as a full disk does.
-        let longest = micros(own.delays.flush_us).max(2 * own.network_delay);
-        let is_used = slowness.idle_ticks < SLOW_TICKS / 2 || longest > timing::WAKE_DEADLINE / 2;
-        for follower in leader_state.followers.values_mut() {
+        let own = slowness.evidence.reported();
+        for follower in self.leader_state.iter_mut().flat_map(|it| it.followers.values_mut()) {
             let comparison = &mut follower.comparison;
-            let is_better = comparison.outruns(own, comparison.delay(own));
-            comparison.better_ticks = count(comparison.better_ticks, is_better && is_used);
-            let step = if comparison.is_about_as_quick(own) { 1 } else { -1 };
+            let step = if comparison.waits().is_about_as_quick_as(own) { 1 } else { -1 };
             let good_ticks = comparison.good_ticks.saturating_add_signed(step);
             comparison.good_ticks = good_ticks.min(comparison.probation_ticks);
         }
@@ -240,24 +196,22 @@ impl Replica {
         followers.map(|(&node, follower)| (node, &follower.comparison))
     }
 
-    /// The followers that have long been much quicker than this leader, and would be with its work, with their delays.
+    /// The followers that would be much quicker than this leader has been, with the time that each would take.
     pub(super) fn much_quicker_followers(&self) -> impl Iterator<Item = (Duration, NodeId)> {
-        self.comparisons().filter_map(|(node, it)| {
-            let own = self.slowness.measures.as_ref()?;
-            let delay = it.delay_under_load(own);
-            let is_quicker = it.better_ticks >= SLOW_TICKS && it.outruns(own, delay);
-            Some((delay?, node)).filter(|_| is_quicker && !it.is_on_probation())
-        })
+        self.comparisons()
+            .filter_map(|(node, it)| Some((it.promise(&self.slowness.evidence)?, node)))
     }
 
-    /// Notes that this leader has offered the leadership to `successor`, perhaps because its
-    /// machine is much quicker.
-    pub(super) fn note_offer(&mut self, successor: NodeId) {
-        if self.much_quicker_followers().any(|(_, node)| node == successor)
-            && self.give_way(self.term())
-        {
-            let Measures { delays, network_delay, .. } = self.slowness.measures.unwrap_or_default();
-            tracing::warn!(host = %self.host, %successor, ?delays, ?network_delay, "this machine is slow, so it gives the lead away");
+    /// Notes that this leader has offered the leadership to `successor`, perhaps because it `is_slow`.
+    pub(super) fn note_offer(&mut self, successor: NodeId, is_slow: bool) {
+        let (host, own) = (self.host, self.slowness.evidence.proven);
+        let followers = Vec::from_iter(
+            self.comparisons().map(|(node, it)| (node.0, it.waits(), it.conditions.busy_percent)),
+        );
+        if is_slow && self.give_way(self.term()) {
+            tracing::warn!(%host, %successor, ?own, ?followers, "this machine is slow, so it gives the lead away");
+        } else {
+            tracing::info!(%host, %successor, ?own, ?followers, "offering the lead");
         }
     }
 

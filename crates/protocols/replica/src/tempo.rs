@@ -229,6 +229,11 @@ impl Replica {
         self.leader_state.as_ref().is_some_and(|it| it.conductor.tempo == Tempo::Resting)
     }
 
+    /// Whether this replica's leader has announced a rest.
+    pub fn follows_at_rest(&self) -> bool {
+        self.listener.rest_ticks.is_some()
+    }
+
     fn work(&self) -> u64 {
         self.end().index.wrapping_add(self.wanted_round)
     }

@@ -77,6 +77,10 @@ pub enum Fault {
     SlowLinks(NodeId, Duration),
     /// The node gets half of its CPU, in slices of this length. Zero ends that.
     HalveCpu(NodeId, Duration),
+    /// The node stands still for the first of these times, and then runs for the second, again and again.
+    Stutter(NodeId, Duration, Duration),
+    /// Each message between these nodes and the others takes this much longer.
+    SlowUplink(Vec<NodeId>, Duration),
     /// The node's monotonic clock leaps ahead, then ticks this often for each thousand true ticks.
     Skew(NodeId, Duration, u64),
     /// The node's wall clock is this many milliseconds ahead of true time from now on.
@@ -201,7 +205,9 @@ impl World {
             Fault::StallMap(node, span) => self.machine(node).map_stalled_until = now + span,
             Fault::SlowFlushes(node, extra) => self.machine(node).extra_flush = extra,
             Fault::SlowLinks(node, extra) => _ = self.network.slow_links.insert(node, extra),
-            Fault::HalveCpu(node, slice) => self.machine(node).time_slice = slice,
+            Fault::HalveCpu(node, slice) => self.machine(node).stutter = [slice; 2],
+            Fault::Stutter(node, stall, run) => self.machine(node).stutter = [stall, run],
+            Fault::SlowUplink(nodes, extra) => self.network.slow_uplink = (nodes, extra),
             Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
             Fault::SetWallClock(node, ahead_ms) => {
                 let machine = self.machine(node);
@@ -251,9 +257,9 @@ impl World {
             self.bury_original(node);
             self.fill(node, Fullness::Roomy);
             self.network.slow_links.remove(&node);
+            self.network.slow_uplink.0.clear();
             let machine = self.machine(node);
-            (machine.extra_flush, machine.time_slice, machine.map_stalled_until) =
-                Default::default();
+            (machine.extra_flush, machine.stutter, machine.map_stalled_until) = Default::default();
             match self.process(node) {
                 None => self.inflict(Fault::Restart(node, Comeback::Intact)),
                 Some(process) if process.schedule.paused => self.inflict(Fault::Resume(node)),

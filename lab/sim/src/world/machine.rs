@@ -31,8 +31,8 @@ pub struct Machine {
     pub map_stalled_until: Time,
     /// How much longer each flush takes than the hardware's.
     pub extra_flush: Duration,
-    /// The machine runs its node for this long, then stops it for as long, and so on.
-    pub time_slice: Duration,
+    /// For how long the node stands still at a time, and for how long it runs in between.
+    pub stutter: [Duration; 2],
     /// The saved contents with which an old disk comes back.
     pub backup: DurableState,
     /// It has lost part of its disk, and has not yet caught up.
@@ -84,7 +84,7 @@ impl Machine {
             disk_stalled_until: Time(0),
             map_stalled_until: Time(0),
             extra_flush: Duration::ZERO,
-            time_slice: Duration::ZERO,
+            stutter: [Duration::ZERO; 2],
             backup,
             suspect: false,
             condemned: false,
@@ -104,13 +104,14 @@ impl Machine {
     }
 
     pub fn is_slow(&self) -> bool {
-        !(self.extra_flush + self.time_slice).is_zero()
+        !(self.extra_flush + self.stutter[0]).is_zero()
     }
 
     /// When it will next run its node, if it is not doing so `now`.
     fn next_slice(&self, now: Time) -> Option<Time> {
-        let slice = now.0.checked_div(self.time_slice.as_micros() as u64)?;
-        (slice % 2 == 1).then(|| now.floor(self.time_slice) + self.time_slice)
+        let [stall, run] = self.stutter;
+        let began = (!stall.is_zero()).then(|| now.floor(stall + run))?;
+        (now >= began + run).then(|| began + run + stall)
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Network {
     pub isolated: BTreeSet<NodeId>,
     /// How much longer each message to or from a node takes.
     pub slow_links: FxHashMap<NodeId, Duration>,
+    /// And each message between these nodes and the others.
+    pub slow_uplink: (Vec<NodeId>, Duration),
     pub filters: Vec<Filter>,
     pub held: Vec<Packet>,
     /// The second node of each pair has missed a message from the first, and does not yet know.
@@ -206,6 +208,10 @@ impl World {
         let mut arrives = self.occupancy.send(from, to, self.hardware.costs, now) + self.latency();
         for end in [from, to] {
             arrives = arrives + self.network.slow_links.get(&end).copied().unwrap_or_default();
+        }
+        let (rack, extra) = &self.network.slow_uplink;
+        if rack.contains(&from) != rack.contains(&to) {
+            arrives = arrives + *extra;
         }
         if self.dice.chance(lateness) {
             self.delay(&packet);

@@ -1,6 +1,6 @@
 //! One machine is slow but alive. The workers on the others hardly notice.
 
-use tessel_sim::Weather;
+use tessel_sim::{Dice, Weather};
 use tessel_wire::status::Role;
 
 use super::*;
@@ -100,6 +100,109 @@ fn no_lead_moves_when_every_machine_is_slow() {
             Ok(())
         });
     }
+}
+
+/// `A` is written until its lead leaves node 1, which must be within `limit`. The lead must then stay where it went.
+/// `weather` is called every half second, with the number of that call.
+fn lead_leaves(world: &mut World, limit: Duration, weather: impl Fn(&mut World, u32)) -> Verdict {
+    slowest_write(world, ms(5000))?;
+    let (began, mut terms) = (world.now(), Vec::new());
+    for step in 0..40 {
+        weather(world, step);
+        slowest_write(world, (began + ms(500) * (step + 1)).max(world.now()) - world.now())?;
+        if world.now() - began >= limit {
+            assert_ne!(leader_of_a(world), Some(ONE), "it leads after {:?}", world.now() - began);
+            terms.push(term_of(world, A.host()));
+        }
+    }
+    assert_eq!(terms.first(), terms.last(), "the lead moved again");
+    Ok(())
+}
+
+fn term_of(world: &World, host: HostId) -> Option<tessel_wire::Term> {
+    let nodes = world.nodes().into_iter().filter_map(|node| world.node(node));
+    let copies = nodes.flat_map(|node| node.status().copies);
+    copies.filter(|it| it.host == host).map(|it| it.replica.term).max()
+}
+
+#[test]
+fn a_lead_leaves_a_machine_that_loses_over_a_quarter_of_its_cpu_within_three_seconds() {
+    for (stall, run) in [(30, 80), (60, 160), (20, 20)] {
+        tell(|world| {
+            lead_leaves(world, ms(3000), |it, _| {
+                it.inflict(Fault::Stutter(ONE, ms(stall), ms(run)))
+            })
+        });
+    }
+}
+
+#[test]
+fn a_lead_leaves_a_machine_that_is_slow_in_bursts() {
+    for (slow_steps, steps) in [(3, 5), (1, 2)] {
+        tell(|world| {
+            lead_leaves(world, ms(3500), |world, step| {
+                let stall = if step % steps < slow_steps { 50 } else { 0 };
+                world.inflict(Fault::Stutter(ONE, ms(stall), ms(30)));
+            })
+        });
+    }
+}
+
+#[test]
+fn a_lead_leaves_a_slow_machine_for_a_mildly_slow_one() {
+    tell(|world| {
+        world.inflict(Fault::Stutter(NodeId(2), ms(20), ms(100)));
+        world.inflict(Fault::Stutter(NodeId(3), ms(20), ms(107)));
+        lead_leaves(world, ms(3000), |it, _| it.inflict(Fault::Stutter(ONE, ms(50), ms(30))))
+    });
+}
+
+/// Each stall outlasts the election timeout, so no term on that machine is long enough to judge it by.
+#[test]
+fn a_home_that_is_deposed_for_its_stalls_is_not_given_the_lead_back() {
+    tell(|world| {
+        lead_leaves(world, ms(3000), |it, _| it.inflict(Fault::Stutter(ONE, ms(400), ms(500))))?;
+        world.inflict(Fault::HalveCpu(ONE, ms(0)));
+        Ok(())
+    });
+}
+
+/// Node 5 is a neighbour of node 1, and is near it, but has no replica of `A`.
+#[test]
+fn a_lead_leaves_a_rack_whose_uplink_is_slow() -> Verdict {
+    let slow_down = |it: &mut World, _| it.inflict(Fault::SlowUplink(vec![ONE, NodeId(5)], ms(50)));
+    lead_leaves(&mut World::ready(5, 3, 0)?, ms(4000), slow_down)
+}
+
+#[test]
+fn a_lead_leaves_a_slow_link_that_sometimes_carries_a_large_value() {
+    tell(|world| {
+        lead_leaves(world, ms(5000), |world, step| {
+            world.inflict(Fault::SlowLinks(ONE, ms(50)));
+            if step % 2 == 0 {
+                world.call(2, [Fill(A, 300_000)]);
+            }
+        })?;
+        world.inflict(Fault::SlowLinks(ONE, ms(0)));
+        Ok(())
+    });
+}
+
+/// Each machine's stalls are drawn afresh four times a second. Most are short, and a few are ten times as long.
+#[test]
+fn no_lead_moves_among_machines_that_stutter_alike() {
+    tell(|world| {
+        let (mut dice, term) = (Dice::new(world.now().0), term_of(world, A.host()));
+        for _ in 0..240 {
+            for node in world.nodes() {
+                let stall = ms(dice.pick(&[0, 0, 4, 4, 6, 6, 10, 10, 20, 50]));
+                world.inflict(Fault::Stutter(node, stall, dice.span(ms(20), ms(80))));
+            }
+            slowest_write(world, ms(250))?;
+        }
+        assert_eq!(term_of(world, A.host()), term);
+        Ok(())
+    });
 }
 
 /// Node 2 is offered 3,000 calls in 3 s, while round trips take much longer than admission allows. Its
