@@ -352,7 +352,12 @@ mod tests {
         let mut goals = BTreeMap::new();
         assert!(check_caught_up(&survey([100, 100, 7]), &mut goals).is_err());
         assert!(check_caught_up(&survey([120, 115, 99]), &mut goals).is_err());
-        assert!(check_caught_up(&survey([140, 135, 130]), &mut goals).is_ok());
+        let mut survey = survey([140, 135, 130]);
+        assert!(check_caught_up(&survey, &mut goals).is_ok());
+        let leader = survey.nodes.get_mut(&NodeId(1)).unwrap().as_mut().unwrap();
+        leader.laggards.push((HostId(1), NodeId(3)));
+        let refusal = check_caught_up(&survey, &mut goals).unwrap_err().to_string();
+        assert_eq!(refusal, "node 3 has not caught up, on host 1");
     }
 
     #[test]

@@ -59,7 +59,14 @@ impl Survey {
             (!self.takes_part(host, node)).then_some(Unfit::Out),
             self.leader(host).filter(|&it| own.leader != Some(it)).map(|_| Unfit::Unled),
             Unfit::of(node, own),
+            self.is_laggard(host, node).then_some(Unfit::Lagging),
         ];
         faults.into_iter().flatten().min()
+    }
+
+    /// Whether the leader of `host` finds that the replica on `node` lags. That replica may not know it.
+    pub fn is_laggard(&self, host: HostId, node: NodeId) -> bool {
+        let report = self.leader(host).and_then(|leader| self.report(leader));
+        report.is_some_and(|it| it.laggards.contains(&(host, node)))
     }
 }

@@ -15,8 +15,8 @@ use tessel_wire::reclaim::{Holder, Residence, Why};
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{
-    ClusterId, HostId, NodeId, Predecessor, PredecessorId, Priority, Query, RequestId, Role,
-    SessionId, VarId,
+    ClusterId, Format, HostId, NodeId, Predecessor, PredecessorId, Priority, Query, RequestId,
+    Role, SessionId, VarId,
 };
 
 /// How many variables one request asks about. The node commits nothing while it looks them up.
@@ -54,6 +54,13 @@ impl Probe<'_> {
         }
         if let Ok(Response::Slowness(slowness)) = line.ask(Request::Slowness) {
             status.slowness = *slowness;
+        }
+        // A report without these could pass for a healthy one.
+        if status.release.newest >= Format::V0_6 {
+            match line.ask(Request::Laggards).map_err(in_plain_words)? {
+                Response::Laggards(laggards) => status.laggards = laggards,
+                other => return Err(format!("it answered {other:?}")),
+            }
         }
         status.gateway.workers = status.gateway.workers.saturating_sub(1);
         Ok(status)

@@ -114,6 +114,7 @@ impl Request {
             | Self::Load
             | Self::Packets
             | Self::Slowness
+            | Self::Laggards
             | Self::Status => Role::Reader,
         }
     }
@@ -173,6 +174,7 @@ impl Request {
             | Self::Load
             | Self::Packets
             | Self::Slowness
+            | Self::Laggards
             | Self::NewHost(_)
             | Self::Status
             | Self::Why(_)

@@ -31,6 +31,9 @@ pub struct NodeStatus {
     /// And for this.
     #[serde(skip)]
     pub slowness: Slowness,
+    /// And for the followers that lag, of the hosts that the node leads.
+    #[serde(skip)]
+    pub laggards: Vec<(HostId, NodeId)>,
 }
 
 /// How slow a node's machine has recently been, and what has come of that. Since format 0.5.

@@ -126,6 +126,8 @@ pub enum Request {
     Slowness,
     /// Declares many new holds at once, and means the same as `Holds`. Since format 0.6.
     HoldsInBlocks(Bitmaps),
+    /// Asks which followers lag, of the hosts that the node leads. Since format 0.6.
+    Laggards,
 }
 
 impl Request {
@@ -282,6 +284,8 @@ pub enum Response {
     /// Unprompted. The gateway cannot reach this host, which the worker is parked on or may be waiting for. The worker
     /// should look for a better node, also at these addresses of the host's replicas. Since format 0.6.
     OutOfReach(HostId, Vec<String>),
+    /// The replicas that have not acknowledged what was committed two seconds ago. Since format 0.6.
+    Laggards(Vec<(HostId, NodeId)>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

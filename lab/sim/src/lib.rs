@@ -41,13 +41,14 @@ use tessel_base::Rule;
 use tessel_gateway::with_stuck_limit;
 use tessel_host::with_page_bytes;
 
-pub use self::dice::{Dice, ms, us};
+pub use self::dice::{ms, us};
 pub use self::feed::FeedAudit;
 pub use self::report::{Probes, Report};
 pub use self::spread_load::list;
 pub use self::work::{KindStep, Patience, Step};
 pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};
 pub use self::world::{Hardware, Lending};
+use crate::dice::Dice;
 use crate::mix::Mix;
 use crate::plan::{Plan, Theme};
 use crate::play::play;

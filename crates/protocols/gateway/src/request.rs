@@ -100,6 +100,7 @@ impl Gateway {
             | Request::Load
             | Request::Packets
             | Request::Slowness
+            | Request::Laggards
             | Request::NewHost(_)
             | Request::Backup(..)
             | Request::Snapshot(..)

@@ -18,9 +18,9 @@ use std::time::Duration;
 use tessel_base::Time;
 use tessel_io::Fullness;
 use tessel_replica::{Measures, Replica};
-use tessel_wire::NodeId;
 use tessel_wire::replica::{Conditions, Delays};
 use tessel_wire::status::Slowness;
+use tessel_wire::{HostId, NodeId};
 
 use super::Node;
 use crate::timing;
@@ -28,6 +28,8 @@ use crate::timing;
 /// A round trip waits this many times as long for stalls as the event loop does at one wakeup. It waits
 /// in the kernel too, in both directions, and the loop does not notice short stalls.
 const STALLS_IN_A_ROUND_TRIP: u32 = 16;
+/// A busy loop adds up to a whole turn at each end of a round trip, and the mean wait for a turn is half of one.
+const TURN_WAITS_IN_A_ROUND_TRIP: u32 = 4;
 /// A round trip below this is too short to make a machine slow, or to keep a leadership from it.
 const NEAR: Duration = timing::part(timing::HEARTBEAT, 1, 5);
 /// A neighbour that has been quiet for this much longer than another would hide a change, so it is left out.
@@ -45,8 +47,8 @@ pub struct DelayMeter {
     flushing: Duration,
     /// The mean flush in the last window that had any, and when that window ended.
     last_flush: (Duration, Time),
-    /// The longest turn in this window.
-    longest_turn: Duration,
+    /// The same for the node's own turns.
+    waiting_for_turns: f64,
     /// The round trips to the node's neighbours.
     links: BTreeMap<NodeId, Link>,
     /// Whether a replica was sending large messages at the last look, and when that was.
@@ -72,7 +74,7 @@ impl DelayMeter {
     }
 
     pub fn note_turn(&mut self, length: Duration) {
-        self.longest_turn = self.longest_turn.max(length);
+        self.waiting_for_turns += length.as_secs_f64().powi(2) / 2.0;
     }
 
     pub fn note_round_trip(&mut self, peer: NodeId, took: Duration) {
@@ -91,6 +93,12 @@ impl DelayMeter {
     /// cause stalls too, so they excuse only so much.
     pub fn without_stalls(&self, delay: Duration) -> Duration {
         delay.saturating_sub(timing::MAX_EXCUSED_DELAY.min(STALLS_IN_A_ROUND_TRIP * self.mean_wait))
+    }
+
+    /// The part of this window's round trips that the node's own turns explain.
+    fn own_part(&self, now: Time) -> Duration {
+        let mean_wait = self.waiting_for_turns / (now - self.window_began).as_secs_f64();
+        TURN_WAITS_IN_A_ROUND_TRIP * Duration::from_secs_f64(mean_wait)
     }
 
     fn is_due(&self, now: Time) -> bool {
@@ -147,23 +155,28 @@ impl Node {
         let (map, busy_percent) = (self.gateway.map(), self.busy_percent());
         let meter = &mut self.delay_meter;
         let holders = self.replicas.keys().flat_map(|&host| map.holders(host));
-        let own_part = 2 * meter.longest_turn;
+        let own_part = meter.own_part(now);
         let delays = meter.measure(holders.filter(|&node| node != self.id), now);
         let (mut lead_percent, mut longest, mut unmeasured) =
             (0u8, Duration::ZERO, BTreeSet::new());
         for (&host, hosted) in self.replicas.iter_mut() {
             let voters = map.settled(host).unwrap_or_default();
-            let others = Vec::from_iter(voters.iter().copied().filter(|&node| node != self.id));
-            let round_trip = meter.round_trip(&others, voters.len() / 2);
-            longest = longest.max(round_trip);
+            let mut others = Vec::from_iter(voters.iter().copied().filter(|&node| node != self.id));
             if hosted.has_leader() {
                 // The leaderships may all go to one follower, so each needs room beside those before it.
                 lead_percent = lead_percent.saturating_add(self.load_meter.percent_for(host));
             } else if meter.round_trip(&others, others.len()) >= NEAR
                 && !hosted.replica.follows_at_rest()
             {
-                unmeasured.extend(others.into_iter().filter(|&it| !meter.was_measured_at(it, now)));
+                // The other links may have slowed too, so they count only once they have been measured.
+                let is_fresh = |&node: &NodeId| meter.was_measured_at(node, now);
+                unmeasured.extend(others.iter().filter(|it| !is_fresh(it)));
+                if others.iter().any(is_fresh) {
+                    others.retain(is_fresh);
+                }
             }
+            let round_trip = meter.round_trip(&others, voters.len() / 2);
+            longest = longest.max(round_trip);
             let round_trip_us = round_trip.as_micros() as u32;
             let conditions = Conditions { round_trip_us, busy_percent };
             let network_delay = round_trip.saturating_sub(own_part);
@@ -181,6 +194,14 @@ impl Node {
 
     fn busy_percent(&self) -> u8 {
         if self.shortages.own() == Fullness::Roomy { self.load_meter.working_percent } else { 100 }
+    }
+
+    /// The followers that lag, of the hosts that this node leads.
+    pub fn laggards(&self) -> Vec<(HostId, NodeId)> {
+        let replicas = self.replicas.iter();
+        replicas
+            .flat_map(|(&host, it)| it.replica.laggards().map(move |node| (host, node)))
+            .collect()
     }
 
     pub(super) fn slowness(&self) -> Slowness {
@@ -232,4 +253,14 @@ fn the_network_is_as_slow_as_a_quorum_of_the_neighbours_that_still_answer() {
     assert_eq!([(); 4].map(|()| window(&[(2, 200)], false)[0]), [2, 2, 2, 200]);
     assert_eq!([(); 9].map(|()| window(&[], false)), [[200, 200]; 9]);
     assert_eq!(window(&[(2, 900), (3, 900), (3, 5)], true), [5, 5]);
+}
+
+#[test]
+fn long_turns_excuse_a_long_round_trip_but_one_among_short_ones_does_not() {
+    let (ms, end) = (Duration::from_millis, Time(0) + timing::SLOWNESS_WINDOW);
+    for (turns, expected) in [(10, 100), (1, 10)] {
+        let mut meter = DelayMeter::default();
+        (0..turns).for_each(|_| meter.note_turn(ms(50)));
+        assert!(meter.own_part(end).abs_diff(ms(expected)) < ms(1));
+    }
 }

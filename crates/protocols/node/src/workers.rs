@@ -48,6 +48,7 @@ impl Node {
                 Response::Packets(self.packets().iter().map(|(_, name, count)| (name.into(), count)).collect())
             }
             Request::Slowness => Response::Slowness(Box::new(self.slowness())),
+            Request::Laggards => Response::Laggards(self.laggards()),
             Request::NewHost(wish) => self.ask_for_host(wish, now),
             Request::Condemn(_) => Response::Invalid(
                 "an order for a whole machine could end a later worker; use `tessel gone` of release 0.5".into(),

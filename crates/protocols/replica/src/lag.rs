@@ -3,8 +3,32 @@
 //! A busy follower is always a little behind, so it is measured by time and not by entries. It notes
 //! how far its leader has committed, and waits to get that far before it takes the next note. It
 //! *lags* unless the last note that it reached is at most [`LAG_TICKS`] old.
+//!
+//! On a narrow link the leader's word queues behind its entries, so the follower takes old news for new. The leader
+//! therefore judges its followers too, by whether they have acknowledged what it had committed that long ago.
 
+use tessel_wire::NodeId;
+
+use super::Replica;
 use crate::timing::LAG_TICKS;
+
+impl Replica {
+    /// The followers that lag, if this replica leads.
+    pub fn laggards(&self) -> impl Iterator<Item = NodeId> {
+        let due = self.leader_state.as_ref().and_then(|it| it.past_commits.front().copied());
+        let lacks = move |&node: &NodeId| Some(self.consensus.progress(node).matched) < due;
+        self.follower_nodes().into_iter().filter(lacks)
+    }
+
+    /// Notes how much is committed. A leader calls this at each tick.
+    pub(super) fn note_commit(&mut self) {
+        let Some(leader_state) = &mut self.leader_state else { return };
+        if leader_state.past_commits.len() as u64 > LAG_TICKS {
+            leader_state.past_commits.pop_front();
+        }
+        leader_state.past_commits.push_back(self.consensus.committed());
+    }
+}
 
 /// See the [module](self).
 #[derive(Default)]

@@ -73,6 +73,8 @@ pub struct LeaderState {
     pub needed: usize,
     /// Where the log ended at the last few ticks, oldest first.
     last_ends: [u64; IDLE_HEARTBEAT_TICKS],
+    /// How much was committed at the ticks of the last two seconds, oldest first.
+    pub past_commits: VecDeque<u64>,
     pub hedge_delay: HedgeDelay,
     /// When to send to the spares too, unless a majority answers first.
     pub hedge_at: Time,
@@ -145,6 +147,7 @@ impl LeaderState {
             quorum: 0,
             needed: 0,
             last_ends: Default::default(),
+            past_commits: VecDeque::new(),
             hedge_delay: HedgeDelay::default(),
             hedge_at: Time::NEVER,
             streams: 0,
@@ -330,6 +333,7 @@ impl Replica {
         self.tick_loads();
         self.judge_followers();
         self.tell_laggards();
+        self.note_commit();
         self.tick_slowness();
         self.tick_leader_transfer();
     }

@@ -90,8 +90,6 @@ impl Replica {
             if !transfer.is_draining() {
                 transfer.is_slow = is_slow;
             }
-            // The successor has been watched for seconds already.
-            let hurried = hurried || is_slow && transfer.failures == 0;
             transfer.tick(successor, hurried, round_trip_ticks);
         }
     }

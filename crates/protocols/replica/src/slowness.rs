@@ -27,6 +27,8 @@ const IDLE_TICKS: u32 = ticks(timing::WAKE_DEADLINE);
 const PROBATION_TICKS: u32 = ticks(timing::PROBATION);
 /// A machine has been well for about this long by the time that its reports show it, which counts towards its probation.
 const FADING_TICKS: u32 = 5 * ticks(timing::SLOWNESS_WINDOW);
+/// A follower's usual wait is the average of about this many of its reports.
+const USUAL_REPORTS: u32 = 32;
 const PROBATION_DOUBLINGS: u32 = 5;
 /// A replica is on probation once it has been deposed this often in a row, each time soon after it began to lead.
 /// One burst of faults can depose it several times. A needless probation puts off its return, and so a change of leader
@@ -63,6 +65,8 @@ pub struct Slowness {
 pub struct Comparison {
     delays: Option<Delays>,
     conditions: Conditions,
+    /// A moving average of the waits for a core that it has reported.
+    usual_wait: Duration,
     probation_ticks: u32,
     /// The ticks in which it has been at least about as quick, less those in which it has not.
     good_ticks: u32,
@@ -77,9 +81,15 @@ impl Comparison {
         Waits::of(self.delays.unwrap_or_default(), self.conditions)
     }
 
+    /// What a leadership should expect there. A machine that stalls in bursts is not chosen for a quiet spell.
+    fn expected_waits(&self) -> Waits {
+        let waits = self.waits();
+        Waits { core: waits.core.max(self.usual_wait), ..waits }
+    }
+
     /// Whether the `leader` has proved much slower than this follower would be, with such a `queue`.
     fn outruns(&self, leader: &Evidence, queue: Duration) -> bool {
-        self.delays.is_some() && leader.proven.is_much_slower_than(self.waits(), queue)
+        self.delays.is_some() && leader.proven.is_much_slower_than(self.expected_waits(), queue)
     }
 
     /// How long the `leader`'s commits should take on this follower's machine, if that is much less. Each wait grows
@@ -88,7 +98,7 @@ impl Comparison {
         let taken = self.conditions.busy_percent.saturating_add(leader.latest()?.lead_percent);
         let room = 100u32.saturating_sub(taken.into());
         let queue = if room == 0 { timing::TARGET_DELAY } else { Duration::ZERO };
-        let waits = self.waits();
+        let waits = self.expected_waits();
         let wait = timing::MIN_SLOW_DELAY + waits.cost_beside(leader.proven) + waits.round_trip;
         (self.outruns(leader, queue) && !self.is_on_probation()).then(|| wait * 100 / room.max(1))
     }
@@ -162,6 +172,9 @@ impl Replica {
 
     pub(super) fn handle_slowness(&mut self, from: NodeId, delays: Delays, probation_ticks: u32) {
         if let Some(comparison) = self.follower(from).map(|follower| &mut follower.comparison) {
+            let wait = Duration::from_micros(delays.stall_us.into());
+            let usual = comparison.delays.map_or(wait, |_| comparison.usual_wait);
+            comparison.usual_wait = (usual * (USUAL_REPORTS - 1) + wait) / USUAL_REPORTS;
             (comparison.delays, comparison.probation_ticks) = (Some(delays), probation_ticks);
         }
     }
@@ -206,7 +219,8 @@ impl Replica {
     pub(super) fn note_offer(&mut self, successor: NodeId, is_slow: bool) {
         let (host, own) = (self.host, self.slowness.evidence.proven);
         let followers = Vec::from_iter(
-            self.comparisons().map(|(node, it)| (node.0, it.waits(), it.conditions.busy_percent)),
+            self.comparisons()
+                .map(|(node, it)| (node.0, it.expected_waits(), it.conditions.busy_percent)),
         );
         if is_slow && self.give_way(self.term()) {
             tracing::warn!(%host, %successor, ?own, ?followers, "this machine is slow, so it gives the lead away");

@@ -60,7 +60,8 @@ pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> Stri
 /// seconds behind. A replica that is receiving its first snapshot is neither.
 pub fn backlog(survey: &Survey, host: HostId, node: NodeId) -> Option<u64> {
     let (replica, (_, leader)) = (&survey.replica(host, node)?.replica, survey.elected(host)?);
-    let is_behind = replica.stalled || (replica.lagging && replica.last_index > 0);
+    let lags = replica.lagging || survey.is_laggard(host, node);
+    let is_behind = replica.stalled || (lags && replica.last_index > 0);
     is_behind.then(|| leader.replica.last_index.saturating_sub(replica.applied_index))
 }
 

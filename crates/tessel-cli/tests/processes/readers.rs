@@ -130,6 +130,7 @@ fn a_reader_is_refused_every_request_that_does_more_than_read() {
         Request::Writers(vec![key]),
         Request::Packets,
         Request::Slowness,
+        Request::Laggards,
         Request::Calls,
         Request::Writers(vec![key]),
         Request::Unheard(SessionId(0)),

@@ -223,10 +223,12 @@ impl World {
             process.stall_began.get_or_insert(now);
             return self.run_node_at(id, next_slice);
         }
-        if let Some(began) = process.stall_began.take() {
-            process.node.note_stall(Duration::ZERO, now - began);
-        }
         let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
+        if let Some(began) = process.stall_began.take() {
+            // As in a driver, the wait that ends a sleep stands for the whole sleep.
+            let slept = (local - process.polled).saturating_sub(now - began);
+            process.node.note_stall(slept.min(tessel_base::timing::HEARTBEAT), now - began);
+        }
         // A round-trip measurement is a few bytes in another message's packet.
         let is_work = |input: &&Input| !matches!(input, Input::Peer(_, PeerMessage::Timing(_)));
         let work = process.inbox.iter().filter(is_work).count();

@@ -1,7 +1,7 @@
 //! One machine is slow but alive. The workers on the others hardly notice.
 
-use tessel_sim::{Dice, Weather};
-use tessel_wire::status::Role;
+use tessel_sim::{Hardware, Weather};
+use tessel_wire::status::{ReplicaStatus, Role};
 
 use super::*;
 
@@ -192,17 +192,74 @@ fn a_lead_leaves_a_slow_link_that_sometimes_carries_a_large_value() {
 #[test]
 fn no_lead_moves_among_machines_that_stutter_alike() {
     tell(|world| {
-        let (mut dice, term) = (Dice::new(world.now().0), term_of(world, A.host()));
+        let (mut dice, term) = (fastrand::Rng::with_seed(world.now().0), term_of(world, A.host()));
         for _ in 0..240 {
             for node in world.nodes() {
-                let stall = ms(dice.pick(&[0, 0, 4, 4, 6, 6, 10, 10, 20, 50]));
-                world.inflict(Fault::Stutter(node, stall, dice.span(ms(20), ms(80))));
+                let stall = ms([0, 0, 4, 4, 6, 6, 10, 10, 20, 50][dice.usize(..10)]);
+                world.inflict(Fault::Stutter(node, stall, ms(dice.u64(20..80))));
             }
             slowest_write(world, ms(250))?;
         }
         assert_eq!(term_of(world, A.host()), term);
         Ok(())
     });
+}
+
+/// Node 3 takes in 1 Mbit/s, and `A` is written at three times that until node 3 is over four seconds behind.
+fn with_a_replica_behind_a_narrow_link() -> Verdict<World> {
+    let hardware = Hardware { mbit_per_second: Some(1000), ..Hardware::plain(3, 3) };
+    let mut world = World::ready_on(hardware, 0)?;
+    world.slow_links_to(NodeId(3), 1);
+    let mut ends = Vec::new();
+    for _ in 0..200 {
+        world.complete(0, [Fill(A, 20_000)])?;
+        world.run_for(ms(50));
+        ends.push(replica_of_a(&world, ONE).applied_index);
+    }
+    assert!(replica_of_a(&world, NodeId(3)).last_index < ends[120]);
+    Ok(world)
+}
+
+fn replica_of_a(world: &World, node: NodeId) -> ReplicaStatus {
+    let replicas = world.node(node).expect("it runs").status().copies;
+    replicas.into_iter().find(|it| it.host == A.host()).expect("it has a replica").replica
+}
+
+#[test]
+fn a_leader_names_a_replica_that_is_seconds_behind_on_a_narrow_link() -> Verdict {
+    let mut world = with_a_replica_behind_a_narrow_link()?;
+    let laggards = |world: &World| world.node(ONE).expect("it runs").laggards();
+    assert_eq!(laggards(&world), [(A.host(), NodeId(3))]);
+    world.slow_links_to(NodeId(3), 1000);
+    world.run_until("the replica to catch up", |world| laggards(world).is_empty())?;
+    for _ in 0..200 {
+        world.complete(0, [Fill(A, 20_000)])?;
+        world.run_for(ms(20));
+    }
+    assert_eq!(laggards(&world), []);
+    Ok(())
+}
+
+/// `/ready` goes by a node's own report.
+#[test]
+#[should_panic(expected = "it takes itself for ready")]
+fn known_issue_a_replica_that_is_behind_on_a_narrow_link_knows_it() {
+    let replica = replica_of_a(&with_a_replica_behind_a_narrow_link().unwrap(), NodeId(3));
+    assert!(replica.lagging || replica.stalled, "it takes itself for ready");
+}
+
+/// Small packets cross such a link quickly, and the followers do not know how long large ones would take them.
+#[test]
+#[should_panic(expected = "the lead stayed behind the narrow link")]
+fn known_issue_a_lead_leaves_a_narrow_link() {
+    let hardware = Hardware { mbit_per_second: Some(1000), ..Hardware::plain(3, 3) };
+    let mut world = World::ready_on(hardware, 0).unwrap();
+    world.slow_links_to(ONE, 2);
+    for _ in 0..50 {
+        world.complete(1, [Fill(A, 20_000)]).unwrap();
+        world.run_for(ms(400));
+    }
+    assert!(leader_of_a(&world) != Some(ONE), "the lead stayed behind the narrow link");
 }
 
 /// Node 2 is offered 3,000 calls in 3 s, while round trips take much longer than admission allows. Its

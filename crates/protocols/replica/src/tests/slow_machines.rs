@@ -63,7 +63,8 @@ fn no_lead_moves_unless_its_machine_is_slow_and_another_is_not() {
     let delays = |stall_us, flush_us| Delays { stall_us, flush_us };
     for (leader, followers) in [
         (SLOW_DISK, delays(50, 11_000)),
-        (delays(40_000, 500), delays(2000, 500)),
+        (delays(40_000, 500), delays(14_000, 500)),
+        (delays(1200, 500), delays(0, 500)),
         (delays(50, 3000), delays(0, 100)),
         (delays(200, 9000), delays(50, 1000)),
         (QUICK, SLOW_DISK),
@@ -80,10 +81,33 @@ fn neither_a_brief_delay_nor_an_idle_host_moves_a_lead() {
     let slow_home = |member, _| [SLOW_DISK, QUICK, QUICK][member];
     for _ in 0..5 {
         assert_eq!(run(&mut group, 1, slow_home), [A; 2]);
-        assert_eq!(run(&mut group, 1, |_, _| QUICK), [A; 2]);
+        assert_eq!(run(&mut group, 3, |_, _| QUICK), [A; 6]);
     }
     group.load = 0.0;
     assert_eq!(run(&mut group, 10, slow_home), [A; 20]);
+}
+
+#[test]
+fn brief_delays_add_up() {
+    let mut group = loaded();
+    for delays in [QUICK, QUICK, HALF_CPU, QUICK, HALF_CPU] {
+        run(&mut group, 1, |member, _| if member == A { delays } else { QUICK });
+    }
+    assert!(!group.serves(A));
+}
+
+#[test]
+fn a_lead_does_not_go_to_a_slow_machine_in_a_quiet_spell() {
+    let mut group = loaded();
+    run(&mut group, 10, |member, _| [QUICK, HALF_CPU, HALF_CPU][member]);
+    assert_eq!(run(&mut group, 8, |member, _| [HALF_CPU, QUICK, QUICK][member]), [A; 16]);
+    assert_ne!(run(&mut group, 20, |member, _| [HALF_CPU, QUICK, QUICK][member])[39], A);
+}
+
+#[test]
+fn a_lead_goes_to_the_follower_that_has_more_room() {
+    let machines = [machine(HALF_CPU, 1, 50), machine(QUICK, 1, 50), machine(QUICK, 1, 30)];
+    assert_eq!(run_with(&mut loaded(), 4, |member, _| machines[member])[7], C);
 }
 
 #[test]
