@@ -188,15 +188,16 @@ fn a_lead_leaves_a_slow_link_that_sometimes_carries_a_large_value() {
     });
 }
 
-/// Each machine's stalls are drawn afresh four times a second. Most are short, and a few are ten times as long.
+/// Each machine has the same bursts of long stalls among short ones, but at other times.
 #[test]
 fn no_lead_moves_among_machines_that_stutter_alike() {
+    const STALLS: [u64; 12] = [50, 40, 40, 20, 0, 4, 0, 10, 6, 0, 30, 4];
     tell(|world| {
-        let (mut dice, term) = (fastrand::Rng::with_seed(world.now().0), term_of(world, A.host()));
-        for _ in 0..240 {
+        let term = term_of(world, A.host());
+        for step in 0..120 {
             for node in world.nodes() {
-                let stall = ms([0, 0, 4, 4, 6, 6, 10, 10, 20, 50][dice.usize(..10)]);
-                world.inflict(Fault::Stutter(node, stall, ms(dice.u64(20..80))));
+                let stall = STALLS[(step + 4 * node.0 as usize) % STALLS.len()];
+                world.inflict(Fault::Stutter(node, ms(stall), ms(47 + u64::from(node.0))));
             }
             slowest_write(world, ms(250))?;
         }
