@@ -13,7 +13,7 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | A clean stop and reboot, just as another node starts, needs an operator. | The stopping node exits at the missing member's first answer (`awaits_logging_out`). It is then made one of a pair, or its partner passes its stop mark. | none |
 | A lost machine's second node cannot be removed, if the first was declared gone within ten seconds. | `check_not_second` counts a move's destination as a replica, and nothing calls off a move to an absent node. | none |
 | A move to a node that is being rebuilt ends in a needless `--accept-data-loss`. | `Knowledge::is_quorum` counts the lost log of a learner that has never voted. | none |
-| `tessel status` says healthy with a replica 9 to 17 s behind on a link of 1 Mbit/s, and the next stop stalls the host for 20 s or more. | A follower dates the commit index by when it heard it (`replica/src/lag.rs`), and that word queues behind the entries. `check_caught_up` fixes its goal once. The leader should judge the lag. | none |
+| `/ready` passes with a replica 9 to 17 s behind on a link of 1 Mbit/s, and the next stop stalls the host for 20 s or more. | It goes by the node's own report, and [only the leader knows](replica-behind-on-a-narrow-link.md). | `a_replica_that_is_behind_on_a_narrow_link_knows_it`, in `lab/sim/tests/stories/slow_machines.rs` |
 | **At the limits** | | |
 | A long turn deposes a leader, and the next repeats it. Thousands of parked claims, millions of collections or very many watches bring that about. | `Scheduler::free_job`, `Purger::new`, `Watches::sweep`, `Watches::on_new_leader` and `Gateway::handle_left` each do all their work [in one turn](../bounded-turns.md). | none |
 | After a burst at full bounded queues, the rate stays low and the backlog grows. | Each take wakes every parked push, and reruns pass admission. | none |
@@ -43,7 +43,7 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | An alteration cannot resume after a restore that merges hosts. | The plan's hosts are plain numbers, which `backup/transplant.rs` does not map. | none |
 | An audit line does not name the certificate of a command that runs on a node's machine. | The command has moved to the Unix socket, which has no certificate (`Caller::describe`). | `an_audit_line_names_a_caller_on_the_nodes_machine` |
 | **Speed** | | |
-| A lead stays on a machine that is slow in bursts, beside mildly slow followers, or behind a shared, narrow or busy link. | `compare_machines` starts its count again at one good window or large write, and needs an idle follower. `DelayMeter` takes the nearest neighbour of any host. | none |
+| A lead stays behind a narrow link. | Small packets cross it quickly, and [no follower knows what large ones would take it](lead-stays-on-a-slow-machine.md). | `a_lead_leaves_a_narrow_link`, in `lab/sim/tests/stories/slow_machines.rs` |
 | An index on a status or on a time of update cuts the rate of writes by 5 to 20 times. | Removals rewrite one leaf, which takes one commit in each round trip. | none |
 
 The simulator has two more. `--seed 1 --kinds --sponsors` fails its check of progress, with nine attempts against no rival. That pair of modes is not one that CI runs, and it has not been traced.
