@@ -117,6 +117,7 @@ impl Driver {
             let now = Instant::now();
             if let Some(stall) = stalls.check(now, wake_at) {
                 self.core.note_stall(stall.slept, stall.imposed());
+                self.core.note_drag(stall.drag);
                 self.core.note_cpu(stall.cpu);
                 self.core.set_working_share(self.network.workload().share);
                 if stall.is_long() {
@@ -154,6 +155,7 @@ impl Driver {
             } else if self.core.expects_input(time(now)) {
                 self.network.stay_awake();
             }
+            stalls.note_turn(self.network.workload().turn_length(Instant::now()));
             self.network.wait(wake_at)?;
             self.network.receive(|inputs, now| self.core.handle_all(inputs, time(now)))?;
         }

@@ -1,6 +1,9 @@
 //! Detects that the event loop did not run when it should have. The core moves leaders off a
 //! machine where that keeps happening, and the log explains the election that may follow a long
 //! stall.
+//!
+//! A machine may also take its CPU away in slices that are too short to see one by one. Those show as turns that take
+//! longer than their CPU time. Longer turns gather more work, so near its limit such a loop slows by far more than it lost.
 
 use std::time::{Duration, Instant};
 
@@ -30,6 +33,17 @@ pub struct Stalls {
     watch_until: Instant,
     /// Whether the last turn began before its timer.
     was_woken: bool,
+    turns: Turns,
+}
+
+/// The loop's turns since the last look, by the wall clock and without its sleeps.
+#[derive(Default)]
+struct Turns {
+    busy: Duration,
+    /// Work waits for the rest of the turn in which it arrives, and for all of the next. This is that wait, summed over
+    /// every moment of the turns, in square seconds.
+    waiting: f64,
+    last: Duration,
 }
 
 /// A time for which the loop did not turn. If it used little CPU, the node was paused, or was
@@ -40,6 +54,8 @@ pub struct Stall {
     pub cpu: Duration,
     /// How long the loop meant to sleep before the stall.
     pub slept: Duration,
+    /// The part of [`Turns::waiting`] since the last look in which the loop was not running.
+    pub drag: f64,
 }
 
 impl Stall {
@@ -57,12 +73,20 @@ impl Stalls {
     /// Starts to measure the calling thread.
     pub fn new(now: Instant) -> Self {
         let (cpu, elsewhere) = (system::thread_cpu(), Duration::ZERO);
-        Self { looked: now, cpu, elsewhere, last_turn: now, watch_until: now, was_woken: false }
+        let (was_woken, turns) = Default::default();
+        Self { looked: now, cpu, elsewhere, last_turn: now, watch_until: now, was_woken, turns }
     }
 
     /// Counts a wait for the node's other threads as the loop's own work.
     pub fn note_work_elsewhere(&mut self, cpu: Duration) {
         self.elsewhere += cpu;
+    }
+
+    /// Notes that the loop is about to sleep, having been awake for this long.
+    pub fn note_turn(&mut self, length: Duration) {
+        let before = std::mem::replace(&mut self.turns.last, length);
+        self.turns.busy += length;
+        self.turns.waiting += length.as_secs_f64() * (before + length / 2).as_secs_f64();
     }
 
     /// When to wake, if only to see whether the machine lets the loop run.
@@ -81,7 +105,10 @@ impl Stalls {
         let cpu_before = std::mem::replace(&mut self.cpu, system::thread_cpu());
         let cpu = self.cpu - cpu_before + std::mem::take(&mut self.elsewhere);
         let due = slept_until.unwrap_or(now).max(last_turn);
-        let stall = Stall { length: (now - due).max(cpu), cpu, slept: due - last_turn };
+        let (busy, waiting) =
+            (std::mem::take(&mut self.turns.busy), std::mem::take(&mut self.turns.waiting));
+        let drag = if busy > cpu { waiting * (busy - cpu).div_duration_f64(busy) } else { 0.0 };
+        let stall = Stall { length: (now - due).max(cpu), cpu, slept: due - last_turn, drag };
         self.looked = now;
         if stall.imposed() >= SUSPICIOUS_STALL {
             self.watch_until = now + WATCH_FOR;
@@ -114,4 +141,22 @@ fn a_turn_that_is_long_with_the_nodes_own_work_is_not_imposed_on_it() {
     let mut stalls = Stalls::new(start);
     while system::thread_cpu() - stalls.cpu < work {}
     assert!(stalls.check(start + work, Some(start)).unwrap().imposed().is_zero());
+}
+
+#[test]
+fn turns_drag_by_the_time_in_which_the_loop_does_not_run() {
+    let ms = Duration::from_millis;
+    // The mean wait in turns of 100 ms, of which this much is work.
+    let wait_ms = |work| {
+        let start = Instant::now();
+        let mut stalls = Stalls::new(start);
+        stalls.note_turn(ms(100));
+        stalls.check(start + ms(100), None);
+        stalls.note_turn(ms(100));
+        stalls.note_work_elsewhere(work);
+        1e4 * stalls.check(start + ms(200), None).unwrap().drag
+    };
+    assert_eq!(wait_ms(ms(100)), 0.0);
+    let wait = wait_ms(ms(60));
+    assert!(wait > 40.0 && wait < 60.1, "{wait}");
 }

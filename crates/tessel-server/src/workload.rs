@@ -71,6 +71,11 @@ impl Workload {
         self.turn_began + LENDING_PACE
     }
 
+    /// For how long the loop has been awake.
+    pub fn turn_length(&self, now: Instant) -> Duration {
+        now - self.turn_began
+    }
+
     pub fn note_inputs(&mut self, count: usize) {
         self.inputs = self.inputs.saturating_add(count as u32);
     }

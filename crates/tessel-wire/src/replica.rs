@@ -239,7 +239,7 @@ pub enum Tempo {
 pub struct Conditions {
     /// The mean round trip to a quorum of the host's replicas. Release 0.5 gives that to its nearest neighbour.
     pub round_trip_us: u32,
-    /// The share of the time in which its event loop had work. It is 100 if the node is short of memory or disk.
+    /// The share of the time that its event loop spent on work. It is 100 if the node is short of memory or disk.
     pub busy_percent: u8,
 }
 

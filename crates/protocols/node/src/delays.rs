@@ -47,7 +47,8 @@ pub struct DelayMeter {
     flushing: Duration,
     /// The mean flush in the last window that had any, and when that window ended.
     last_flush: (Duration, Time),
-    /// The same for the node's own turns.
+    /// The same for the time that its turns have lost, and for its own work in them.
+    drag: f64,
     waiting_for_turns: f64,
     /// The round trips to the node's neighbours.
     links: BTreeMap<NodeId, Link>,
@@ -121,7 +122,8 @@ impl DelayMeter {
 
     /// Ends the window, and returns its delays. Only these `neighbours` are measured from now on.
     fn measure(&mut self, neighbours: impl Iterator<Item = NodeId>, now: Time) -> Delays {
-        let stall = self.waiting / (now - self.window_began).as_secs_f64();
+        let seconds = (now - self.window_began).as_secs_f64();
+        let (stall, drag) = (self.waiting / seconds, self.drag / seconds);
         let last_flush = match self.flushing.checked_div(self.flushes) {
             Some(mean) => (mean, now),
             None if now - self.last_flush.1 < timing::PROBATION => self.last_flush,
@@ -138,11 +140,20 @@ impl DelayMeter {
         }
         let bulk = self.bulk;
         *self = Self { window_began: now, mean_wait, last_flush, links, bulk, ..Self::default() };
-        Delays { stall_us: (stall * 1e6).round() as u32, flush_us: last_flush.0.as_micros() as u32 }
+        // A long stall in a turn is in both.
+        Delays {
+            stall_us: (stall.max(drag) * 1e6).round() as u32,
+            flush_us: last_flush.0.as_micros() as u32,
+        }
     }
 }
 
 impl Node {
+    /// Notes how long work has waited because the loop's turns outlasted their CPU time, in square seconds.
+    pub fn note_drag(&mut self, waiting: f64) {
+        self.delay_meter.drag += waiting;
+    }
+
     /// Gives the replicas the window's measures, if it is over.
     pub(super) fn measure_machine(&mut self, now: Time) {
         if now - self.delay_meter.bulk.1 >= timing::SAMPLE_INTERVAL {
@@ -155,6 +166,10 @@ impl Node {
         let (map, busy_percent) = (self.gateway.map(), self.busy_percent());
         let meter = &mut self.delay_meter;
         let holders = self.replicas.keys().flat_map(|&host| map.holders(host));
+        // Drag grows with a loop's load, so on one machine it would only follow a leadership from node to node.
+        if map.is_on_one_machine() {
+            meter.drag = 0.0;
+        }
         let own_part = meter.own_part(now);
         let delays = meter.measure(holders.filter(|&node| node != self.id), now);
         let (mut lead_percent, mut longest, mut unmeasured) =
@@ -193,7 +208,7 @@ impl Node {
     }
 
     fn busy_percent(&self) -> u8 {
-        if self.shortages.own() == Fullness::Roomy { self.load_meter.working_percent } else { 100 }
+        if self.shortages.own() == Fullness::Roomy { self.load_meter.busy_percent() } else { 100 }
     }
 
     /// The followers that lag, of the hosts that this node leads.
@@ -235,6 +250,8 @@ fn long_stalls_count_for_more_than_many_short_ones_and_an_idle_disk_is_forgotten
     assert_eq!(delays(&mut meter, 1000), Delays { stall_us: 250, flush_us: 2000 });
     (0..10).for_each(|_| meter.note_stall(ms(45), ms(10)));
     assert_eq!(delays(&mut meter, 1500).stall_us, 10_000);
+    meter.drag = 0.002;
+    assert_eq!(delays(&mut meter, 2000).stall_us, 4000);
     assert_eq!(delays(&mut meter, 11_000), Delays::default());
 }
 

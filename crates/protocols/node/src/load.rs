@@ -30,18 +30,22 @@ pub struct LoadMeter {
     busy: f32,
     rates: BTreeMap<HostId, (f32, f32)>,
     /// The share of the time in which the loop has lately had work. Unlike its CPU time, that leaves out spinning.
-    pub working_percent: u8,
+    working_percent: u8,
     room_bytes: Option<i64>,
     room: Option<Room>,
 }
 
 impl LoadMeter {
-    /// The part of the loop's work that the leader of `host` accounts for. The loop's CPU time includes spinning, and
-    /// [`Self::working_percent`] includes stalls. Neither would go with a leadership, so the smaller figure is used.
+    /// The share of the time that the loop's work takes. Its CPU time includes spinning, and its time at work includes
+    /// waits for a core, so this is the smaller of the two.
+    pub fn busy_percent(&self) -> u8 {
+        self.working_percent.min((100.0 * self.busy) as u8)
+    }
+
+    /// The part of that which the leader of `host` accounts for.
     pub fn percent_for(&self, host: HostId) -> u8 {
         let (share, _) = self.rates.get(&host).copied().unwrap_or_default();
-        let percent = f32::from(self.working_percent).min(100.0 * self.busy);
-        (percent * share / self.busy.max(f32::EPSILON)) as u8
+        (f32::from(self.busy_percent()) * share / self.busy.max(f32::EPSILON)) as u8
     }
 }
 

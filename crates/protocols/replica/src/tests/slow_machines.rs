@@ -64,7 +64,7 @@ fn no_lead_moves_unless_its_machine_is_slow_and_another_is_not() {
     for (leader, followers) in [
         (SLOW_DISK, delays(50, 11_000)),
         (delays(40_000, 500), delays(14_000, 500)),
-        (delays(1200, 500), delays(0, 500)),
+        (delays(900, 500), delays(0, 500)),
         (delays(50, 3000), delays(0, 100)),
         (delays(200, 9000), delays(50, 1000)),
         (QUICK, SLOW_DISK),
