@@ -29,6 +29,9 @@ const PROBATION_TICKS: u32 = ticks(timing::PROBATION);
 const FADING_TICKS: u32 = 5 * ticks(timing::SLOWNESS_WINDOW);
 /// A follower's usual wait is the average of about this many of its reports.
 const USUAL_REPORTS: u32 = 32;
+/// What a follower reports until it has measured enough. No leader moves to such a disk for its speed, and none keeps a
+/// leadership from its home for one.
+const UNMEASURED: Delays = Delays { stall_us: 0, flush_us: u32::MAX };
 const PROBATION_DOUBLINGS: u32 = 5;
 /// A replica is on probation once it has been deposed this often in a row, each time soon after it began to lead.
 /// One burst of faults can depose it several times. A needless probation puts off its return, and so a change of leader
@@ -163,9 +166,8 @@ impl Replica {
             let probation = |_| (PROBATION_TICKS << doublings) - FADING_TICKS;
             let probation_ticks = slowness.gave_way_in.map_or(0, probation);
             let Evidence { delays, conditions, .. } = slowness.evidence;
-            if let Some(delays) = delays {
-                self.tell(leader, Body::Slowness { delays, probation_ticks });
-            }
+            let delays = delays.unwrap_or(UNMEASURED);
+            self.tell(leader, Body::Slowness { delays, probation_ticks });
             self.tell(leader, Body::Conditions(conditions));
         }
     }
@@ -173,7 +175,8 @@ impl Replica {
     pub(super) fn handle_slowness(&mut self, from: NodeId, delays: Delays, probation_ticks: u32) {
         if let Some(comparison) = self.follower(from).map(|follower| &mut follower.comparison) {
             let wait = Duration::from_micros(delays.stall_us.into());
-            let usual = comparison.delays.map_or(wait, |_| comparison.usual_wait);
+            let earlier = comparison.delays.filter(|&it| it != UNMEASURED);
+            let usual = earlier.map_or(wait, |_| comparison.usual_wait);
             comparison.usual_wait = (usual * (USUAL_REPORTS - 1) + wait) / USUAL_REPORTS;
             (comparison.delays, comparison.probation_ticks) = (Some(delays), probation_ticks);
         }
