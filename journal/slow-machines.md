@@ -1,5 +1,7 @@
 # Leaving a slow network, and only for a node with room
 
+[A later design](evidence-of-slowness.md) replaces the nearest neighbour, and the count of slow seconds.
+
 **The problem.** [Leads left a slow disk or a starved core](quorum.md#leaving-a-slow-machine), but not a slow network. With 100 ms each way on one node of three, its host's
 commits took 400 ms for good, and `tessel status` said "healthy". Among 80 machines, those that inherited a second lead had backlogs of seconds.
 
