@@ -36,8 +36,7 @@ Callgrind counted these thousands of instructions for one call from Python, at o
 | get an element and read it | 150.3 | 151.5 |
 | take a handle by `take_later` | 152.5 | 153.7 |
 
-**Still open.** A handle that a body stores outside itself is protected only by the second heartbeat, if the call then times out or is cancelled. With default settings that can come after the variable has been deleted,
-as an outside test showed, and 0.5 loses it too. A call that gives up should adopt what its attempt shared.
+A handle that a body stores outside itself had only that heartbeat, [until calls adopted it too](escaped-handle-lost-its-variable.md).
 
 That heartbeat's rule is off whenever any other rule is, lest it hide that one's absence. So each story that switches off a rule of holds switches off two. It should be switched off story by story.
 

@@ -48,7 +48,7 @@ pub struct Attempt {
     pub changes: Changes,
     pub operations: Operations,
     /// The holds on every variable that the attempt has created, or read or written a reference to.
-    pub holds: Vec<Hold>,
+    pub holds: Vec<(VarId, Hold)>,
     /// Those of the variables that came from the program, and not from a host. The body can read such a
     /// reference back, and so have a new handle, though the commit may not store it.
     pub given: Vec<VarId>,

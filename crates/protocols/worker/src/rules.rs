@@ -106,6 +106,8 @@ tessel_base::rules! {
     UnconfirmedHoldsAreAdopted,
     /// A session adopts a hold that a handle shares, if no attempt has confirmed it within a heartbeat.
     OverdueHoldsAreAdopted,
+    /// However a call ends, it adopts the handles that have escaped from its unconfirmed attempts.
+    EscapedHandlesAreAdopted,
     /// A handle that comes from outside any attempt is adopted at once, even if an unconfirmed attempt holds its variable.
     OutsideHandlesAreAdopted,
     /// A session keeps its hold on a work queue until its adoption of the queue's dead letters has been acknowledged.

@@ -437,7 +437,7 @@ impl Tx {
     fn hold_some(&self, vars: &[VarId], given: &[VarId]) {
         let holds: SmallVec<[_; 2]> = self
             .worker()
-            .update(|session, _| vars.iter().map(|&var| session.holds.take(var)).collect());
+            .update(|session, _| vars.iter().map(|&var| (var, session.holds.take(var))).collect());
         // An attempt that is over does not need the holds.
         _ = self.with(|state| {
             state.attempt.holds.extend(holds);

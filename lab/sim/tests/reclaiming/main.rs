@@ -10,6 +10,7 @@ mod barrier;
 mod blocked_timers;
 mod cuts;
 mod deposits;
+mod escapes;
 mod late_commits;
 mod leaks;
 mod lists;

@@ -57,7 +57,7 @@ impl Call {
     /// place, so that it is still to be ended as one that has none.
     pub(super) async fn finish_deferred(&mut self) -> Result<Option<Finish>, Error> {
         let tx = self.tx.take().expect("an attempt has begun");
-        let mut state = tx.clone().end();
+        let mut state = self.end_attempt(tx.clone());
         self.locks = Some(state.take_locks());
         self.laps.explain_loss(&state.attempt);
         if let Some(finish) = self.offer(&mut state).await? {
@@ -79,7 +79,7 @@ impl Call {
                 }
                 // The body may have a use for the error.
                 Ok(false) | Err(Stop::Error(_)) => {
-                    self.locks = self.tx.take().map(|tx| tx.end().take_locks());
+                    self.locks = self.tx.take().map(|tx| self.end_attempt(tx).take_locks());
                     return Ok(Some(self.rerun_in_place()));
                 }
             }

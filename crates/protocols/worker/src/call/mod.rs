@@ -10,6 +10,7 @@ mod commit;
 mod compare;
 mod copies;
 mod deferring;
+mod escaped;
 mod park;
 mod passed_over;
 mod protect;
@@ -26,9 +27,10 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use futures_util::FutureExt;
+use smallvec::SmallVec;
 use tessel_wire::calls::Phase;
 use tessel_wire::worker::{Reason, Request};
-use tessel_wire::{Answer, Key, Timestamp};
+use tessel_wire::{Answer, Key, Timestamp, VarId};
 
 pub(crate) use self::commit::Parts;
 use self::slow::Cuts;
@@ -138,6 +140,8 @@ pub struct Call {
     commit: Option<Pending>,
     /// The commit whose refusal proves nothing yet.
     doubt: Option<Box<InDoubt>>,
+    /// The variables whose handles may have [escaped] from its attempts.
+    escaped: SmallVec<[VarId; 2]>,
     laps: Laps,
 }
 
@@ -235,6 +239,7 @@ impl Worker {
             stands: false,
             commit: None,
             doubt: None,
+            escaped: SmallVec::new(),
             laps: Laps::default(),
         }
     }
@@ -270,6 +275,9 @@ impl Call {
         };
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
         let owner = Owner::Running(locks.priority);
+        if !self.escaped.is_empty() {
+            self.sift_escaped();
+        }
         let mut expected = self.worker.update(|session, now| {
             self.owner.replace(owner).inspect(|&old| session.credits.pass_on(old, owner, now));
             session.patterns.of(self.kind)
@@ -359,7 +367,8 @@ impl Call {
         {
             return Ok(finish);
         }
-        let mut state = self.tx.take().expect("as above").end();
+        let tx = self.tx.take().expect("as above");
+        let mut state = self.end_attempt(tx);
         self.locks = Some(state.take_locks());
         let State {
             ref mut attempt,
@@ -428,10 +437,13 @@ impl Call {
     /// Makes final the holds of an attempt that has committed or been confirmed. If its body `succeeded`,
     /// its results become final too.
     #[inline(always)]
-    fn on_done(&self, attempt: &Attempt, succeeded: bool) {
+    fn on_done(&mut self, attempt: &Attempt, succeeded: bool) {
         if attempt.is_holding() {
             cold_path();
             self.worker.session().holds.confirm(attempt.obtained());
+            if self.attempts == 1 {
+                self.escaped.clear();
+            }
         }
         for later in attempt.results.iter().filter(|_| succeeded) {
             rarely(|| {
@@ -577,6 +589,9 @@ impl Drop for Call {
         if self.timestamp.is_none() | is_under_way | may_hold {
             self.clean_up();
         }
+        if !self.escaped.is_empty() {
+            self.adopt_escaped();
+        }
     }
 }
 
@@ -589,7 +604,8 @@ impl Call {
         }
         self.end_urgency();
         self.forget_unchecked();
-        let locks = self.tx.take().map(|tx| tx.end().take_locks()).or(self.locks.take());
+        let locks =
+            self.tx.take().map(|tx| self.end_attempt(tx).take_locks()).or(self.locks.take());
         for locks in locks.iter().chain(&self.next).filter(|locks| locks.may_hold) {
             self.worker.notify(Request::Leave(locks.priority));
         }

@@ -82,7 +82,11 @@ impl Call {
             Err(_) => {
                 cold_path();
                 self.forget_unchecked();
-                self.locks = self.tx.take().map(|tx| tx.end().take_locks()).or(self.locks.take());
+                self.locks = self
+                    .tx
+                    .take()
+                    .map(|tx| self.end_attempt(tx).take_locks())
+                    .or(self.locks.take());
                 self.assumes_nothing = true;
                 finish = Ok(self.rerun_in_place());
             }

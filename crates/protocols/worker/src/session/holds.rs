@@ -7,8 +7,8 @@
 //! - A hold that comes from an attempt is *unconfirmed*. It is confirmed only once a commit or a confirmation has
 //!   created the variable, or has relied on a host's word that it stores the reference.
 //! - Every other hold that a handle shares is adopted. A handle from outside any attempt adopts it at once. A call
-//!   adopts it before it ends, if it has used the variable or written the reference. Failing those, the
-//!   second heartbeat does, since an attempt that has parked or lost will never be confirmed.
+//!   adopts it before it ends, if it has used the variable or written the reference. It does so as it ends, if the handle
+//!   has escaped from an attempt that was never confirmed. Failing those, the second heartbeat does, since a call may stay parked.
 //! - A hold that a call or a heartbeat has adopted is *unproven*: it may have come too late.
 //! - Dropping a [`Hold`] only lowers a reference count. The next heartbeat notices that.
 //! - A program can name a work queue's dead letters without reading the reference to them. The queue's
@@ -183,6 +183,13 @@ impl Holds {
 
     pub fn is_in_use(&self, var: VarId) -> bool {
         self.held.get(&var).is_some_and(is_used)
+    }
+
+    /// Whether a handle may still share the hold on `var`, of which no host has heard or is about to.
+    pub fn has_escaped(&self, var: VarId) -> bool {
+        self.unconfirmed.get(&var).is_some_and(|&shared| shared != Shared::Never)
+            && self.is_in_use(var)
+            && !self.is_uncommitted(var)
     }
 
     /// An uncommitted variable is left out, because the commit that creates it will tell its host.
@@ -374,7 +381,7 @@ impl Holds {
                 overdue.push(var);
             }
         }
-        overdue.retain(|&var| self.is_in_use(var) && !self.is_uncommitted(var));
+        overdue.retain(|&var| self.has_escaped(var));
         overdue.sort_unstable();
         // This may come too late to stand in for another rule, but a slow story would not notice that rule's absence.
         if rules::OverdueHoldsAreAdopted.kept() && Rule::all_kept() {
