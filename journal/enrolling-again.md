@@ -30,4 +30,4 @@ None but the chosen one was built, so these are arguments and not measurements.
 The question is new in format 0.6, and a gateway of 0.5 enrols no one again. So older garbage stays until finalising, even if the override was long ago.
 
 A closed connection is enrolled again even if its worker has since said goodbye through another node. That worker is then unheard until a node on its machine finds it gone.
-On a machine with no node, that is [a leak](bugs/override-revives-an-ended-worker.md).
+On a machine with no node that was [a leak](bugs/override-revives-an-ended-worker.md), so hosts keep the goodbyes of such workers.

@@ -5,6 +5,9 @@
 //!
 //! A host may be away, and this node may crash meanwhile. So a goodbye that is not taken promptly is also
 //! logged by the hosts that have replicas here. The restarted node finds it there when it is asked.
+//!
+//! A node that a worker has left never hears its goodbye, and would enrol it again after an override. So a host keeps the
+//! goodbye of a worker that has reconnected, unless a node on its machine can find it gone. It enrols no such session for a gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,11 +16,11 @@ use tessel_base::Time;
 use tessel_state::{HOLDERS_AT_ONCE, SpeculativeState};
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Party, Request};
-use tessel_wire::{HostId, SessionId};
+use tessel_wire::{ClusterMap, HostId, SessionId};
 
 use super::exchange::{Exchange, Urgency};
 use super::{Outbox, Site};
-use crate::timing;
+use crate::{rules, timing};
 
 /// The most goodbyes that wait for one host. It learns of any others when it asks.
 const MAX_UNTOLD: usize = 1 << 16;
@@ -147,6 +150,20 @@ pub fn keep(sessions: Vec<SessionId>, speculative: &mut SpeculativeState) {
             speculative.mutation(Mutation::Goodbye(next, false));
         }
         speculative.mutation(Mutation::Goodbye(session, true));
+    }
+}
+
+/// Logs the goodbyes of those enrolled sessions that have had an earlier connection, and whose machines have no node.
+pub fn keep_of_movers(
+    sessions: &[SessionId],
+    map: &ClusterMap,
+    speculative: &mut SpeculativeState,
+) {
+    let has_node = |machine: &str| map.members.values().any(|it| it.machine == machine);
+    let holders = sessions.iter().filter_map(|it| speculative.state().holders().get(it));
+    let movers = holders.filter(|it| it.connection > 1 && !has_node(&it.process.machine));
+    if rules::MoversGoodbyesAreKept.kept() {
+        keep(movers.map(|it| it.session).collect(), speculative);
     }
 }
 

@@ -92,6 +92,7 @@ impl Server {
             }
             _ => None,
         };
+        let map = site.gateway.map().clone();
         let Some((leader, step)) = &mut site.leader(host) else { return out.reply(caller, None) };
         let reply = match request {
             Request::Examine(collection, _) if self.must_postpone(collection, step) => {
@@ -167,7 +168,11 @@ impl Server {
                 return self.adopting.push_back((caller, request));
             }
             Request::Enrol(all) => {
-                all.iter().for_each(|it| _ = leader.participant().enrol(it, step));
+                for enrolment in all {
+                    if !step.speculative.state().goodbyes().contains(&enrolment.holder.session) {
+                        leader.participant().enrol(&enrolment, step);
+                    }
+                }
                 if tessel_base::rules::AdoptionProvesLead.kept() {
                     leader.participant().log_time(step);
                 }
@@ -190,6 +195,7 @@ impl Server {
                 sponsored.map(Reply::Sponsored)
             }
             Request::Goodbyes(sessions) => {
+                goodbyes::keep_of_movers(&sessions, &map, step.speculative);
                 leader.participant().retire(&sessions, step);
                 // A deposed leader may not know of an enrolment, and would then have nothing to log.
                 leader.participant().log_time(step);

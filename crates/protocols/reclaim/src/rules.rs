@@ -39,6 +39,8 @@ tessel_base::rules! {
     VacanciesAwaitReenrolment,
     /// A collection during which its node hears of an override deletes nothing.
     OverridesSpoilCollections,
+    /// A host keeps the goodbye of a worker that has changed nodes, so that the node which it left cannot enrol it again.
+    MoversGoodbyesAreKept,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
     /// A host that is lost before the sentence may have had any of its garbage revived.

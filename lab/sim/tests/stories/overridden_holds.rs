@@ -270,10 +270,9 @@ fn known_issue_a_paused_worker_keeps_its_variable_though_its_node_has_restarted_
     assert!(story.survives(), "a paused worker's variable was deleted");
 }
 
-/// The node that the worker left never hears its goodbye, and enrols the closed connection again.
+/// The node that the worker left never hears its goodbye, and asks to enrol the closed connection again.
 #[test]
-#[should_panic(expected = "a worker that had said goodbye kept a variable")]
-fn known_issue_an_override_enrols_no_worker_that_has_said_goodbye() {
+fn an_override_enrols_no_worker_that_has_said_goodbye() {
     let story = |moves: bool| {
         let mut world = World::ready(7, 7, 0).unwrap();
         world.expect_spreads();
@@ -292,4 +291,5 @@ fn known_issue_an_override_enrols_no_worker_that_has_said_goodbye() {
     };
     assert!(!story(false));
     assert!(!story(true), "a worker that had said goodbye kept a variable");
+    assert!(rules::MoversGoodbyesAreKept.broken_in(|| story(true)));
 }
