@@ -9,6 +9,6 @@ The gateway then repeated only direct enrolments, and the worker trusted its lis
 **The fix.** A collection that has any doubt about enrolments finds no pair vacant (`VacanciesAwaitReenrolment`). Its node cannot miss the override, since the news travels ahead of the sponsor's answer.
 
 **What it cost.** A host that lists sponsors keeps all its garbage while any gateway is awaited, and now does so even if their workers have all ended. In a cluster that has ever had an override,
-that lasts until the upgrade to 0.6 is finalised. Calls do no more work. A collection that a node of 0.5 leads still has the bug.
+that lasts until the upgrade to 0.6 is finalised. Calls do no more work. A collection that a node of 0.5 leads still has the bug, so [the override is refused](override-beside-the-last-release.md) beside one.
 
 **The test** is `a_host_lists_sponsors_until_their_workers_have_been_enrolled_again`, in `lab/sim/tests/stories/overridden_holds.rs`.

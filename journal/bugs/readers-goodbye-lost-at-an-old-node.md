@@ -5,4 +5,7 @@ Its variable stayed on disk after the upgrade, until `tessel gone`. The same pro
 
 **The cause.** A node of 0.6 [enrols readers](readers-handle-kept-nothing.md). A node of 0.5 drops a reader's `Attach` and `Goodbye`, so no host hears that it has ended.
 
-**It is open,** and can happen only while both releases run. The project has no test of it, since it needs a real node of 0.5.
+**It is open,** and can happen only while both releases run. Nothing that a reader may send through a node of 0.5 changes a host's log, so the goodbye would need a second connection, to a node of 0.6
+that the reader may have left because it is down. To enrol no reader until finalising would end the leak, and bring back the loss of its variables. Neither was built.
+
+**The test** is `test_known_issue_a_reader_says_goodbye_through_the_last_release`, an expected failure with real nodes of 0.5.

@@ -12,6 +12,8 @@
 //!
 //! A host that does not hear of an override goes on serving its old copies of copied variables. So no order is given while a
 //! node is silent, unless the operator says that it has stopped, nor while a waiting node cannot reach a host that is served.
+//!
+//! No loss is accepted while a running node has release 0.5, which neither enrols its workers again nor waits for others to.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
@@ -21,7 +23,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey, in_parallel};
 use tessel_wire::status::{ReplicaStatus, Role};
-use tessel_wire::{HostId, NodeId, Predecessor, PredecessorId};
+use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId};
 
 use crate::client::Client;
 use crate::output::{listed, note, one_line, say};
@@ -78,6 +80,7 @@ impl Override {
             return self.vouch(survey);
         }
         ensure!(!waiting.is_empty(), "no replica is waiting for node {gone}; see `tessel status`");
+        check_releases(survey)?;
         let nodes: BTreeSet<_> = waiting.iter().map(|&(node, _)| node).collect();
         let predecessors = self.predecessors(survey, &nodes)?;
         self.check_consent(gone, &nodes, &predecessors, survey)?;
@@ -127,6 +130,9 @@ impl Override {
         let predecessors = self.predecessors(survey, &nodes)?;
         let mut risks = Vec::from_iter(self.unstopped(&predecessors, "a peer that loses its disk"));
         let lost = self.waiting_replicas(survey, |_, it| waits_for_node(it, Role::OPERATOR));
+        if !lost.is_empty() {
+            check_releases(survey)?;
+        }
         if !lost.is_empty() && !self.accept_data_loss {
             risks.push(format!(
                 "{} would go on from a minority of the replicas, and commits that no running node has \
@@ -296,6 +302,23 @@ impl Override {
             .map(|(node, hosted)| (node, hosted.host))
             .collect()
     }
+}
+
+/// Fails if a running node would not keep the variables of a worker whose enrolment the override loses.
+fn check_releases(survey: &Survey) -> Result<()> {
+    let is_old = |&&node: &&NodeId| {
+        let release = survey.report(node).map(|it| &it.release);
+        release.is_some_and(|it| it.newest < Format::V0_6) && !survey.map.has_dismissed(node)
+    };
+    let old = Vec::from_iter(survey.nodes.keys().filter(is_old));
+    ensure!(
+        old.is_empty(),
+        "nothing was changed: release 0.5 can delete a live worker's variable after an override, and \
+         it runs on {}. Restart each such node on its own folder with this release, and repeat this \
+         command. If you cannot upgrade, give the order with the `tessel` of 0.5, and restart the workers",
+        listed("node", old)
+    );
+    Ok(())
 }
 
 fn waits_for_node(replica: &ReplicaStatus, node: NodeId) -> bool {
