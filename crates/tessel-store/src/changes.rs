@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tessel_wire::feed::{Position, Transaction};
-use tessel_wire::{ClusterId, Format, Timestamp, WallTime, frame};
+use tessel_wire::{ClusterId, Format, HostId, Timestamp, WallTime, frame};
 
 use crate::error::{Doing, Result, StoreError};
 use crate::file::{self, OwnedDir, Owner, Reader, Writer};
@@ -69,6 +69,18 @@ impl Chunk {
     /// The skew that it records, if it is such a chunk.
     pub fn skew_us(&self) -> Option<u64> {
         Some(self.end.position.tie).filter(|&it| *self == Self::of_skew(it))
+    }
+
+    /// Records the cluster's highest host, which may have no variable yet. It is new in format 0.6.
+    pub fn of_last_host(host: HostId) -> Self {
+        let position = Position { stamp: Timestamp::NEVER, tie: host.0.into(), place: 2 };
+        Self { transactions: Vec::new(), end: Moment { position, time: WallTime(0) } }
+    }
+
+    /// The host that it records, if it is such a chunk.
+    pub fn last_host(&self) -> Option<HostId> {
+        let host = HostId(self.end.position.tie.try_into().ok()?);
+        (*self == Self::of_last_host(host)).then_some(host)
     }
 }
 

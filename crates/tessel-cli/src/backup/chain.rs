@@ -6,7 +6,7 @@ use anyhow::{Error, Result, anyhow};
 use tessel_store::StoreError;
 use tessel_store::changes::{ChangeFolder, ChangeReader, Chunk, Head, Moment};
 use tessel_wire::feed::Transaction;
-use tessel_wire::{ClusterId, Timestamp, WallTime};
+use tessel_wire::{ClusterId, HostId, Timestamp, WallTime};
 
 /// A running follower notes its second checkpoint within this time of a base.
 const CHECKPOINTS_US: u64 = 2_000_000;
@@ -32,6 +32,8 @@ pub struct Chain<'a> {
     pub base: Moment,
     /// The last position so far, and the last moment that is known to be restorable.
     pub reached: Moment,
+    /// The highest host that the follower has noted so far.
+    pub last_host: Option<HostId>,
     /// The time in the open file's last chunk. A file's first chunk may repeat an earlier time.
     last_time: Option<WallTime>,
     /// Whether the base's time is by the hosts' clocks. Release 0.3 used the follower's.
@@ -59,6 +61,7 @@ impl<'a> Chain<'a> {
             is_dated_by_hosts: false,
             problem: None,
             is_broken: false,
+            last_host: None,
         }))
     }
 
@@ -126,6 +129,9 @@ impl<'a> Chain<'a> {
     fn take_in(&mut self, chunk: Chunk) {
         if let Some(skew_us) = chunk.skew_us() {
             return self.ready.push_back(Event::Skew(skew_us));
+        }
+        if let Some(host) = chunk.last_host() {
+            return self.last_host = self.last_host.max(Some(host));
         }
         if chunk == Chunk::DATED_BY_HOSTS {
             self.is_dated_by_hosts |= self.reached.time == WallTime(0);

@@ -174,7 +174,7 @@ impl<'a> Replay<'a> {
         self.apply(at.map_or_else(|| Ok(timeline.all()), choose)?)?;
 
         let Self { format, state, clocks, began, .. } = self;
-        let last_host = clocks.last_host();
+        let last_host = clocks.last_host().max(chain.last_host);
         let least = timeline.least_clock(reached.max(began).max(last_commit)).max(reached);
         let rest_of = move |schedule, cell @ (host, _)| {
             clocks.rest_of(schedule, cell, at.unwrap_or_else(|| least.max(clocks.last_shown(host))))

@@ -277,26 +277,22 @@ fn a_check_passes_though_the_follower_begins_a_file_meanwhile() {
     check.ok();
 }
 
-#[test]
-#[should_panic(expected = "the restore has lost hosts")]
-fn known_issue_a_dump_keeps_the_hosts_that_have_no_variable_yet() {
-    let rig = Rig::new(3);
-    let dump = rig.dir.path().join("dump.jsonl");
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dump_and_a_followed_folder_keep_the_hosts_that_have_no_variable_yet() {
+    let rig = Rig::new(1);
+    let [dump, folder] = ["dump.jsonl", "folder"].map(|name| rig.dir.path().join(name));
+    let (follower, worker) = (follow(&rig, &folder, &[]), rig.worker(0).await);
+    worker.new_host().await.unwrap();
+    let hosts = worker.hosts().await.unwrap();
+    assert_eq!(hosts.len(), 2);
+    stop(follower);
     fs::write(&dump, rig.tessel(&["dump", "--timeout", "50"]).ok()).unwrap();
-    let up = Up::with_flags(&rig.dir.path().join("new"), 1, &["--restore", text(&dump)]);
-    let hosts = |address: &str| {
-        let status =
-            tessel(&["status", "--json", "--timeout", "50", "-a", address]).output().stdout;
-        serde_json::from_slice::<serde_json::Value>(&status).unwrap()["hosts"]
-            .as_array()
-            .unwrap()
-            .len()
-    };
-    assert_eq!(
-        hosts(&up.addresses()[0]),
-        hosts(rig.node(0).address()),
-        "the restore has lost hosts"
-    );
+    for source in [dump, folder] {
+        let dir = tempfile::tempdir().unwrap();
+        let up = Up::with_flags(dir.path(), 1, &["--restore", text(&source)]);
+        let restored = Tessel::connect(up.addresses()).await.unwrap();
+        assert_eq!(restored.hosts().await.unwrap(), hosts, "from {}", source.display());
+    }
 }
 
 #[test]

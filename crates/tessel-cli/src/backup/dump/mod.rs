@@ -39,6 +39,9 @@ const TITLE: &str = "tessel_dump";
 const VERSION: u64 = 1;
 /// The key of a line that names the format which the rest of the dump needs.
 const NEEDS: &str = "needs";
+/// The key for the number of hosts, if the last has no variable. It goes in the reason of a [`NEEDS`] line, since
+/// releases 0.4 and 0.5 refuse a new key anywhere else, and a dump is the way back to them.
+const HOSTS: &str = "hosts";
 
 /// The version of everything that is read but timers, items, and the lengths that count items.
 const FIRST: Timestamp = Timestamp(1);

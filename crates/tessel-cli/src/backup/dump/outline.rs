@@ -15,8 +15,8 @@ use tessel_worker::{Copied, Copies, HostCopy, WorkQueue};
 
 use super::lines::Lines;
 use super::references::References;
-use super::values::{Values, handles_in, value_in, variable};
-use super::{Line, field};
+use super::values::{Values, handles_in, natural, value_in, variable};
+use super::{HOSTS, Line, NEEDS, field};
 use crate::inspector::{self, parts_in, parts_of_work_queue};
 use crate::json::text;
 use crate::output::note;
@@ -42,6 +42,8 @@ pub struct Outline {
     pub with_jobs: HashSet<VarId>,
     /// The highest timestamp in any line for a job.
     pub latest_place: u64,
+    /// The last host, if a line names it because it has no variable.
+    empty_host: Option<HostId>,
 }
 
 /// What a variable can hold.
@@ -74,9 +76,15 @@ pub enum Room {
     Timer,
 }
 
+/// The last host, if this reason of a `needs` line gives it.
+pub fn last_host_in(reason: &serde_json::Value) -> Result<Option<HostId>> {
+    let host = |count| Ok(HostId(natural(count)?.try_into()?));
+    reason.get(HOSTS).map(host).transpose()
+}
+
 impl Outline {
     pub fn last_host(&self) -> Option<HostId> {
-        self.variables.keys().map(|var| var.host).max()
+        self.variables.keys().map(|var| var.host).max().max(self.empty_host)
     }
 
     /// It skips the lines that cannot be read, since the second reading will report the first.
@@ -199,6 +207,10 @@ impl Outline {
             let id: Id = text(id)?.parse()?;
             references.add_name(id.variable());
             Ok(vec![id])
+        } else if line.contains_key(NEEDS) {
+            let host = line.get("since").map(last_host_in).transpose()?;
+            self.empty_host = self.empty_host.max(host.flatten());
+            Ok(Vec::new())
         } else {
             let var = variable(&field(&mut line, "in")?)?;
             self.with_jobs.extend(line.contains_key("job").then_some(var));

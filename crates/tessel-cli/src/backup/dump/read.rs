@@ -19,7 +19,7 @@ use tessel_wire::{
 use super::jobs::{BAD_SUFFIX, Queues, count_suffix};
 use super::lines::Lines;
 use super::maps::Maps;
-use super::outline::{Outline, Room};
+use super::outline::{Outline, Room, last_host_in};
 use super::values::{Values, handles_in, natural, take_schedule, value_in, variable, within_limit};
 use super::{FIRST, Line, NEEDS, TITLE, VERSION, field, old_orders};
 use crate::backup::needs::has_priority;
@@ -93,7 +93,7 @@ impl Reader {
         })
     }
 
-    /// The highest host that has a variable.
+    /// The highest host that has a variable, or that the dump names.
     pub fn last_host(&self) -> Option<tessel_wire::HostId> {
         self.outline.last_host()
     }
@@ -164,6 +164,7 @@ impl Reader {
                 Some(Format::of_release(major.parse().ok()?, minor.parse().ok()?))
             });
             let why = line.remove("since").unwrap_or_default();
+            last_host_in(&why).context("`hosts` is not a number of hosts")?;
             ensure!(
                 needed.is_some_and(|it| it <= Format::NEWEST),
                 "it needs release {format}, since {why}"

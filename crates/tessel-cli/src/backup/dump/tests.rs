@@ -233,6 +233,7 @@ fn a_dump_that_is_cut_short_or_badly_edited_is_refused_with_the_line() {
         (r#"{"name":"a","is":"b"}"#, "not an id"),
         (r#"{"name":"","is":"map:1.a.4"}"#, "a name has 1 to"),
         (r#"{"end":false}"#, "can only be true"),
+        (r#"{"needs":"0.4","since":{"hosts":-1}}"#, "not a number of hosts"),
     ] {
         let error = refusal(ending(line));
         assert!(error.starts_with("line 8 of") && error.contains(complaint), "{error}");

@@ -16,7 +16,7 @@ use tessel_wire::{Content, Delivery, Format, HostId, Key, Shape, Timestamp, Valu
 use super::queued::Queued;
 use super::records::Counts;
 use super::values::{Values, put_schedule};
-use super::{Line, NEEDS, TITLE, VERSION, jobs};
+use super::{HOSTS, Line, NEEDS, TITLE, VERSION, jobs};
 use crate::backup::needs::{self, trailer_of};
 use crate::output::note;
 
@@ -39,6 +39,7 @@ pub fn write(
         queued: Queued::default(),
         timers: BTreeMap::new(),
         dead: BTreeMap::new(),
+        last_host: HostId(1),
     };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
     let mut needed = Format::V0_3;
@@ -66,6 +67,10 @@ pub fn write(
             writer.line(line, Some(Content::Value(job)))?;
         }
     }
+    if let Some(last) = contents.hosts.iter().max().filter(|&&it| it > writer.last_host) {
+        writer
+            .line(json!({ NEEDS: Format::V0_4.to_string(), "since": { HOSTS: last.0 } }), None)?;
+    }
     writer.line(json!({ "end": true }), None)?;
     Ok(writer.out.flush()?)
 }
@@ -89,6 +94,8 @@ struct Writer<W: Write> {
     timers: BTreeMap<(Timestamp, VarId), Shape>,
     /// The lines of dead jobs. They come last, in the order of their letters, which may be equal.
     dead: BTreeMap<Key, (Json, Value)>,
+    /// The highest host that a restore would make for the lines so far.
+    last_host: HostId,
 }
 
 impl<W: Write> Writer<W> {
@@ -153,6 +160,7 @@ impl<W: Write> Writer<W> {
     }
 
     fn create(&mut self, var: VarId, shape: Shape) -> Result<()> {
+        self.last_host = self.last_host.max(var.host);
         let (mut line, capacity) = (json!({ "create": var.to_string() }), shape.capacity());
         line["kind"] = json!(match shape {
             Shape::One(_) => "cell",

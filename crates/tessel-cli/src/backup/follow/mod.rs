@@ -13,7 +13,7 @@ use tessel::{Error, Tessel, binding};
 use tessel_store::archive::{self, Archive};
 use tessel_store::changes::{ChangeFolder, ChangeWriter, Chunk, Head, Moment, Start};
 use tessel_wire::feed::{self as wire, Transaction};
-use tessel_wire::{Format, WallTime};
+use tessel_wire::{Format, HostId, WallTime};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -55,6 +55,8 @@ struct Follower<'a> {
     base: Option<JoinHandle<Result<WallTime>>>,
     /// The size of the changes since the last base, unless no base leads to them.
     since_base: Option<u64>,
+    /// The highest host that the folder is known to record.
+    last_host: Option<HostId>,
 }
 
 /// An open consumer, and the file that its transactions go to.
@@ -161,6 +163,7 @@ impl<'a> Follower<'a> {
             format: Format::OLDEST,
             base: None,
             since_base,
+            last_host: None,
         })
     }
 
@@ -185,6 +188,7 @@ impl<'a> Follower<'a> {
 
     /// Makes durable every transaction that was confirmed before this call, wherever a step was dropped.
     async fn catch_up(&mut self, run: &mut Run) -> Result<()> {
+        self.note_new_hosts(run).await?;
         // The hosts may have been asked for the first of these two moments before the signal.
         for _ in 0..2 {
             let known = Some(run.end.time.into());
@@ -255,6 +259,7 @@ impl<'a> Follower<'a> {
             return Ok(());
         }
         self.flush(run).await?;
+        self.note_new_hosts(run).await?;
         if self.base.as_ref().is_some_and(JoinHandle::is_finished) {
             self.finish_base().await?;
         }
@@ -297,6 +302,18 @@ impl<'a> Follower<'a> {
             .map(drop)?)
     }
 
+    /// A host that has no variable yet shows in no transaction. If the node does not answer, it is asked again after the next flush.
+    async fn note_new_hosts(&mut self, run: &mut Run) -> Result<()> {
+        if self.format >= Format::V0_6
+            && let Ok([.., host]) = self.tessel.hosts().await.as_deref()
+            && Some(*host) > self.last_host
+        {
+            run.writer.append(&Chunk::of_last_host(*host))?;
+            self.last_host = Some(*host);
+        }
+        Ok(())
+    }
+
     fn set_end(&mut self, end: Moment) -> Result<()> {
         self.head.end = Some(end);
         Ok(self.folder.set_head(&self.head)?)
@@ -323,6 +340,7 @@ impl<'a> Follower<'a> {
             spawn_blocking(move || cut(&client)).await?.map_err(no_base)?;
         let (latest, skew) = feed.latest_wall_time().await?;
         let time = latest.max(end.unwrap_or_default().time);
+        self.last_host = contents.hosts.last().copied();
         contents.taken_at = time.0 / 1_000_000;
         let base = Moment {
             position: binding::position_of_cut(self.tessel, cut.stamp, &contents.hosts).await?,
