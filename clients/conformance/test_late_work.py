@@ -1,5 +1,7 @@
 """A transaction is what its body has done when it returns. A later use of `tx` is never silent."""
 
+from pathlib import Path
+
 import pytest
 from clusters import PATIENCE, cluster_of, eventually
 from harness import Driver
@@ -29,3 +31,21 @@ def test_work_that_was_not_waited_for_fails_and_applies_nothing(language, tmp_pa
         else:
             eventually(lambda: driver.ask("notes") == ["returned", "Misuse"])
         assert t.atomically(lambda tx: tx.read_many(list(counters.values()))) == [5, 10]
+
+
+class HalfAppliedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=HalfAppliedError)
+def test_known_issue_a_body_commits_nothing_without_its_goroutine(tmp_path: Path) -> None:
+    with cluster_of(1, tmp_path) as cluster, Driver("go") as driver:
+        driver.ask("connect", cluster.address)
+        for name in "source", "target":
+            driver.ask("atomically", ["let", name, ["new.counter", 5]])
+        take = ["do", ["await_notes", 1], ["counter.take", ["get", "source"], 5]]
+        body = ["do", ["in_background", take], ["counter.add", ["get", "target"], 5]]
+        driver.start(["atomically", body])[1].result(PATIENCE)
+        counts = (["counter.get", ["get", name]] for name in ("source", "target"))
+        if sum(driver.ask("atomically", ["list", *counts])) != 10:
+            raise HalfAppliedError

@@ -16,7 +16,7 @@ The variable survived the override, and was deleted within 12 s of losing its la
 Calls do no more work.
 
 **What is left.** If the worker is paused or cut off, and its node has restarted too, then no disk and no memory has a record of it. A cluster with such a worker is byte for byte one without it,
-so only keeping all older variables for ever would be safe. `known_issue_a_paused_worker_keeps_its_variable_though_its_node_has_restarted_too` shows it.
+so only [keeping all older variables for ever](../losses-without-a-fix.md#a-worker-that-an-override-has-forgotten) would be safe. `known_issue_a_paused_worker_keeps_its_variable_though_its_node_has_restarted_too` shows it.
 
 **The tests** are in `lab/sim/tests/stories/overridden_holds.rs`. Seeds with `--kinds` had missed it, since each of their workers was enrolled at many hosts. They now have four workers that use one host,
 and 62 of 300 seeds fail without `OverridesReenrol`.

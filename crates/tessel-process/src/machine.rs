@@ -221,6 +221,13 @@ mod tests {
         assert!(!is_gone_after_boot([Some("1a"), Some("2b")]));
     }
 
+    /// The clone's node sees just what the node of a rebooted machine does.
+    #[test]
+    #[should_panic(expected = "a clone took a live worker for dead")]
+    fn known_issue_a_clone_with_the_same_firmware_id_spares_its_originals_workers() {
+        assert!(!is_gone_after_boot([Some("1a"); 2]), "a clone took a live worker for dead");
+    }
+
     /// The machine that runs this test has the same network cards in both boots.
     #[test]
     fn with_no_firmware_id_another_boot_may_be_a_clone() {

@@ -3,7 +3,7 @@
 use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
-use tessel_sim::check::{Promise, Serial, Verdict, order};
+use tessel_sim::check::{Promise, Serial, Verdict, Violation, order};
 use tessel_sim::{Comeback, Fault, World, catching, ms, rules};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Request;
@@ -263,4 +263,52 @@ fn an_exit_as_superseded_for_no_reason_is_noticed() {
         Ok(())
     });
     assert!(verdict.is_err_and(|it| it.evidence.contains("superseded for no reason")));
+}
+
+/// Fails with words of its own only if a read missed a confirmed write.
+fn assert_nothing_is_lost(verdict: Verdict) {
+    let is_loss = |it: &Violation| matches!(it.promise, Promise::Saved | Promise::InOrder);
+    assert!(!verdict.as_ref().is_err_and(is_loss), "a confirmed write was lost");
+    verdict.unwrap();
+}
+
+/// Takes these nodes back to before a write that no other node has, and reads.
+fn lose_a_write_in_place(world: &mut World, nodes: &[NodeId]) -> Verdict {
+    happen(world, nodes.iter().copied().map(Fault::BackUp), 0);
+    world.complete(0, [Set(A)])?;
+    happen(world, nodes.iter().copied().map(Fault::Kill), 0);
+    happen(world, nodes.iter().map(|&it| Fault::Restart(it, Comeback::OldAnyway)), 0);
+    happen(world, [Fault::Heal], 5000);
+    read_on(world, ONE);
+    order::check(&world.history(), &Serial::replay(&world.history())?)
+}
+
+/// The disk is byte for byte that of a node which crashed just before the write.
+#[test]
+#[should_panic(expected = "a confirmed write was lost")]
+fn known_issue_an_only_replica_does_not_serve_from_an_old_disk() {
+    assert_nothing_is_lost(catching(|| lose_a_write_in_place(&mut World::ready(1, 1, 0)?, &[ONE])));
+}
+
+/// A flush that two disks have falsely reported leaves the same disks after a power cut.
+#[test]
+#[should_panic(expected = "a confirmed write was lost")]
+fn known_issue_a_write_outlasts_a_majority_of_disks_that_go_back_in_place() {
+    assert_nothing_is_lost(tell(0, |world| {
+        happen(world, [Fault::Isolate(THREE)], 3000);
+        lose_a_write_in_place(world, &[ONE, TWO])
+    }));
+}
+
+#[test]
+#[should_panic(expected = "a confirmed write was lost")]
+fn known_issue_a_false_word_that_the_original_has_stopped_makes_no_second_majority() {
+    assert_nothing_is_lost(tell(0, |world| {
+        replace_beside_a_frozen_peer(world);
+        let stopped = world.node(ONE).unwrap().predecessors().iter().map(|it| it.id).collect();
+        world.tell_node(ONE, &Request::Stopped(stopped));
+        happen(world, [Fault::Override(ONE, THREE)], 1000);
+        write_and_wake_the_original(world);
+        Ok(())
+    }));
 }

@@ -455,3 +455,26 @@ fn a_node_whose_join_the_directory_has_lost_is_still_a_member() {
     world.inflict(Fault::Order(Order::Stand(joiner, Standing::Drained)));
     world.run_until("the order to be taken", |world| world.map().epoch > stored.epoch).unwrap();
 }
+
+/// No node that has a replica of host 6 hears of the override, and worker 5 reaches only those.
+#[test]
+#[should_panic(expected = "the variable had two values")]
+fn known_issue_copies_agree_though_the_network_splits_just_as_the_order_is_given() {
+    let (mut world, var) = world_with_copy();
+    let gone = roll_back(&mut world, B.host(), |world| {
+        write(world, var, b"new");
+        read_beside_host_6(world, 5, var);
+        world.run_for(ms(500));
+    });
+    let beyond = world.map().hosts[&HostId(6)].to_vec();
+    world.keep_in_place(4);
+    world.keep_in_place(5);
+    world.hold(move |packet| beyond.contains(&packet.from) != beyond.contains(&packet.to));
+    give_override(&mut world, gone);
+    let near = transact_as(&mut world, 4, async move |tx| {
+        tx.read(B).await?;
+        var.read(tx).await
+    });
+    assert_eq!(near.bytes(), b"old");
+    assert_eq!(read_beside_host_6(&mut world, 5, var), near, "the variable had two values");
+}
