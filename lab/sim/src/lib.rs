@@ -18,6 +18,7 @@ pub mod history;
 mod job_events;
 mod job_load;
 mod lost_tail;
+pub mod meter;
 mod mix;
 pub mod model;
 mod nemesis;

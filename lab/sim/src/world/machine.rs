@@ -15,6 +15,7 @@ use super::disk::{Disk, DurableState};
 use super::twins::Twin;
 use super::{Event, World, membership};
 use crate::dice::{ms, us};
+use crate::meter;
 
 /// What a wall clock that is right shows as a run begins.
 const EPOCH_US: u64 = 1_800_000_000_000_000;
@@ -231,7 +232,7 @@ impl World {
         let work = process.inbox.iter().filter(is_work).count();
         self.occupancy.begin_turn(id, work, self.hardware.costs, now);
         process.node.note_cpu(self.hardware.costs.input * work as u32);
-        let reads = self.dormant_reads.all();
+        let (reads, began) = (self.dormant_reads.all(), meter::blocks());
         // Nothing has reached the node since its last poll, so this is as if it had lent its replicas then.
         let mut loans = process.node.lend(process.polled);
         for input in process.inbox.drain(..) {
@@ -251,6 +252,7 @@ impl World {
         let (mut effects, boot) = (Vec::new(), now + process.boot_ahead);
         process.node.set_machine_time(MachineTime { wall: wall_clock, boot, at: local });
         process.node.poll(local, &mut effects);
+        meter::end_turn(began);
         self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
         let timer = process.clock.reaches(process.node.next_timer());
         // A replica applies only a few entries of its log in each turn.
