@@ -38,7 +38,8 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
-use tessel_base::Rule;
+use tessel_base::allowance::with_steps;
+use tessel_base::{Allowance, Rule};
 use tessel_gateway::with_stuck_limit;
 use tessel_host::with_page_bytes;
 
@@ -120,6 +121,14 @@ pub fn run(seed: u64, options: Options) -> Report {
     if let Some(rule) = options.broken {
         return rule.broken_in(|| run(seed, Options { broken: None, ..options }));
     }
+    // A seed's load is too small for the shipped allowance to slice it, so that faults could come between slices.
+    let steps = [Allowance::STEPS, 1, Allowance::STEPS, 8][(seed % 4) as usize];
+    with_steps(if options.large { Allowance::STEPS } else { steps }, || {
+        draw_and_play(seed, options)
+    })
+}
+
+fn draw_and_play(seed: u64, options: Options) -> Report {
     let mut dice = Dice::new(seed);
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
     let mut plan =

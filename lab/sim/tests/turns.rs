@@ -205,7 +205,7 @@ fn one_write_wakes_many_narrow_parks() {
 #[test]
 #[ignore = "scripts/limits runs it"]
 fn many_exports_run_out_together() {
-    assert_bounded(5000, |exports| {
+    assert_bounded(10_000, |exports| {
         let mut world = world();
         for _ in 0..exports / 1000 {
             let shape = Shape::One(Content::Count(0));

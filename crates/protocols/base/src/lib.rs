@@ -4,9 +4,11 @@
 //! unseeded randomness inside. A server drives them with real I/O, and the simulator with seeded
 //! faults. `docs/architecture.md` follows a transaction through them.
 
+pub mod allowance;
 mod boxed_map;
 pub mod budget;
 pub mod cache;
+mod cursor;
 pub mod detector;
 mod pace;
 pub mod pieces;
@@ -14,7 +16,9 @@ pub mod rules;
 mod time;
 pub mod timing;
 
+pub use self::allowance::Allowance;
 pub use self::budget::Haste;
+pub use self::cursor::{Cursor, WalkableMap};
 pub use self::pace::Pace;
 pub use self::rules::Rule;
 pub use self::time::{Clock, MachineTime, Time, WallClock};

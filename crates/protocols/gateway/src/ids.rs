@@ -1,5 +1,6 @@
 //! The identifiers by which the gateway's parts refer to one another's work.
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 use tessel_base::ConnId;
@@ -35,6 +36,9 @@ impl ParkId {
     /// The lowest and the highest possible id.
     pub const ALL: (Self, Self) = (Self(0), Self(u64::MAX));
 }
+
+/// One connection's parks, each with the [`Caller::serial`] of its request.
+pub type ConnParks = BTreeMap<RequestId, (u64, ParkId)>;
 
 /// A group of parks that were woken together. Waves are numbered in the order of waking.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

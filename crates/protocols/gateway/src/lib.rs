@@ -65,7 +65,7 @@ use self::reads::Reads;
 use self::scheduler::Scheduler;
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::with_stuck_limit;
-use self::sessions::{Open, Sessions};
+use self::sessions::Sessions;
 pub use self::transport::Outgoing;
 use self::transport::{CutOffCheck, Transport};
 
@@ -145,10 +145,8 @@ impl Gateway {
 
     /// Drops a worker's requests, locks and parks. Its commits run to their end.
     pub fn handle_left(&mut self, conn: ConnId, now: Time) {
-        for (caller, open) in self.sessions.requests(conn).collect::<Vec<_>>() {
-            if let Open::Park(id) = open {
-                self.parking.keep_pins(id);
-            }
+        self.parking.orphan(conn, self.sessions.take_parks(conn), now);
+        for (caller, _) in self.sessions.requests(conn).collect::<Vec<_>>() {
             self.cancel(caller, now);
         }
         for priority in self.scheduler.calls_of(conn) {
@@ -266,7 +264,7 @@ impl Gateway {
             let caller = ids::Caller { conn, id: message.id, serial: 0 };
             let conditions = parts.iter().flat_map(|(_, part)| part.conditions.clone());
             batch.add(id, priority, &parts, conditions.collect());
-            self.sessions.open(caller, Open::Commit { priority, id, since: now });
+            self.sessions.open(caller, sessions::Open::Commit { priority, id, since: now });
             self.coordinator
                 .add_member(&coordinator::Commit { caller, id, call: priority, parts }, now);
         }

@@ -247,6 +247,8 @@ tessel_base::rules! {
     TiedCommitsStayWhole,
     /// A claim waits for the undecided transactions that have only looked its best job up.
     ClaimsAwaitReaders,
+    /// A claim gets a job that was listed as spare only if that job can still be claimed.
+    SpareJobsAreCheckedAgain,
     /// A new job waits for the undecided submits to its queue that another host may have shown.
     JobsAwaitExposedSubmits,
 

@@ -11,7 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessel_base::Time;
+use tessel_base::{Time, allowance};
+use tessel_host::{Leader, Step};
 use tessel_state::{HOLDERS_AT_ONCE, State};
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::overrides::Overrides;
@@ -72,6 +73,8 @@ pub struct Collector {
     retention: Retention,
     pub exchange: Exchange,
     stage: Stage,
+    /// A period begins with a pass over the exports, a page at a time, which goes on from this one.
+    next_export: Option<VarId>,
     survey: Survey,
     /// How many connections step 1 has looked at in this slice.
     looked_at: usize,
@@ -116,6 +119,7 @@ impl Collector {
             retention,
             exchange,
             stage: Stage::Resting,
+            next_export: None,
             survey: Survey::default(),
             looked_at: 0,
             began: now,
@@ -183,7 +187,7 @@ impl Collector {
         if let Stage::Collecting(collection) = &mut self.stage {
             collection.is_hurried |= is_due;
         }
-        let Some((_, step)) = site.leader(self.host) else {
+        let Some((leader, mut step)) = site.leader(self.host) else {
             self.rests_until = now + pace.retry();
             return None;
         };
@@ -192,6 +196,12 @@ impl Collector {
         if matches!(self.stage, Stage::Resting) && step.speculative.state().heap().is_recounting() {
             self.rests_until = now + timing::COLLECTOR_REST;
             return None;
+        }
+        if matches!(self.stage, Stage::Resting) {
+            self.next_export = end_expired_exports(self.next_export, leader, &mut step);
+            if self.next_export.is_some() {
+                return None;
+            }
         }
         (self.has_work, self.looked_at) = (false, 0);
         while self.looked_at < HOLDERS_AT_ONCE && self.advance(overrides, site, out) {}
@@ -230,11 +240,6 @@ impl Collector {
                 if now >= self.hurried_until {
                     (self.exchange, self.frontier) = Default::default();
                     self.busy_since = now;
-                }
-                if !step.speculative.state().exports().is_empty() {
-                    leader.participant().log_time(&mut step);
-                    expired_exports(step.speculative.state())
-                        .for_each(|it| step.speculative.mutation(it));
                 }
                 if step.speculative.state().heap().references().has_fresh_suspects() {
                     step.speculative.mutation(Mutation::Suspects(Suspicion::Examine));
@@ -449,13 +454,26 @@ impl Collector {
     }
 }
 
-fn expired_exports(state: &State) -> impl Iterator<Item = Mutation> + use<> {
-    let (exports, led_ms) = (state.exports().clone(), state.led_ms());
-    let horizons = state.cover_horizons().clone();
-    exports.into_iter().filter(move |(_, until)| *until < led_ms).flat_map(move |(var, _)| {
-        let horizon = horizons.contains_key(&var).then_some(Mutation::CoverHorizon(var, None));
-        horizon.into_iter().chain([Mutation::Export(var, None)])
-    })
+/// Ends the expired exports in one page. Returns where the next page begins, if there is one.
+fn end_expired_exports(
+    first: Option<VarId>,
+    leader: &mut Leader,
+    step: &mut Step,
+) -> Option<VarId> {
+    let exports = step.speculative.state().exports().clone();
+    let lowest = exports.get_min()?.0;
+    if first.is_none() {
+        leader.participant().log_time(step);
+    }
+    let (mut rest, led_ms) =
+        (exports.range(first.unwrap_or(lowest)..), step.speculative.state().led_ms());
+    for (&var, _) in rest.by_ref().take(allowance::steps()).filter(|(_, until)| **until < led_ms) {
+        if step.speculative.state().cover_horizons().contains_key(&var) {
+            step.speculative.mutation(Mutation::CoverHorizon(var, None));
+        }
+        step.speculative.mutation(Mutation::Export(var, None));
+    }
+    rest.next().map(|(var, _)| *var)
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub struct Heap {
     /// This is a B-tree because, under churn, a hash trie took over half as much memory again.
     dormant: imbl::OrdMap<VarId, Sleeper>,
     alarms: Alarms,
+    /// The tables in memory that have tombstones.
+    purgeable: imbl::OrdSet<VarId>,
     pub(super) references: References,
     recounts: Recounts,
     pub(super) chores: Chores,
@@ -95,9 +97,9 @@ impl Heap {
         self.chores.vacated_bytes
     }
 
-    /// The arrays, bags, queues and tables that are in memory, in no order.
-    pub fn collections(&self) -> impl Iterator<Item = (VarId, &Variable)> {
-        self.live.collections()
+    /// The tables in memory that have tombstones. A work queue counts, for its table of ids.
+    pub fn purgeable(&self) -> &imbl::OrdSet<VarId> {
+        &self.purgeable
     }
 
     /// Reads a dormant variable, and leaves it dormant.
@@ -279,7 +281,13 @@ impl Heap {
         let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
         let shared =
             (new.is_some() || variable.may_refer()).then(|| variable.shared_refs().to_vec());
+        let had_tombstones = has_tombstones(variable);
         variable.make_mut().swap_cell(key.index, cell)?;
+        match (had_tombstones, has_tombstones(variable)) {
+            (false, true) => _ = self.purgeable.insert(key.var),
+            (true, false) => _ = self.purgeable.remove(&key.var),
+            _ => {}
+        }
         if let Some(shared) = shared {
             self.references.replace(key.var, &shared, variable.shared_refs());
             let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
@@ -329,6 +337,9 @@ impl Heap {
     pub(super) fn take(&mut self, var: VarId, allowance: &mut usize) -> Option<Place> {
         let live = self.live.remove(&var).map(Place::Live);
         let place = live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))?;
+        if matches!(&place, Place::Live(live) if has_tombstones(&live.variable)) {
+            self.purgeable.remove(&var);
+        }
         self.count(var, &place, false, allowance);
         self.chores.note_replaced(place.live_weight(), 0);
         self.move_alarms(var, place.pending(), Pending::default());
@@ -351,6 +362,7 @@ impl Heap {
         self.move_alarms(var, Pending::default(), place.pending());
         match place {
             Place::Live(live) => {
+                self.purgeable.extend(has_tombstones(&live.variable).then_some(var));
                 self.live.insert(var, live);
             }
             Place::Dormant(sleeper) => {
@@ -435,6 +447,10 @@ impl Heap {
         let references = self.references.into_mutations().chain(self.recounts.into_suspects());
         live.chain(bundles.flatten()).chain(references)
     }
+}
+
+fn has_tombstones(variable: &Variable) -> bool {
+    variable.table().is_some_and(|table| table.has_tombstones())
 }
 
 /// The references once every recount is complete.

@@ -8,8 +8,13 @@
 //! - A due park is woken by its deadline, whatever the other parks do.
 //! - Its worker is told if it has to wait, and so can wake it even if this node stalls meanwhile.
 //! - However a park ends, it leaves every watch that it was in. Its [pins] outlast a broken connection.
+//! - The parks of a closed connection are **orphans** until they have been dropped. An orphan is never woken,
+//!   and takes no other park's place in a wave.
+//!
+//! One [`Allowance`] covers, in this order, waking parks, [renewing](renewals) watches, and dropping orphans.
 
 mod pins;
+mod renewals;
 mod watches;
 mod waves;
 
@@ -17,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_base::{ConnId, Time};
+use tessel_base::{Allowance, ConnId, Time};
 use tessel_wire::host::Change;
 use tessel_wire::worker::{self, Reason};
 use tessel_wire::{HostId, Key, Part, Priority, Query, Term, VarId};
@@ -27,7 +32,7 @@ use self::watches::{Due, Interest, Watches};
 pub use self::waves::Ending;
 use self::waves::{Cause, Waves};
 use super::activity::ParkSummary;
-use super::ids::{Caller, ParkId, WaveId};
+use super::ids::{Caller, ConnParks, ParkId, WaveId};
 use super::transport::Transport;
 use crate::{rules, timing};
 
@@ -71,6 +76,13 @@ struct Park {
     changed: Option<Time>,
 }
 
+impl Park {
+    /// The work of ending it.
+    fn steps(&self) -> usize {
+        1 + self.interests.len()
+    }
+}
+
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Parking {
@@ -82,6 +94,10 @@ pub struct Parking {
     conns: BTreeMap<HostId, FxHashMap<ConnId, usize>>,
     /// The hosts that have had their first park, or lost their last, since the transport was told.
     turned: Vec<HostId>,
+    orphans: BTreeMap<ConnId, ConnParks>,
+    /// How many more parks would have been woken early, if the allowance had lasted.
+    owed: BTreeMap<Interest, usize>,
+    allowance: Allowance,
     last_id: u64,
     watches: Watches,
     pins: Pins,
@@ -100,13 +116,21 @@ impl Parking {
 
     /// The connections that have a call parked on `host`.
     pub fn parked_at(&self, host: HostId) -> impl Iterator<Item = ConnId> {
-        self.conns.get(&host).into_iter().flat_map(|conns| conns.keys().copied())
+        self.conns
+            .get(&host)
+            .into_iter()
+            .flat_map(|conns| conns.keys().copied())
+            .filter(|conn| !self.orphans.contains_key(conn))
     }
 
     /// The connection of each call that is parked on some part of `var`.
     pub fn parked_on(&self, var: VarId) -> impl Iterator<Item = ConnId> {
         let is_on = move |park: &&Park| park.interests.iter().any(|it| it.key.var == var);
-        self.parks.values().filter(is_on).map(|park| park.rerun.caller.conn)
+        self.parks
+            .values()
+            .filter(|park| !self.is_orphan(park))
+            .filter(is_on)
+            .map(|park| park.rerun.caller.conn)
     }
 
     pub fn summaries(&self) -> impl Iterator<Item = ParkSummary<impl Iterator<Item = Key>>> {
@@ -153,9 +177,31 @@ impl Parking {
         self.remove(id);
     }
 
-    /// Notes that a park's connection has broken. Its call may yet park elsewhere, so its pins stay.
-    pub fn keep_pins(&mut self, id: ParkId) {
-        self.parks.entry(id).and_modify(|park| park.pinned.clear());
+    /// Ends the parks of a connection that has closed. Their calls may yet park elsewhere, so their pins stay.
+    pub fn orphan(&mut self, conn: ConnId, parks: ConnParks, now: Time) {
+        if !parks.is_empty() {
+            self.orphans.insert(conn, parks);
+            self.drop_orphans(now);
+        }
+    }
+
+    fn is_orphan(&self, park: &Park) -> bool {
+        self.orphans.contains_key(&park.rerun.caller.conn)
+    }
+
+    fn drop_orphans(&mut self, now: Time) {
+        while let Some(mut first) = self.orphans.first_entry()
+            && self.allowance.has_left(now)
+        {
+            let (_, (_, id)) = first.get_mut().pop_first().expect("a listed connection has parks");
+            if first.get().is_empty() {
+                first.remove();
+            }
+            let park = self.parks.get_mut(&id).expect("an orphan ends only here");
+            park.pinned.clear();
+            self.allowance.spend(park.steps());
+            self.remove(id);
+        }
     }
 
     /// Takes in the changes that a host has reported without being asked.
@@ -204,14 +250,20 @@ impl Parking {
             self.events.push_back(Event::Late(late.callers));
             self.wake_early(late.interest, late.successors, now);
         }
-        for (interest, parks) in self.overdue(now) {
+        for (interest, parks) in self.take_overdue(now) {
             self.wake(interest, parks, Cause::Deadline, now);
         }
-        while self.next_notice() <= now
-            && let Some((changed, id)) = self.untold.pop_first()
+        while self.next_notice() <= now && self.allowance.take(1, now) {
+            let (changed, id) = self.untold.pop_first().expect("a notice is due");
+            let (park, left) = (&self.parks[&id], changed + timing::SELF_WAKE_DELAY - now);
+            if !self.is_orphan(park) {
+                self.events.push_back(Event::PutOff(park.rerun.caller, left));
+            }
+        }
+        while self.allowance.has_left(now)
+            && let Some((interest, count)) = self.owed.pop_first()
         {
-            let left = changed + timing::SELF_WAKE_DELAY - now;
-            self.events.push_back(Event::PutOff(self.parks[&id].rerun.caller, left));
+            self.wake_early(interest, count, now);
         }
     }
 
@@ -221,6 +273,8 @@ impl Parking {
 
     /// Tells the hosts which watches, subscriptions and pins to set and to drop.
     pub fn update_watches(&mut self, transport: &mut Transport, now: Time) {
+        self.watches.renew_slice(transport, &mut self.allowance, now);
+        self.drop_orphans(now);
         for host in self.turned.drain(..) {
             transport.set_parked(host, self.conns.contains_key(&host), now);
         }
@@ -230,7 +284,11 @@ impl Parking {
 
     pub fn next_timer(&self) -> Time {
         let deadline = self.deadlines.first().map_or(Time::NEVER, |&(at, _)| at);
-        deadline.min(self.next_notice()).min(self.watches.next_timer()).min(self.waves.next_timer())
+        let is_behind =
+            !self.owed.is_empty() || !self.orphans.is_empty() || self.watches.can_renew();
+        let sliced = if is_behind { Time(0) } else { deadline.min(self.next_notice()) };
+        let sliced = sliced.max(self.allowance.next_slice());
+        sliced.min(self.watches.next_timer()).min(self.waves.next_timer())
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -265,11 +323,21 @@ impl Parking {
         }
     }
 
-    fn overdue(&self, now: Time) -> BTreeMap<Interest, Vec<ParkId>> {
+    /// As many parks whose deadlines have come as the allowance covers.
+    fn take_overdue(&mut self, now: Time) -> BTreeMap<Interest, Vec<ParkId>> {
         let mut overdue = BTreeMap::<_, Vec<_>>::new();
-        for &(_, id) in self.deadlines.iter().take_while(|(at, _)| *at <= now) {
-            let (_, interest) = self.parks[&id].deadline.expect("a listed park has a deadline");
-            overdue.entry(interest).or_default().push(id);
+        while let Some(&(_, id)) = self.deadlines.first().filter(|(at, _)| *at <= now)
+            && self.allowance.has_left(now)
+        {
+            self.deadlines.pop_first();
+            let park = &self.parks[&id];
+            let (_, interest) = park.deadline.expect("a listed park has a deadline");
+            if self.is_orphan(park) {
+                self.allowance.spend(1);
+            } else {
+                self.allowance.spend(park.steps());
+                overdue.entry(interest).or_default().push(id);
+            }
         }
         overdue
     }
@@ -282,9 +350,27 @@ impl Parking {
         }
     }
 
-    /// Wakes up to `count` due parks ahead of their deadlines, longest parked first.
+    /// Wakes up to `count` due parks ahead of their deadlines, longest parked first. The first never waits for the
+    /// allowance, so one job still wakes its consumer at once, whatever a crowd is doing.
     fn wake_early(&mut self, interest: Interest, count: usize, now: Time) {
-        let parks: Vec<_> = self.watches.due(interest).take(count).collect();
+        if count == 0 {
+            return;
+        }
+        let (mut parks, mut orphans) = (Vec::new(), Vec::new());
+        for id in self.watches.due(interest) {
+            let park = &self.parks[&id];
+            if parks.len() == count {
+                break;
+            } else if self.is_orphan(park) {
+                orphans.push(id);
+            } else if self.allowance.take(park.steps(), now) || parks.is_empty() {
+                parks.push(id);
+            } else {
+                *self.owed.entry(interest).or_default() += count - parks.len();
+                break;
+            }
+        }
+        orphans.into_iter().for_each(|id| self.watches.leave(id, interest));
         if !parks.is_empty() {
             self.wake(interest, parks, Cause::Likely, now);
         }

@@ -9,16 +9,19 @@
 //!   needs no more reports.
 //! - While a **consumer** is parked on an empty bag or queue, the gateway also subscribes to the
 //!   key, and the host then offers it items.
+//! - After a change of leader, a watch is **renewed** before any park or report is compared with it. So a new park
+//!   does not wait for the [walk](super::renewals) that renews the idle ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_base::Time;
+use tessel_base::{Allowance, Cursor, Time, WalkableMap};
 use tessel_wire::host::{Change, Inherited, Request};
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, expiry, limits};
 
+use super::renewals::Renewals;
 use crate::ids::ParkId;
 use crate::rules;
 use crate::timing;
@@ -188,6 +191,15 @@ struct Watch {
     subscription: Option<RequestId>,
     /// When to set the watch, if it is not set.
     set_at: Option<Time>,
+    /// The [`HostWatches::leader`] that all this is about.
+    leader: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct HostWatches {
+    watches: WalkableMap<Key, Watch>,
+    /// How many times the host has had a new leader.
+    leader: u64,
 }
 
 impl Watch {
@@ -213,7 +225,8 @@ struct HostRequests {
 
 #[derive(Clone, Debug, Default)]
 pub struct Watches {
-    watches: FxHashMap<Key, Watch>,
+    hosts: FxHashMap<HostId, HostWatches>,
+    renewals: Renewals,
     /// When to check whether each key needs its watch set or a subscription.
     reviews: BTreeSet<(Time, Key)>,
     /// The watches and subscriptions that each host is yet to be told to drop.
@@ -222,12 +235,15 @@ pub struct Watches {
 
 impl Watches {
     pub fn len(&self) -> usize {
-        self.watches.len()
+        self.hosts.values().map(|host| host.watches.len()).sum()
     }
 
     /// Adds a park to a key's watch. The park is due at once if its read is known to be stale.
     pub fn join(&mut self, park: ParkId, read: &Parked, now: Time) -> Option<Due> {
-        let (interest, watch) = (Interest::of(read), self.watches.entry(read.key).or_default());
+        let HostWatches { watches, leader } = self.hosts.entry(read.key.host()).or_default();
+        watches.entry(read.key).or_insert_with(|| Watch { leader: *leader, ..Watch::default() });
+        let interest = Interest::of(read);
+        let watch = self.renewed(read.key).expect("the key has a watch by now");
         let report = watch.report;
         watch.waiters(interest).asleep.insert(park, *read);
         let due = watch.waiters(interest).compare(interest, (park, park), report).pop();
@@ -235,13 +251,15 @@ impl Watches {
         due
     }
 
+    /// Takes a park out of a key's watch, if it is still there.
     pub fn leave(&mut self, park: ParkId, interest: Interest) {
-        let Some(watch) = self.watches.get_mut(&interest.key) else { return };
+        let Some(host) = self.hosts.get_mut(&interest.key.host()) else { return };
+        let Some(watch) = host.watches.get_mut(&interest.key) else { return };
         watch.waiters(interest).asleep.remove(&park);
         watch.waiters(interest).due.remove(&park);
         let subscription = watch.subscription.take_if(|_| watch.consumers.len() == 0);
         if watch.consumers.len() + watch.readers.len() == 0 {
-            let set_by = self.watches.remove(&interest.key).and_then(|watch| watch.set_by);
+            let set_by = host.watches.swap_remove(&interest.key).and_then(|watch| watch.set_by);
             self.withdraw(interest.key, set_by);
         }
         self.withdraw(interest.key, subscription);
@@ -255,7 +273,7 @@ impl Watches {
     ) -> Vec<Due> {
         let is_settled = inherited != Some(Inherited::Undecided);
         let report = Report { term, version, is_purged, is_settled, inherited };
-        let Some(watch) = self.watches.get_mut(&key).filter(|watch| watch.report <= report) else {
+        let Some(watch) = self.renewed(key).filter(|watch| watch.report <= report) else {
             return Vec::new();
         };
         watch.report = report;
@@ -268,8 +286,7 @@ impl Watches {
     /// Takes in a host's notification, which ends a watch but not a subscription. A subscription
     /// that this gateway no longer wants is withdrawn.
     pub fn on_news(&mut self, change: &Change, now: Time) {
-        let watch = self.watches.get_mut(&change.key);
-        match watch {
+        match self.renewed(change.key) {
             Some(watch) if watch.subscription == Some(change.watch) => {}
             Some(watch) if watch.set_by == Some(change.watch) => {
                 watch.set_by = None;
@@ -281,7 +298,8 @@ impl Watches {
 
     /// The due parks with this interest, longest parked first.
     pub fn due(&self, interest: Interest) -> impl Iterator<Item = ParkId> {
-        let watch = self.watches.get(&interest.key);
+        let watch =
+            self.hosts.get(&interest.key.host()).and_then(|it| it.watches.get(&interest.key));
         let waiters =
             watch.map(|watch| if interest.wants_item { &watch.consumers } else { &watch.readers });
         waiters.into_iter().flat_map(|waiters| &waiters.due).copied()
@@ -289,7 +307,7 @@ impl Watches {
 
     /// Returns true once for each new version that makes a large group of readers due.
     pub fn needs_canary(&mut self, key: Key) -> bool {
-        self.watches.get_mut(&key).is_some_and(|watch| {
+        self.get_mut(key).is_some_and(|watch| {
             watch.readers.len() > SMALL_GROUP
                 && !watch.readers.due.is_empty()
                 && std::mem::replace(&mut watch.canary_sent_for, watch.report) != watch.report
@@ -298,14 +316,43 @@ impl Watches {
 
     /// Sets all of a host's watches and subscriptions again, since its new leader knows of none.
     pub fn on_new_leader(&mut self, host: HostId) {
-        for (&key, watch) in self.watches.iter_mut().filter(|(key, _)| key.host() == host) {
+        if let Some(its) = self.hosts.get_mut(&host) {
+            its.leader += 1;
+            self.renewals.begin(host, Cursor::over(&its.watches));
+        }
+    }
+
+    /// A key's watch. If an earlier leader had it, it is first made ready to be set again.
+    fn renewed(&mut self, key: Key) -> Option<&mut Watch> {
+        let host = self.hosts.get_mut(&key.host())?;
+        let watch = host.watches.get_mut(&key)?;
+        if std::mem::replace(&mut watch.leader, host.leader) != host.leader {
             let old = watch.set_by.take().into_iter().chain(watch.subscription.take());
-            self.withdrawn.entry(host).or_default().extend(old.map(|id| (key, id)));
+            self.withdrawn.entry(key.host()).or_default().extend(old.map(|id| (key, id)));
             watch.set_at = Some(Time(0));
             // After an override, the new leader's term may be lower than that of the last report.
             watch.report = Report::default();
             self.reviews.insert((Time(0), key));
         }
+        Some(watch)
+    }
+
+    /// Renews as many watches as the allowance covers, and their hosts have room for.
+    pub fn renew_slice(&mut self, transport: &Transport, allowance: &mut Allowance, now: Time) {
+        self.renewals.note_answers(transport);
+        while allowance.has_left(now)
+            && let Some(mut renewal) = self.renewals.take_ready()
+        {
+            while !renewal.cursor.is_done() && allowance.take(1, now) {
+                let key = renewal.cursor.next(&self.hosts[&renewal.host].watches);
+                key.and_then(|key| self.renewed(key));
+            }
+            self.renewals.put_back(renewal);
+        }
+    }
+
+    pub fn can_renew(&self) -> bool {
+        self.renewals.is_any_ready()
     }
 
     pub fn next_timer(&self) -> Time {
@@ -320,12 +367,13 @@ impl Watches {
         for (host, HostRequests { watch, subscribe }) in self.review(now) {
             for watch in watch.chunks(limits::BATCH) {
                 let id = transport.ask(host, Request::Watch(watch.into()), Purpose::Watch, now);
-                watch.iter().for_each(|key| self.watch(key).set_by = Some(id));
+                watch.iter().for_each(|&key| self.watch(key).set_by = Some(id));
+                self.renewals.note_sent(host, id, watch.len());
             }
             for subscribe in subscribe.chunks(limits::BATCH) {
                 let id =
                     transport.ask(host, Request::StandBy(subscribe.into()), Purpose::Watch, now);
-                subscribe.iter().for_each(|key| self.watch(key).subscription = Some(id));
+                subscribe.iter().for_each(|&key| self.watch(key).subscription = Some(id));
             }
         }
         for (host, ended) in std::mem::take(&mut self.withdrawn) {
@@ -342,7 +390,7 @@ impl Watches {
             keys.extend(self.reviews.pop_first().map(|(_, key)| key));
         }
         for key in keys {
-            let Some(watch) = self.watches.get_mut(&key) else { continue };
+            let Some(watch) = self.get_mut(key) else { continue };
             if watch.set_at.take_if(|at| *at <= now).is_some() && watch.needs_setting() {
                 requests.entry(key.host()).or_default().watch.push(key);
             }
@@ -354,14 +402,15 @@ impl Watches {
     }
 
     fn plan(&mut self, key: Key, now: Time) {
-        let watch = self.watches.get_mut(&key).expect("only a watch is planned for");
+        let watch = self.watch(key);
         let at =
             if watch.readers.asleep.is_empty() { now + timing::CONSUMER_WATCH_DELAY } else { now };
+        let needs_subscription = watch.needs_subscription();
         if watch.needs_setting() && watch.set_at.is_none_or(|old| at < old) {
             watch.set_at = Some(at);
             self.reviews.insert((at, key));
         }
-        if watch.needs_subscription() {
+        if needs_subscription {
             self.reviews.insert((now, key));
         }
     }
@@ -372,7 +421,11 @@ impl Watches {
         }
     }
 
-    fn watch(&mut self, key: &Key) -> &mut Watch {
-        self.watches.get_mut(key).expect("a key that is being set has a watch")
+    fn get_mut(&mut self, key: Key) -> Option<&mut Watch> {
+        self.hosts.get_mut(&key.host())?.watches.get_mut(&key)
+    }
+
+    fn watch(&mut self, key: Key) -> &mut Watch {
+        self.get_mut(key).expect("a key that is being planned for or set has a watch")
     }
 }

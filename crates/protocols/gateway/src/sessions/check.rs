@@ -100,9 +100,11 @@ pub(super) fn unknown_to_resolve(
 
 fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
     match message.request {
-        Request::Park(_) => at_most(conn.parked + 1, limits::PARKS, "parks on one connection")?,
+        Request::Park(_) => {
+            at_most(conn.parks.len() + conn.waking + 1, limits::PARKS, "parks on one connection")?
+        }
         Request::Query { .. } | Request::Commit { .. } | Request::Resolve { .. } => {
-            let open = conn.open.len() - conn.parked + 1;
+            let open = conn.open.len() - conn.waking + 1;
             at_most(open, limits::OPEN_REQUESTS, "requests open on one connection")?;
         }
         _ => return Ok(()),
@@ -111,7 +113,7 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
         let what = "bytes of requests open on one connection";
         at_most(conn.large_bytes + bytes, limits::CONNECTION_BYTES, what)?;
     }
-    require(!conn.open.contains_key(&message.id), "this request's id is in use")
+    require(conn.get(message.id).is_none(), "this request's id is in use")
 }
 
 /// Every node reads the cluster's map from the directory, so a commit may write nothing else there.

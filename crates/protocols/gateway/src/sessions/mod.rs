@@ -26,7 +26,7 @@ use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welco
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Role, SessionId, TxId};
 
 use self::clock_limiter::ClockLimiter;
-use super::ids::{Caller, ParkId};
+use super::ids::{Caller, ConnParks, ParkId};
 use super::transport::Transport;
 use crate::holds::Holds;
 use crate::timing;
@@ -69,11 +69,13 @@ struct Conn {
     /// The session whose secret the worker has shown.
     session: Option<SessionId>,
     last_heard: Time,
-    /// The state of each open request, with its [`Caller::serial`].
+    /// The state of each open request, with its [`Caller::serial`]. The parks are kept apart until they are woken,
+    /// since there may be a million.
     open: FxHashMap<RequestId, (u64, Open)>,
+    parks: ConnParks,
     last_serial: u64,
-    /// How many of the open requests are parks, woken or not.
-    parked: usize,
+    /// How many of the `open` requests are parks that have been woken.
+    waking: usize,
     /// The open requests to resolve a commit that came before the map had all of its hosts.
     early_resolves: FxHashSet<RequestId>,
     /// The last request that was told to come again, and when that was, until it is taken in.
@@ -83,6 +85,21 @@ struct Conn {
     /// The size in bytes of each open request that is over [`demand::SMALL_BYTES`], and their sum.
     large: FxHashMap<RequestId, usize>,
     large_bytes: usize,
+}
+
+impl Conn {
+    fn get(&self, id: RequestId) -> Option<(u64, Open)> {
+        let park = || self.parks.get(&id).map(|&(serial, park)| (serial, Open::Park(park)));
+        self.open.get(&id).copied().or_else(park)
+    }
+
+    fn remove(&mut self, caller: Caller) -> Option<Open> {
+        if let Entry::Occupied(entry) = self.open.entry(caller.id) {
+            return (entry.get().0 == caller.serial).then(|| entry.remove().1);
+        }
+        self.parks.get(&caller.id).filter(|(serial, _)| *serial == caller.serial)?;
+        self.parks.remove(&caller.id).map(|(_, park)| Open::Park(park))
+    }
 }
 
 /// See the [module](self).
@@ -134,6 +151,11 @@ impl Sessions {
                 self.notify(conn, Response::Fallbacks(fallbacks.clone()), transport, now);
             }
         }
+    }
+
+    /// Closes all of a connection's parks that have not been woken, as it is about to leave.
+    pub fn take_parks(&mut self, conn: ConnId) -> ConnParks {
+        self.conns.get_mut(&conn).map(|it| std::mem::take(&mut it.parks)).unwrap_or_default()
     }
 
     /// Forgets a connection whose requests have all been closed. Its holds outlive it.
@@ -215,18 +237,24 @@ impl Sessions {
     /// Records that a request awaits its response, or that it has moved to a new state.
     pub fn open(&mut self, caller: Caller, open: Open) {
         let conn = self.conns.get_mut(&caller.conn).expect("a request comes from a connection");
-        conn.parked += usize::from(matches!(open, Open::Park(_)));
+        if let Open::Park(park) = open {
+            conn.parks.insert(caller.id, (caller.serial, park));
+            return;
+        }
+        if let Open::Waking { .. } = open {
+            conn.waking += usize::from(conn.parks.remove(&caller.id).is_some());
+        }
         conn.open.insert(caller.id, (caller.serial, open));
     }
 
     pub fn get(&self, caller: Caller) -> Option<Open> {
-        let &(serial, open) = self.conns.get(&caller.conn)?.open.get(&caller.id)?;
+        let (serial, open) = self.conns.get(&caller.conn)?.get(caller.id)?;
         (serial == caller.serial).then_some(open)
     }
 
     /// The open request to which the worker on `conn` has given this id.
     pub fn caller(&self, conn: ConnId, id: RequestId) -> Option<Caller> {
-        let &(serial, _) = self.conns.get(&conn)?.open.get(&id)?;
+        let (serial, _) = self.conns.get(&conn)?.get(id)?;
         Some(Caller { conn, id, serial })
     }
 
@@ -240,10 +268,12 @@ impl Sessions {
 
     #[cfg(any(test, feature = "sabotage"))]
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
-        self.conns.keys().flat_map(|&conn| self.requests(conn)).map(|(caller, _)| caller)
+        self.conns.iter().flat_map(move |(&conn, it)| {
+            it.open.keys().chain(it.parks.keys()).filter_map(move |&id| self.caller(conn, id))
+        })
     }
 
-    /// The open requests of one connection.
+    /// The open requests of one connection, but for its parks that have not been woken.
     pub fn requests(&self, conn: ConnId) -> impl Iterator<Item = (Caller, Open)> {
         let open = self.conns.get(&conn).into_iter().flat_map(|conn| &conn.open);
         open.map(move |(&id, &(serial, open))| (Caller { conn, id, serial }, open))
@@ -254,11 +284,11 @@ impl Sessions {
     /// has just been put off counts too, since its worker is about to repeat it.
     pub fn waiting(&self, now: Time) -> impl Iterator<Item = (ConnId, (RequestId, u64))> {
         self.conns.iter().filter_map(move |(&conn, it)| {
-            if it.open.len() == it.parked {
+            if it.open.len() == it.waking {
                 let (id, _) = it.put_off.filter(|&(_, at)| now - at <= timing::MAX_TIMEOUT)?;
                 return Some((conn, (id, it.served)));
             }
-            let is_park = |open: &Open| matches!(open, Open::Park(_) | Open::Waking { .. });
+            let is_park = |open: &Open| matches!(open, Open::Waking { .. });
             let ids = it.open.iter().filter(|(_, (_, open))| !is_park(open)).map(|(&id, _)| id);
             Some((conn, (ids.min()?, it.served)))
         })
@@ -266,7 +296,7 @@ impl Sessions {
 
     /// How many requests are queued, and how many others are open and are not parks.
     pub fn count_waiting(&self) -> (u64, u64) {
-        let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
+        let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.waking);
         let open = waiting.flat_map(|conn| conn.open.values());
         open.fold((0, 0), |(queued, started), (_, open)| match open {
             Open::Queued { .. } => (queued + 1, started),
@@ -277,7 +307,7 @@ impl Sessions {
 
     /// When each open request other than a park arrived, or was admitted.
     pub fn arrivals(&self) -> impl Iterator<Item = Time> {
-        let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
+        let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.waking);
         waiting.flat_map(|conn| conn.open.values()).filter_map(|(_, open)| match *open {
             Open::Queued { since }
             | Open::Query { since, .. }
@@ -296,12 +326,11 @@ impl Sessions {
     /// Ends a request. Returns `None` if it has already been answered or cancelled.
     pub fn close(&mut self, caller: Caller) -> Option<Open> {
         let conn = self.conns.get_mut(&caller.conn)?;
-        let Entry::Occupied(entry) = conn.open.entry(caller.id) else { return None };
-        let (_, open) = (entry.get().0 == caller.serial).then(|| entry.remove())?;
+        let open = conn.remove(caller)?;
         if conn.large_bytes > 0 {
             conn.large_bytes -= conn.large.remove(&caller.id).unwrap_or(0);
         }
-        conn.parked -= usize::from(matches!(open, Open::Park(_) | Open::Waking { .. }));
+        conn.waking -= usize::from(matches!(open, Open::Waking { .. }));
         if self.early_resolves > 0 {
             self.early_resolves -= usize::from(conn.early_resolves.remove(&caller.id));
         }

@@ -259,9 +259,6 @@ impl Participant {
             }
             _ => Mutation::Cell(key, cell(new)),
         };
-        if new.is_none() && JobKey::of(key.index) == JobKey::Named {
-            self.purger.on_emptied(var);
-        }
         if let Some((put, effect)) = death {
             self.log_effect(&put, effect, step);
             changed.push(letters.head());

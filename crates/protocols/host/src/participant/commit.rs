@@ -254,9 +254,6 @@ impl Participant {
         }
         let targets = variable.timer().map(|old| [old.refs(), effect.cell.content.refs()]);
         let targets = targets.map(|both| both.map(|refs| refs.first().copied()));
-        if effect.cell.content.is_blank_at(key.index) && variable.table().is_some() {
-            self.purger.on_emptied(key.var);
-        }
         targets.into_iter().flatten().flatten().for_each(|target| jobs.note_timer(target, step));
         self.log_effect(write, effect, step);
         if key == tessel_wire::Freeze::key(self.host) {

@@ -124,7 +124,6 @@ impl Participant {
     /// Takes over from whatever the log holds. Read index rounds are numbered from after `round`.
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
         let mut participant = Self::with_intents(host, term, round, step);
-        participant.purger = Purger::new(step.state());
         participant.inherit_enrolments(step);
         participant
     }
@@ -152,7 +151,7 @@ impl Participant {
             barrier: Barrier::default(),
             dooms: Dooms::default(),
             enrolments: Enrolments::default(),
-            purger: Purger::new(&State::default()),
+            purger: Purger::new(),
             voiding: Voiding::default(),
             recover_at: Time::NEVER,
             sweep_at: step.now,
@@ -245,7 +244,7 @@ impl Participant {
         let durable = step.speculative.durable();
         self.clock.settle(durable);
         self.decisions.settle(durable);
-        self.purger.settle(durable);
+        self.purger.settle(step);
         self.timer_clocks.settle(durable);
         self.outbox.release(durable, confirmed);
     }

@@ -23,7 +23,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tessel_base::Time;
-use tessel_state::{Position, State, Table, Variable};
+use tessel_state::{Position, State, Table};
 use tessel_wire::host::{Pin, Reply};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Key, ReadCondition, SessionId, Timestamp, VarId};
@@ -82,67 +82,61 @@ fn forget_oldest(step: &mut Step) {
 /// See the [module](self).
 #[derive(Clone, Debug)]
 pub struct Purger {
-    /// The tables that may have tombstones.
-    tables: BTreeSet<VarId>,
+    /// Whether any table has tombstones.
+    has_tombstones: bool,
     /// The host's clock at the start of each recent round, oldest first, and how many to keep.
     rounds: VecDeque<Timestamp>,
     kept_rounds: usize,
     next_round: Time,
-    /// The tables that this round has yet to finish. The round purges the tombstones whose versions
-    /// are at most `through`.
-    unfinished: Vec<VarId>,
+    /// The table that this round goes on with, and then with those of lower ids. The round purges the
+    /// tombstones whose versions are at most `through`.
+    next_table: Option<VarId>,
     through: Timestamp,
     last_slice: Position,
     is_flushing: bool,
 }
 
 impl Purger {
-    pub fn new(state: &State) -> Self {
-        let has_tombstones =
-            |(_, it): &(_, &Variable)| it.table().is_some_and(Table::has_tombstones);
+    pub fn new() -> Self {
         Self {
-            tables: state.heap().collections().filter(has_tombstones).map(|(var, _)| var).collect(),
+            has_tombstones: false,
             rounds: VecDeque::new(),
             kept_rounds: ROUNDS,
             next_round: Time(0),
-            unfinished: Vec::new(),
+            next_table: None,
             through: Timestamp::NEVER,
             last_slice: Position::default(),
             is_flushing: false,
         }
     }
 
-    /// Notes that a value of `table` has been emptied.
-    pub fn on_emptied(&mut self, table: VarId) {
-        self.tables.insert(table);
-    }
-
-    /// Notes how much of the log is durable.
-    pub fn settle(&mut self, durable: Position) {
-        self.is_flushing &= durable < self.last_slice;
+    /// Notes how much of the log is durable, and whether there is anything to purge.
+    pub fn settle(&mut self, step: &Step) {
+        self.is_flushing &= step.speculative.durable() < self.last_slice;
+        self.has_tombstones = !step.state().heap().purgeable().is_empty();
     }
 
     pub fn next_timer(&self) -> Time {
-        match (self.is_flushing || self.tables.is_empty(), self.unfinished.is_empty()) {
+        match (self.is_flushing || !self.has_tombstones, self.next_table.is_none()) {
             (true, _) => Time::NEVER,
             (false, true) => self.next_round,
             (false, false) => Time(0),
         }
     }
 
-    fn start_round(&mut self, clock: Timestamp, now: Time) {
-        self.next_round = now + timing::PURGE_INTERVAL;
+    fn start_round(&mut self, clock: Timestamp, step: &Step) {
+        self.next_round = step.now + timing::PURGE_INTERVAL;
         self.rounds.push_back(clock);
         if self.rounds.len() > self.kept_rounds {
             self.through = self.rounds.pop_front().expect("one was just added");
-            self.unfinished.extend(&self.tables);
+            self.next_table = step.state().heap().purgeable().get_max().copied();
         }
     }
 
     fn purge_slice(&mut self, step: &mut Step) {
         let mut left = SLICE;
         while left > 0
-            && let Some(&var) = self.unfinished.last()
+            && let Some(var) = self.next_table
         {
             let table = step.state().table(var);
             let tombstones = table.into_iter().flat_map(Table::tombstones);
@@ -155,10 +149,7 @@ impl Purger {
                 (self.last_slice, self.is_flushing) = (step.speculative.head(), true);
             }
             if old.len() < left {
-                self.unfinished.pop();
-                if !step.state().table(var).is_some_and(Table::has_tombstones) {
-                    self.tables.remove(&var);
-                }
+                self.next_table = step.state().heap().purgeable().range(..var).next_back().copied();
             }
             left -= old.len().max(1);
         }
@@ -215,8 +206,8 @@ impl Participant {
         if step.now < self.purger.next_timer() {
             return;
         }
-        if self.purger.unfinished.is_empty() {
-            self.purger.start_round(self.clock.last(), step.now);
+        if self.purger.next_table.is_none() {
+            self.purger.start_round(self.clock.last(), step);
         }
         self.purger.purge_slice(step);
     }

@@ -2,16 +2,72 @@
 //!
 //! A claim passes over a job that another transaction is claiming or changing. It waits for those that have only
 //! looked the job up, and later ones wait behind it. It passes over the job only once such a reader is stuck.
+//!
+//! Thousands of claims that each passed over all the earlier ones' jobs would take quadratic time. So once a turn's
+//! claims have used up its [`Allowance`], the rest share one list of a queue's **spare** jobs.
+//!
+//! - A spare job is reserved only if it can still be claimed, so groups keep their limits and their order.
+//! - A list lasts for one turn. A claim may miss a job that was put or released since the list was made, as it
+//!   would have if it had come earlier in that turn. If it then waits, it is soon attempted again.
 
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use tessel_base::{Allowance, Time, allowance};
 use tessel_state::Items;
 use tessel_wire::{Access, Ask, Key, Priority, VarId};
 
 use super::Scheduler;
 use super::items::wait_for_item;
+use super::locks::Locks;
 use crate::jobs::access::awaits_earlier_job;
 use crate::participant::View;
 use crate::request::Wait;
 use crate::{rules, timing};
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct JobSearch {
+    allowance: Allowance,
+    spares: FxHashMap<VarId, Spares>,
+    /// The turn in which the `spares` were listed.
+    listed_at: Time,
+}
+
+/// The first of a queue's free jobs, in order.
+#[derive(Clone, Debug, Default)]
+struct Spares {
+    jobs: VecDeque<u64>,
+    /// Whether the queue had no others.
+    is_all: bool,
+}
+
+impl Spares {
+    /// Lists as many free jobs as it passes over others, so that a turn's listings take linear time together.
+    fn list(bag: &Items, is_free: impl Fn(u64) -> bool) -> Self {
+        let (mut jobs, mut passed) = (VecDeque::new(), 0);
+        for index in bag.candidates(&[]).map(|it| it.index) {
+            match is_free(index) {
+                false => passed += 1,
+                true if jobs.len() > passed => return Self { jobs, is_all: false },
+                true => jobs.push_back(index),
+            }
+        }
+        Self { jobs, is_all: true }
+    }
+}
+
+impl JobSearch {
+    /// How many jobs the next search may look at.
+    fn reach(&mut self, now: Time) -> usize {
+        if self.allowance.has_left(now) { usize::MAX } else { few() }
+    }
+}
+
+/// A search may always look at this many jobs, which is 16 as shipped.
+fn few() -> usize {
+    allowance::steps().div_ceil(512)
+}
 
 impl Scheduler {
     /// Reserves the first job that is free, or else the one with the youngest holder. Returns its index.
@@ -23,36 +79,86 @@ impl Scheduler {
         view: View,
     ) -> Result<u64, Wait> {
         let var = ask.key.var;
-        let of_younger = || {
-            let jobs = bag.candidates(&[]).map(|it| var.at(it.index));
-            let reserved = jobs.filter(|&key| is_decided(key, bag, view));
-            let (holder, key) =
-                reserved.filter_map(|it| Some((self.locks.holder(it)?, it))).max()?;
-            (holder > priority).then_some(key.index)
-        };
-        let index = self.free_job(priority, var, bag, view).or_else(of_younger);
+        let index = (self.free_job(priority, var, bag, view))
+            .or_else(|| self.job_of_younger(priority, var, bag, view));
         self.reservations.cover(var);
         self.reserve(priority, ask, index.ok_or(wait_for_item(ask))?, view)
     }
 
-    /// The first job that no other transaction is using.
-    pub(super) fn free_job(
-        &self,
+    fn job_of_younger(
+        &mut self,
         priority: Priority,
         var: VarId,
         bag: &Items,
         view: View,
     ) -> Option<u64> {
-        bag.candidates(&[]).map(|it| it.index).find(|&index| {
-            self.locks.writer(var.at(index)).is_none_or(|holder| holder == priority)
-                && is_decided(var.at(index), bag, view)
-        })
+        let jobs = bag.candidates(&[]).take(self.job_search.reach(view.now));
+        let reserved = jobs.map(|it| var.at(it.index)).filter(|&key| is_decided(key, bag, view));
+        let (holder, key) = reserved.filter_map(|it| Some((self.locks.holder(it)?, it))).max()?;
+        (holder > priority).then_some(key.index)
+    }
+
+    /// The first job that no other transaction is using.
+    pub(super) fn free_job(
+        &mut self,
+        priority: Priority,
+        var: VarId,
+        bag: &Items,
+        view: View,
+    ) -> Option<u64> {
+        let reach = self.job_search.reach(view.now);
+        for (passed, index) in bag.candidates(&[]).map(|it| it.index).enumerate() {
+            if passed == reach {
+                return self.spare_job(priority, var, bag, view);
+            } else if is_free(&self.locks, priority, var.at(index), bag, view) {
+                return Some(index);
+            }
+            self.job_search.allowance.spend(1);
+        }
+        None
+    }
+
+    /// A job that this transaction has reserved already, or else the first spare one.
+    fn spare_job(
+        &mut self,
+        priority: Priority,
+        var: VarId,
+        bag: &Items,
+        view: View,
+    ) -> Option<u64> {
+        let is_free = |index| is_free(&self.locks, priority, var.at(index), bag, view);
+        let can_claim = |index| {
+            is_free(index) && (bag.is_candidate(index) || !rules::SpareJobsAreCheckedAgain.kept())
+        };
+        let own = self.leases.locked_keys(priority).filter(|key| key.var == var).take(few());
+        if let Some(index) =
+            own.map(|key| key.index).find(|&it| is_free(it) && bag.is_candidate(it))
+        {
+            return Some(index);
+        }
+        if std::mem::replace(&mut self.job_search.listed_at, view.now) != view.now {
+            self.job_search.spares.clear();
+        }
+        let spares = self.job_search.spares.entry(var).or_default();
+        while spares.jobs.pop_front_if(|index| !can_claim(*index)).is_some() {}
+        if spares.jobs.is_empty() && spares.is_all {
+            self.notify_later(var.head(), view.now);
+            return None;
+        } else if spares.jobs.is_empty() {
+            *spares = Spares::list(bag, is_free);
+        }
+        spares.jobs.front().copied()
     }
 
     /// Whether a deferred take should choose this item or job.
     pub fn is_free_item(&self, key: Key, view: View) -> bool {
         self.locks.writer(key).is_none() && is_worth_awaiting(key, view)
     }
+}
+
+/// Whether no other transaction is using the job at `key`.
+fn is_free(locks: &Locks, priority: Priority, key: Key, bag: &Items, view: View) -> bool {
+    locks.writer(key).is_none_or(|holder| holder == priority) && is_decided(key, bag, view)
 }
 
 /// Whether no undecided transaction keeps a claim from choosing the job at `key`.

@@ -40,6 +40,7 @@ use tessel_wire::{Access, Key, Priority, VarId};
 use self::barrier::Barriers;
 pub use self::commit::gives_way;
 use self::items::Reservations;
+use self::jobs::JobSearch;
 use self::large::LargeCommits;
 use self::leases::Leases;
 use self::locks::Locks;
@@ -58,6 +59,7 @@ pub struct Scheduler {
     waiters: Waiters,
     barriers: Barriers,
     reservations: Reservations,
+    job_search: JobSearch,
     pub large: LargeCommits,
     wide: WideWork,
     /// The keys whose waiters may now be able to proceed.

@@ -10,9 +10,8 @@
 //! A turn is known by its time. The node itself lets only one new wide request into a turn.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
-use tessel_base::Time;
+use tessel_base::{Allowance, Time};
 use tessel_wire::{Access, Ask, Key, Priority, Query, Want};
 
 use super::read::requested_lock;
@@ -21,8 +20,7 @@ use crate::participant::View;
 use crate::request::{Asker, Wait, Work};
 
 /// A request or a lease with more keys than this is wide.
-pub const SLICE_KEYS: usize = 1 << 13;
-const NEXT_TURN: Duration = Duration::from_micros(1);
+pub const SLICE_KEYS: usize = Allowance::STEPS;
 
 #[derive(Clone, Debug, Default)]
 pub struct WideWork {
@@ -33,7 +31,7 @@ pub struct WideWork {
     locked: BTreeMap<Asker, usize>,
     /// The locks of ended leases that have yet to be released.
     releasing: VecDeque<(Priority, BTreeSet<(Key, Access)>)>,
-    released_at: Time,
+    allowance: Allowance,
 }
 
 impl WideWork {
@@ -52,7 +50,7 @@ impl WideWork {
     }
 
     pub fn next_timer(&self) -> Time {
-        if self.releasing.is_empty() { Time::NEVER } else { self.released_at + NEXT_TURN }
+        if self.releasing.is_empty() { Time::NEVER } else { self.allowance.next_slice() }
     }
 }
 
@@ -78,7 +76,7 @@ impl Scheduler {
             self.on_attempted(pending, Some(next), view);
             pending = self.take_waiter(asker)?;
         }
-        self.put_back(pending, view.now + NEXT_TURN);
+        self.put_back(pending, view.now + Allowance::NEXT_TURN);
         None
     }
 
@@ -106,14 +104,9 @@ impl Scheduler {
 
     /// Releases this turn's slice of locks, but for any that their transaction has since taken again.
     pub(super) fn release_slice(&mut self, now: Time) {
-        if now < self.wide.next_timer() {
-            return;
-        }
-        self.wide.released_at = now;
-        for _ in 0..SLICE_KEYS {
-            let Some(&mut (priority, ref mut locks)) = self.wide.releasing.front_mut() else {
-                return;
-            };
+        while let Some(&mut (priority, ref mut locks)) = self.wide.releasing.front_mut()
+            && self.wide.allowance.take(1, now)
+        {
             match locks.pop_first() {
                 Some((key, access)) if self.leases.has_lock(priority, key, access) => {}
                 Some((key, access)) => self.unlock(priority, key, access),

@@ -18,13 +18,15 @@ mod ahead;
 mod inheritance;
 mod offers;
 mod recent;
+mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tessel_base::detector::Detector;
-use tessel_base::{Haste, Time};
+use tessel_base::{Haste, Time, WalkableMap};
 use tessel_state::{Items, Position};
 use tessel_wire::host::{Change, Inherited, News, Reply};
 use tessel_wire::log::Mutation;
@@ -34,6 +36,7 @@ use self::inheritance::Inheritance;
 pub use self::inheritance::drop_outdated as drop_outdated_inheritance;
 use self::offers::Offers;
 use self::recent::RecentChanges;
+use self::sweep::Sweep;
 use super::Step;
 use super::participant::{Intents, Outbox, Participant, Prepared};
 use super::request::Asker;
@@ -74,7 +77,7 @@ struct Unacked {
 #[derive(Clone, Debug, Default)]
 pub struct Watches {
     /// Each key's watches, oldest first.
-    watchers: FxHashMap<Key, Vec<Asker>>,
+    watchers: WalkableMap<Key, SmallVec<[Asker; 1]>>,
     /// The version that a dropped copy is said to have. It is above any that the copy has had.
     pub dropped_by: Timestamp,
     offers: Offers,
@@ -96,13 +99,13 @@ pub struct Watches {
     send_at: Option<Time>,
     /// When to look at the subscribers that owe an acknowledgement.
     check_at: Option<Time>,
-    swept_at: Time,
+    sweep: Sweep,
 }
 
 impl Watches {
     pub fn new(inherited: &Intents, step: &Step) -> Self {
         let inheritance = Inheritance::new(inherited, step.state(), step.now);
-        let mut watches = Self { inheritance, swept_at: step.now, ..Self::default() };
+        let mut watches = Self { inheritance, sweep: Sweep::new(step.now), ..Self::default() };
         for &node in step.state().subscribers() {
             watches
                 .subscribers
@@ -368,40 +371,6 @@ impl Watches {
         }
     }
 
-    /// Drops the subscribers that have long been idle, and the watches that no one wants any more.
-    fn sweep(&mut self, step: &mut Step) {
-        if step.now < self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT {
-            return;
-        }
-        self.swept_at = step.now;
-        // A watch is left behind if its gateway restarts, or if its withdrawal overtakes it. So
-        // every watch is ended with news of the same version. That wakes no call, and makes the
-        // gateway set again the watches that it still wants. A dormant variable's versions are on
-        // the disk, so its watches stay until it is loaded or deleted.
-        let is_awake = |key: &Key| !step.state().heap().is_dormant(key.var);
-        for key in self.watchers.keys().copied().filter(is_awake).collect::<Vec<_>>() {
-            self.end_watches(key, None, step);
-        }
-        // An offer of no items makes the gateway withdraw the subscriptions that it does not want.
-        let subscriptions = self
-            .offers
-            .all()
-            .filter(|(key, asker)| is_awake(key) && !self.subscribers[&asker.node].unresponsive);
-        for (key, asker) in subscriptions.collect::<Vec<_>>() {
-            let change = Change { stands: true, ..self.current(key, asker, step) };
-            self.announce(asker, (change, None), step.now, step);
-        }
-        let is_idle = |&node: &NodeId, subscriber: &mut Subscriber| {
-            subscriber.watches == 0
-                && step.now - subscriber.last_used >= timing::IDLE_SUBSCRIBER_TIMEOUT
-                && self.for_disk.is_empty()
-                && self.unacked.range((node, 0)..=(node, u64::MAX)).next().is_none()
-        };
-        for (node, _) in self.subscribers.extract_if(.., is_idle).collect::<Vec<_>>() {
-            step.speculative.mutation(Mutation::Subscriber(node, false));
-        }
-    }
-
     /// Whether some node has consumers parked on the bag or queue with this head.
     pub fn has_consumers(&self, key: Key) -> bool {
         self.offers.has_subscribers(key)
@@ -417,11 +386,8 @@ impl Watches {
     }
 
     pub fn next_timer(&self) -> Time {
-        let sweep_at = if self.subscribers.is_empty() {
-            Time::NEVER
-        } else {
-            self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT
-        };
+        let sweep_at =
+            if self.subscribers.is_empty() { Time::NEVER } else { self.sweep.next_timer() };
         let news =
             self.send_at.into_iter().chain(self.check_at).chain([self.inheritance.next_timer()]);
         news.fold(sweep_at.min(self.offers.next_timer()), Time::min)
@@ -437,15 +403,16 @@ impl Watches {
 
     fn unwatch(&mut self, key: Key, asker: Asker) -> bool {
         let Some(watchers) = self.watchers.get_mut(&key) else { return false };
-        let found = watchers.extract_if(.., |other| *other == asker).count() > 0;
+        let Some(place) = watchers.iter().position(|other| *other == asker) else { return false };
+        watchers.remove(place);
         if watchers.is_empty() {
-            self.watchers.remove(&key);
+            self.watchers.swap_remove(&key);
         }
-        found
+        true
     }
 
     fn end_watches(&mut self, key: Key, began: Option<Time>, step: &Step) {
-        let Some(mut watchers) = self.watchers.remove(&key) else { return };
+        let Some(mut watchers) = self.watchers.swap_remove(&key) else { return };
         let count = watchers.len();
         // The watcher that is notified first also watches again first, so rotate them for fairness.
         if count > MAX_NOTIFIED_AT_ONCE {

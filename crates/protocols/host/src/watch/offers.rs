@@ -7,8 +7,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use rustc_hash::FxHashMap;
-use tessel_base::Time;
+use tessel_base::{Time, WalkableMap};
 use tessel_wire::{Key, NodeId};
 
 use crate::request::Asker;
@@ -16,7 +15,7 @@ use crate::timing;
 
 /// The subscribers of one bag or queue.
 #[derive(Clone, Debug, Default)]
-struct Rotation {
+pub(super) struct Rotation {
     /// The subscriptions, in the order in which they get offers.
     nodes: VecDeque<Asker>,
     /// How many subscriptions at the front of `nodes` have had no offer since the bag or queue last
@@ -29,7 +28,7 @@ struct Rotation {
 
 #[derive(Clone, Debug, Default)]
 pub struct Offers {
-    rotations: FxHashMap<Key, Rotation>,
+    pub(super) rotations: WalkableMap<Key, Rotation>,
     reviews: BTreeSet<(Time, Key)>,
 }
 
@@ -56,13 +55,17 @@ impl Offers {
         rotation.unoffered -= usize::from(at < rotation.unoffered);
         if rotation.nodes.is_empty() {
             rotation.review_at.map(|at| self.reviews.remove(&(at, key)));
-            self.rotations.remove(&key);
+            self.rotations.swap_remove(&key);
         }
         true
     }
 
     pub fn has_subscribers(&self, key: Key) -> bool {
         self.rotations.contains_key(&key)
+    }
+
+    pub fn subscribers(&self, key: Key) -> impl Iterator<Item = Asker> {
+        self.rotations.get(&key).into_iter().flat_map(|rotation| &rotation.nodes).copied()
     }
 
     pub fn all(&self) -> impl Iterator<Item = (Key, Asker)> {

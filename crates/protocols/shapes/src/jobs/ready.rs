@@ -86,6 +86,15 @@ impl Ready {
         chunks.flat_map(move |chunk| chunk.jobs.range(chunk.place_of(rank)..)).copied()
     }
 
+    /// How many jobs are ahead of the one with this rank, if that is here.
+    pub fn position(&self, rank: Rank) -> Option<usize> {
+        let at = self.chunk_for(rank);
+        let chunk = self.chunks.get(at)?;
+        let place = chunk.place_of(rank);
+        let before = self.chunks.range(..at).map(|chunk| chunk.jobs.len());
+        (chunk.jobs.get(place)?.0 == rank).then(|| place + before.sum::<usize>())
+    }
+
     /// The last chunk that starts at or before `rank`, or else the first.
     fn chunk_for(&self, rank: Rank) -> usize {
         match self.chunks.get(1) {
@@ -177,6 +186,7 @@ mod tests {
                 let out = job.0.index / 8;
                 let fit = model.iter().zip(out..).take_while(|(job, out)| *out < job.1.into());
                 prop_assert_eq!(ready.claimable(out), fit.count() as u64);
+                prop_assert_eq!(ready.position(job.0), model.iter().position(|it| *it == job));
                 prop_assert!(ready.iter_from(job.0).eq(model.range(job..).copied()));
             }
         }

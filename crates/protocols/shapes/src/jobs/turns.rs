@@ -74,6 +74,19 @@ impl Items {
         })
     }
 
+    /// Whether the job at `index` is among the [candidates](Self::candidates), if no job is finished first.
+    pub fn is_candidate(&self, index: u64) -> bool {
+        let Some(job) = self.jobs().job(index) else { return self.items.contains_key(&index) };
+        let (order, rank) = (self.jobs().order(), job.rank(index));
+        match job.group_index() {
+            None => order.loose.ready.position(rank).is_some(),
+            Some(group) => order.groups.get(&group).is_some_and(|group| {
+                let has_room = |ahead| (ahead as u64) < group.ready.claimable(group.out());
+                group.ready.position(rank).is_some_and(has_room)
+            }),
+        }
+    }
+
     /// The first job with no group, or the one after `last`, whether it is a record or a plain item.
     fn next_loose(&self, last: Option<Rank>) -> Option<Rank> {
         let records = &self.jobs().order().loose.ready;
