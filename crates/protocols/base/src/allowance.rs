@@ -38,6 +38,13 @@ impl Allowance {
         self.left > 0
     }
 
+    /// How many steps of some work may be taken now. That is at least a [`few`], so a small load never waits for a large one.
+    #[inline]
+    pub fn reach(&mut self, now: Time) -> usize {
+        self.has_left(now);
+        self.left.max(few())
+    }
+
     /// Counts steps that have been taken.
     #[inline]
     pub fn spend(&mut self, steps: usize) {
@@ -74,6 +81,12 @@ pub fn steps() -> usize {
     return STEPS.get();
     #[cfg(not(feature = "sabotage"))]
     Allowance::STEPS
+}
+
+/// So many steps as any request may cost, which is 16 as shipped.
+#[inline]
+pub fn few() -> usize {
+    steps().div_ceil(512)
 }
 
 #[cfg(feature = "sabotage")]

@@ -32,11 +32,6 @@ pub struct FetchId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ParkId(pub u64);
 
-impl ParkId {
-    /// The lowest and the highest possible id.
-    pub const ALL: (Self, Self) = (Self(0), Self(u64::MAX));
-}
-
 /// One connection's parks, each with the [`Caller::serial`] of its request.
 pub type ConnParks = BTreeMap<RequestId, (u64, ParkId)>;
 

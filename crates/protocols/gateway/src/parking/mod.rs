@@ -11,7 +11,7 @@
 //! - The parks of a closed connection are **orphans** until they have been dropped. An orphan is never woken,
 //!   and takes no other park's place in a wave.
 //!
-//! One [`Allowance`] covers, in this order, waking parks, [renewing](renewals) watches, and dropping orphans.
+//! One [`Allowance`] covers, in this order, making parks due, waking them, [renewing](renewals) watches, and dropping orphans.
 
 mod pins;
 mod renewals;
@@ -167,7 +167,7 @@ impl Parking {
 
         let stale: Vec<_> =
             reads.iter().flat_map(|read| self.watches.join(id, read, now)).collect();
-        stale.iter().for_each(|&due| self.set_deadline(due, None));
+        stale.iter().for_each(|&due| self.set_deadline(due));
         stale.iter().for_each(|due| self.wake_canary(due.interest.key, now));
         id
     }
@@ -213,9 +213,8 @@ impl Parking {
     /// Takes in the durable versions of some keys, and the items that their host offers.
     pub fn on_versions(&mut self, term: Term, changes: &[Change], now: Time) {
         for change in changes {
-            let changed = change.age_us.map(|age| now - Duration::from_micros(age));
-            for due in self.watches.report(term, change) {
-                self.set_deadline(due, changed);
+            for due in self.watches.report(term, change, &mut self.allowance, now) {
+                self.set_deadline(due);
             }
         }
         for change in changes {
@@ -249,6 +248,12 @@ impl Parking {
             let Some(late) = self.waves.next_late(now) else { break };
             self.events.push_back(Event::Late(late.callers));
             self.wake_early(late.interest, late.successors, now);
+        }
+        while self.allowance.has_left(now)
+            && let Some((key, due)) = self.watches.resume(&mut self.allowance, now)
+        {
+            due.into_iter().for_each(|due| self.set_deadline(due));
+            self.wake_canary(key, now);
         }
         for (interest, parks) in self.take_overdue(now) {
             self.wake(interest, parks, Cause::Deadline, now);
@@ -285,7 +290,7 @@ impl Parking {
     pub fn next_timer(&self) -> Time {
         let deadline = self.deadlines.first().map_or(Time::NEVER, |&(at, _)| at);
         let is_behind =
-            !self.owed.is_empty() || !self.orphans.is_empty() || self.watches.can_renew();
+            !self.owed.is_empty() || !self.orphans.is_empty() || self.watches.is_behind();
         let sliced = if is_behind { Time(0) } else { deadline.min(self.next_notice()) };
         let sliced = sliced.max(self.allowance.next_slice());
         sliced.min(self.watches.next_timer()).min(self.waves.next_timer())
@@ -295,10 +300,9 @@ impl Parking {
         self.events.pop_front()
     }
 
-    /// Sets the time by which a due park must be woken. `changed` is the earliest time at which the
-    /// change may have been made, if the host knows it.
-    fn set_deadline(&mut self, due: Due, changed: Option<Time>) {
-        let Due { park: id, interest, reason, max_delay } = due;
+    /// Sets the time by which a due park must be woken.
+    fn set_deadline(&mut self, due: Due) {
+        let Due { park: id, interest, reason, max_delay, changed } = due;
         let park = self.parks.get_mut(&id).expect("a watch holds only current parks");
         // If the host cannot say when the change was made, it may be as old as the park.
         let start = changed.max(park.since);

@@ -9,6 +9,8 @@
 //!   needs no more reports.
 //! - While a **consumer** is parked on an empty bag or queue, the gateway also subscribes to the
 //!   key, and the host then offers it items.
+//! - A report is compared with a crowd's reads over several turns. A newer report starts that again, so each park is
+//!   compared with the latest. Its deadline still counts from the first change.
 //! - After a change of leader, a watch is **renewed** before any park or report is compared with it. So a new park
 //!   does not wait for the [walk](super::renewals) that renews the idle ones.
 
@@ -71,6 +73,19 @@ pub struct Due {
     pub interest: Interest,
     pub reason: Reason,
     pub max_delay: Duration,
+    /// The earliest time at which the change may have been made, if the host knows it.
+    pub changed: Option<Time>,
+}
+
+/// How far a report has been compared with the reads of one interest's parks.
+#[derive(Clone, Copy, Debug)]
+struct Comparison {
+    /// The park to go on from, unless it has ended.
+    next: Option<ParkId>,
+    /// How many parks it has made due, and how many there were.
+    made_due: usize,
+    parks: usize,
+    changed: Option<Time>,
 }
 
 /// The parks with one interest.
@@ -85,24 +100,51 @@ impl Waiters {
         self.asleep.len() + self.due.len()
     }
 
-    /// Makes due each park in the range `ids` whose read is out of date according to `report`.
-    fn compare(&mut self, interest: Interest, ids: (ParkId, ParkId), report: Report) -> Vec<Due> {
-        let (count, mut due) = (self.len(), Vec::new());
-        for (&park, read) in self.asleep.range_mut(ids.0..=ids.1) {
+    fn comparison(&self, first: ParkId, changed: Option<Time>) -> Comparison {
+        Comparison { next: Some(first), made_due: 0, parks: self.len(), changed }
+    }
+
+    /// Makes due each of the next `most` parks whose read is out of date according to `report`.
+    fn compare(
+        &mut self,
+        interest: Interest,
+        (report, comparison): (Report, &mut Comparison),
+        most: usize,
+    ) -> Vec<Due> {
+        let Comparison { next: Some(first), made_due, parks, changed } = *comparison else {
+            return Vec::new();
+        };
+        let (mut rest, mut due) = (self.asleep.range_mut(first..), Vec::new());
+        for (&park, read) in rest.by_ref().take(most) {
             let Some(reason) = report.wake_reason(read) else { continue };
             let max_delay = match reason {
-                Reason::Woken => interest.max_delay(due.len(), count),
+                Reason::Woken => interest.max_delay(made_due + due.len(), parks),
                 Reason::Conflict => Duration::ZERO,
                 // A look that must be repeated leaves time to hear of real changes to the other keys.
                 Reason::First => timing::WAVE_TIMEOUT,
             };
-            due.push(Due { park, interest, reason, max_delay });
+            due.push(Due { park, interest, reason, max_delay, changed });
         }
+        comparison.next = rest.next().map(|(&park, _)| park);
+        comparison.made_due += due.len();
         for Due { park, .. } in &due {
             self.asleep.remove(park);
             self.due.insert(*park);
         }
         due
+    }
+
+    /// As [`Self::compare`], for as many parks as the allowance covers.
+    fn compare_slice(
+        &mut self,
+        interest: Interest,
+        with: (Report, &mut Comparison),
+        allowance: &mut Allowance,
+        now: Time,
+    ) -> Vec<Due> {
+        let most = allowance.reach(now);
+        allowance.spend(most.min(self.asleep.len()));
+        self.compare(interest, with, most)
     }
 }
 
@@ -227,6 +269,7 @@ struct HostRequests {
 pub struct Watches {
     hosts: FxHashMap<HostId, HostWatches>,
     renewals: Renewals,
+    unfinished: BTreeMap<Interest, Comparison>,
     /// When to check whether each key needs its watch set or a subscription.
     reviews: BTreeSet<(Time, Key)>,
     /// The watches and subscriptions that each host is yet to be told to drop.
@@ -246,7 +289,8 @@ impl Watches {
         let watch = self.renewed(read.key).expect("the key has a watch by now");
         let report = watch.report;
         watch.waiters(interest).asleep.insert(park, *read);
-        let due = watch.waiters(interest).compare(interest, (park, park), report).pop();
+        let mut comparison = watch.waiters(interest).comparison(park, None);
+        let due = watch.waiters(interest).compare(interest, (report, &mut comparison), 1).pop();
         self.plan(read.key, now);
         due
     }
@@ -265,22 +309,48 @@ impl Watches {
         self.withdraw(interest.key, subscription);
     }
 
-    /// Takes in a key's version, and returns the parks that it makes due.
+    /// Takes in a key's version, and returns the first parks that it makes due.
     pub fn report(
         &mut self,
         term: Term,
-        &Change { key, version, is_purged, inherited, .. }: &Change,
+        change: &Change,
+        allowance: &mut Allowance,
+        now: Time,
     ) -> Vec<Due> {
+        let &Change { key, version, is_purged, inherited, age_us, .. } = change;
         let is_settled = inherited != Some(Inherited::Undecided);
         let report = Report { term, version, is_purged, is_settled, inherited };
-        let Some(watch) = self.renewed(key).filter(|watch| watch.report <= report) else {
-            return Vec::new();
+        let mut due = Vec::new();
+        if self.renewed(key).is_none_or(|watch| report < watch.report) {
+            return due;
+        }
+        let watch = watch_in(&mut self.hosts, key).expect("it was just renewed");
+        let is_news = std::mem::replace(&mut watch.report, report) != report;
+        let changed = age_us.map(|age| now - Duration::from_micros(age));
+        for interest in [Interest::consumers(key), Interest::readers(key)] {
+            let waiters = watch.waiters(interest);
+            let mut comparison = match self.unfinished.remove(&interest) {
+                Some(earlier) if !is_news => earlier,
+                Some(earlier) => waiters.comparison(ParkId(0), earlier.changed),
+                None if waiters.asleep.is_empty() => continue,
+                None => waiters.comparison(ParkId(0), changed),
+            };
+            due.extend(waiters.compare_slice(interest, (report, &mut comparison), allowance, now));
+            self.unfinished.extend(comparison.next.map(|_| (interest, comparison)));
+        }
+        due
+    }
+
+    /// Goes on with a comparison, if any is unfinished. Returns its key, and the parks that are now due.
+    pub fn resume(&mut self, allowance: &mut Allowance, now: Time) -> Option<(Key, Vec<Due>)> {
+        let (interest, mut comparison) = self.unfinished.pop_first()?;
+        let Some(watch) = watch_in(&mut self.hosts, interest.key) else {
+            return Some((interest.key, Vec::new()));
         };
-        watch.report = report;
-        let interests = [Interest::consumers(key), Interest::readers(key)].into_iter();
-        interests
-            .flat_map(|interest| watch.waiters(interest).compare(interest, ParkId::ALL, report))
-            .collect()
+        let with = (watch.report, &mut comparison);
+        let due = watch.waiters(interest).compare_slice(interest, with, allowance, now);
+        self.unfinished.extend(comparison.next.map(|_| (interest, comparison)));
+        Some((interest.key, due))
     }
 
     /// Takes in a host's notification, which ends a watch but not a subscription. A subscription
@@ -307,7 +377,7 @@ impl Watches {
 
     /// Returns true once for each new version that makes a large group of readers due.
     pub fn needs_canary(&mut self, key: Key) -> bool {
-        self.get_mut(key).is_some_and(|watch| {
+        watch_in(&mut self.hosts, key).is_some_and(|watch| {
             watch.readers.len() > SMALL_GROUP
                 && !watch.readers.due.is_empty()
                 && std::mem::replace(&mut watch.canary_sent_for, watch.report) != watch.report
@@ -351,8 +421,9 @@ impl Watches {
         }
     }
 
-    pub fn can_renew(&self) -> bool {
-        self.renewals.is_any_ready()
+    /// Whether some work waits only for the allowance.
+    pub fn is_behind(&self) -> bool {
+        !self.unfinished.is_empty() || self.renewals.is_any_ready()
     }
 
     pub fn next_timer(&self) -> Time {
@@ -390,7 +461,7 @@ impl Watches {
             keys.extend(self.reviews.pop_first().map(|(_, key)| key));
         }
         for key in keys {
-            let Some(watch) = self.get_mut(key) else { continue };
+            let Some(watch) = watch_in(&mut self.hosts, key) else { continue };
             if watch.set_at.take_if(|at| *at <= now).is_some() && watch.needs_setting() {
                 requests.entry(key.host()).or_default().watch.push(key);
             }
@@ -421,11 +492,11 @@ impl Watches {
         }
     }
 
-    fn get_mut(&mut self, key: Key) -> Option<&mut Watch> {
-        self.hosts.get_mut(&key.host())?.watches.get_mut(&key)
-    }
-
     fn watch(&mut self, key: Key) -> &mut Watch {
-        self.get_mut(key).expect("a key that is being planned for or set has a watch")
+        watch_in(&mut self.hosts, key).expect("a key that is being planned for or set has a watch")
     }
+}
+
+fn watch_in(hosts: &mut FxHashMap<HostId, HostWatches>, key: Key) -> Option<&mut Watch> {
+    hosts.get_mut(&key.host())?.watches.get_mut(&key)
 }

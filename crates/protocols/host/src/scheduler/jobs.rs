@@ -13,7 +13,8 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use tessel_base::{Allowance, Time, allowance};
+use tessel_base::allowance::few;
+use tessel_base::{Allowance, Time};
 use tessel_state::Items;
 use tessel_wire::{Access, Ask, Key, Priority, VarId};
 
@@ -62,11 +63,6 @@ impl JobSearch {
     fn reach(&mut self, now: Time) -> usize {
         if self.allowance.has_left(now) { usize::MAX } else { few() }
     }
-}
-
-/// A search may always look at this many jobs, which is 16 as shipped.
-fn few() -> usize {
-    allowance::steps().div_ceil(512)
 }
 
 impl Scheduler {
