@@ -2,6 +2,7 @@
 
 mod consumers;
 mod freezing;
+mod spare_jobs;
 mod timers;
 mod wide;
 

@@ -15,6 +15,8 @@
 
 mod pins;
 mod renewals;
+#[cfg(test)]
+mod tests;
 mod watches;
 mod waves;
 
@@ -361,6 +363,7 @@ impl Parking {
             return;
         }
         let (mut parks, mut orphans) = (Vec::new(), Vec::new());
+        let mut is_cut_short = self.watches.is_comparing(interest);
         for id in self.watches.due(interest) {
             let park = &self.parks[&id];
             if parks.len() == count {
@@ -370,9 +373,12 @@ impl Parking {
             } else if self.allowance.take(park.steps(), now) || parks.is_empty() {
                 parks.push(id);
             } else {
-                *self.owed.entry(interest).or_default() += count - parks.len();
+                is_cut_short = true;
                 break;
             }
+        }
+        if is_cut_short && parks.len() < count {
+            *self.owed.entry(interest).or_default() += count - parks.len();
         }
         orphans.into_iter().for_each(|id| self.watches.leave(id, interest));
         if !parks.is_empty() {

@@ -341,6 +341,11 @@ impl Watches {
         due
     }
 
+    /// Whether more parks with this interest may be about to become due.
+    pub fn is_comparing(&self, interest: Interest) -> bool {
+        self.unfinished.contains_key(&interest)
+    }
+
     /// Goes on with a comparison, if any is unfinished. Returns its key, and the parks that are now due.
     pub fn resume(&mut self, allowance: &mut Allowance, now: Time) -> Option<(Key, Vec<Due>)> {
         let (interest, mut comparison) = self.unfinished.pop_first()?;
