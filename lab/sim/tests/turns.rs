@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessel_sim::Step::*;
 use tessel_sim::{Fault, Hardware, World, meter, ms};
+use tessel_state::State;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, Value, VarId};
 use tessel_worker::{Stop, Tx, WorkQueue};
 
@@ -36,7 +37,7 @@ fn assert_growth_below(most: u64, size: u64, load: Load) {
 }
 
 fn assert_bounded(size: u64, load: Load) {
-    assert_growth_below(2, size, load);
+    assert_growth_below(FACTOR - 1, size, load);
 }
 
 /// Three nodes, of which the first has worker 0 and the last has worker 2.
@@ -67,6 +68,10 @@ fn transact(world: &mut World, body: impl AsyncFn(&Tx) -> Result<(), Stop> + Clo
     let done = Rc::default();
     start(world, (2, 1), &done, body);
     world.run_until("the call to commit", |_| done.get() == 1).unwrap();
+}
+
+fn state(world: &World) -> &State {
+    world.node(LEADER).and_then(|node| node.state(HOST)).unwrap().state()
 }
 
 fn parked(world: &World) -> u64 {
@@ -180,6 +185,50 @@ fn a_worker_with_many_parks_dies() {
     });
 }
 
+#[test]
+#[ignore = "scripts/limits runs it"]
+fn a_worker_with_many_parks_on_missing_entries_dies() {
+    assert_bounded(10_000, |keys| {
+        let mut world = world();
+        let table = world.create(2, [Create(HOST, Shape::Table)]).unwrap()[0];
+        for first in (Shape::TABLE_COUNTERS..).step_by(100).take(keys as usize / 100) {
+            let keys = Vec::from_iter((first..first + 100).map(|index| table.at(index)));
+            world.call(0, [Make(HOST), ReadMany(keys.clone()), AwaitChange(keys[0])]);
+        }
+        let pins = |world: &World| state(world).pins().len() as u64;
+        world.run_until("the keys to be pinned", |world| pins(world) == keys).unwrap();
+        world.inflict(Fault::KillWorker(0));
+        world.run_for(ms(100));
+        assert_eq!(pins(&world), keys);
+        Box::new(move || {
+            world.run_for(ms(90_000));
+            assert_eq!(pins(&world), 0);
+        })
+    });
+}
+
+/// A new leader logs a horizon for each worker that is enrolled at its host, in its first turn.
+#[test]
+#[ignore = "scripts/limits runs it"]
+#[should_panic(expected = "the longest turn grows")]
+fn known_issue_a_host_of_many_workers_gets_a_new_leader() {
+    assert_bounded(500, |workers| {
+        let mut world = world();
+        for _ in 0..workers {
+            let worker = world.start_worker(NodeId(1));
+            world.call(worker, [Make(HOST)]);
+        }
+        world
+            .run_until("the workers to enrol", |it| state(it).holders().len() as u64 >= workers)
+            .unwrap();
+        world.run_for(ms(100));
+        Box::new(move || {
+            world.inflict(Fault::Kill(LEADER));
+            world.complete(2, [Set(VarId::root(HOST).at(0))]).unwrap();
+        })
+    });
+}
+
 fn write_to_a_crowd(calls: u64, width: u64) -> Story {
     let (mut world, array) = crowd(calls, width, 0);
     let key: Key = array.at(0);
@@ -214,9 +263,7 @@ fn many_exports_run_out_together() {
             }
         }
         world.run_for(ms(45_000));
-        let left = |world: &World| {
-            world.node(LEADER).unwrap().state(HOST).unwrap().state().exports().len()
-        };
+        let left = |world: &World| state(world).exports().len();
         assert_eq!(left(&world) as u64, exports);
         Box::new(move || {
             world.run_for(ms(45_000));

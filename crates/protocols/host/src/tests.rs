@@ -852,6 +852,20 @@ fn no_delta_takes_the_highest_count_below_zero() {
     assert!(matches!(b.reply(3), Some(Reply::Vote(Vote::Yes(_)))));
 }
 
+#[test]
+fn a_new_leader_drops_in_slices_the_pins_that_ended_sessions_have_left() {
+    let mut b = Bench::new();
+    for index in 0..2000 {
+        b.speculative.mutation(Mutation::Pin(BAG.var.at(index), priority(1), Some(Timestamp(1))));
+    }
+    b.leader =
+        Leader::new(HOST, Term(2), 0, &mut Step { speculative: &mut b.speculative, now: b.now });
+    b.wait_ms(1);
+    assert!((1..2000).contains(&b.speculative.state().pins().len()));
+    b.wait_ms(100);
+    assert!(b.speculative.state().pins().is_empty());
+}
+
 /// A host remembers only so many purges, and then cannot tell which values came and went.
 #[test]
 #[should_panic(expected = "a late park would rerun for nothing")]

@@ -67,6 +67,7 @@ use crate::overrides::Voiding;
 use crate::reclaiming::barrier::Barrier;
 use crate::reclaiming::doom::Dooms;
 use crate::reclaiming::enrolment::Enrolments;
+use crate::reclaiming::pin_sweep::PinSweep;
 use crate::reclaiming::purge::Purger;
 use crate::request::Asker;
 use crate::room::shortage::Room;
@@ -107,6 +108,7 @@ pub struct Participant {
     pub(crate) dooms: Dooms,
     pub(crate) enrolments: Enrolments,
     pub(crate) purger: Purger,
+    pub(crate) pin_sweep: PinSweep,
     pub(crate) voiding: Voiding,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
@@ -124,6 +126,7 @@ impl Participant {
     /// Takes over from whatever the log holds. Read index rounds are numbered from after `round`.
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
         let mut participant = Self::with_intents(host, term, round, step);
+        participant.pin_sweep.want(step);
         participant.inherit_enrolments(step);
         participant
     }
@@ -152,6 +155,7 @@ impl Participant {
             dooms: Dooms::default(),
             enrolments: Enrolments::default(),
             purger: Purger::new(),
+            pin_sweep: PinSweep::default(),
             voiding: Voiding::default(),
             recover_at: Time::NEVER,
             sweep_at: step.now,
@@ -278,6 +282,7 @@ impl Participant {
 
     pub fn next_timer(&self) -> Time {
         let chores = self.purger.next_timer().min(self.timer_clocks.next_timer());
+        let chores = chores.min(self.pin_sweep.next_timer());
         self.recover_at.min(self.sweep_at).min(chores).min(self.frozen.next_timer())
     }
 }

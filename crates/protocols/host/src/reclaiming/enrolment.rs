@@ -190,11 +190,11 @@ impl Participant {
 
     /// Ends the enrolments of sessions that have ended.
     pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
-        crate::reclaiming::purge::drop_pins_of(sessions, step);
         for &session in sessions {
             self.enrolments.remove_direct(session);
             withdraw_horizon(session, step);
             if step.state().holders().contains_key(&session) {
+                self.pin_sweep.want(step);
                 step.speculative.mutation(Mutation::Holder(session, None));
                 step.speculative.mutation(Mutation::EnrolledAt(session, None));
             }

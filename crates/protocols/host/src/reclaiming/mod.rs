@@ -7,4 +7,5 @@ pub mod barrier;
 mod covers;
 pub mod doom;
 pub mod enrolment;
+pub mod pin_sweep;
 pub mod purge;

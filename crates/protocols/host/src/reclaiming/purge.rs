@@ -20,13 +20,13 @@
 //! A tombstone's age is counted in rounds of purging, so that one jump of a clock cannot get a new
 //! tombstone purged.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tessel_base::Time;
 use tessel_state::{Position, State, Table};
 use tessel_wire::host::{Pin, Reply};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Key, ReadCondition, SessionId, Timestamp, VarId};
+use tessel_wire::{Key, ReadCondition, Timestamp, VarId};
 
 use crate::Step;
 use crate::jobs::writes::last_vacated;
@@ -167,18 +167,6 @@ fn outdated_pins(table: VarId, tombstones: &[(Timestamp, u64)], state: &State) -
     tombstones.iter().flat_map(outdated).collect()
 }
 
-/// Drops the pins that these sessions have left behind, now that they have ended.
-pub(crate) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
-    if sessions.is_empty() {
-        return;
-    }
-    let sessions = BTreeSet::from_iter(sessions);
-    let pins = step.state().pins().clone();
-    for &(key, call) in pins.keys().filter(|(_, call)| sessions.contains(&call.session)) {
-        step.speculative.mutation(Mutation::Pin(key, call, None));
-    }
-}
-
 impl Participant {
     /// Sets and drops pins. Only a session that is enrolled here may have pins, because the host
     /// would not learn when any other session ends, and could never drop them.
@@ -201,8 +189,9 @@ impl Participant {
         self.outbox.when_durable(asker, Reply::Done, step);
     }
 
-    /// Purges a slice of the tombstones that are old enough, if it is time to.
+    /// Purges a slice of the tombstones that are old enough, if it is time to, and of the pins that were left behind.
     pub fn purge(&mut self, step: &mut Step) {
+        self.pin_sweep.poll(step);
         if step.now < self.purger.next_timer() {
             return;
         }
