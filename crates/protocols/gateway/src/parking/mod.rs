@@ -11,7 +11,8 @@
 //! - The parks of a closed connection are **orphans** until they have been dropped. An orphan is never woken,
 //!   and takes no other park's place in a wave.
 //!
-//! One [`Allowance`] covers, in this order, making parks due, waking them, [renewing](renewals) watches, and dropping orphans.
+//! One [`Allowance`] covers, in this order, waking the parks whose deadlines have come, making more parks due, waking
+//! others early, [renewing](renewals) watches, and dropping orphans.
 
 mod pins;
 mod renewals;
@@ -251,12 +252,6 @@ impl Parking {
             self.events.push_back(Event::Late(late.callers));
             self.wake_early(late.interest, late.successors, now);
         }
-        while self.allowance.has_left(now)
-            && let Some((key, due)) = self.watches.resume(&mut self.allowance, now)
-        {
-            due.into_iter().for_each(|due| self.set_deadline(due));
-            self.wake_canary(key, now);
-        }
         for (interest, parks) in self.take_overdue(now) {
             self.wake(interest, parks, Cause::Deadline, now);
         }
@@ -267,6 +262,13 @@ impl Parking {
                 self.events.push_back(Event::PutOff(park.rerun.caller, left));
             }
         }
+        while self.allowance.has_left(now)
+            && let Some((key, due)) = self.watches.resume(&mut self.allowance, now)
+        {
+            due.into_iter().for_each(|due| self.set_deadline(due));
+            self.wake_canary(key, now);
+        }
+        // Some allowance is left only if no comparison is unfinished, so what is owed again has used it up.
         while self.allowance.has_left(now)
             && let Some((interest, count)) = self.owed.pop_first()
         {

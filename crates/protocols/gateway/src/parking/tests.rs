@@ -49,10 +49,14 @@ impl Bench {
         (caller.id, (n, self.parking.park(caller, park, self.now)))
     }
 
-    /// Reports that `KEY` has just changed.
     fn change(&mut self, version: u64, offer: u32) {
+        self.change_key(KEY, version, offer);
+    }
+
+    /// Reports that `key` has just been given this version.
+    fn change_key(&mut self, key: Key, version: u64, offer: u32) {
         let change = Change {
-            key: KEY,
+            key,
             watch: RequestId::default(),
             stands: false,
             version: Timestamp(version),
@@ -158,6 +162,18 @@ fn a_crowd_is_woken_in_slices_by_the_deadline_of_the_first_of_two_changes() {
         }
         assert!(b.now <= changed + timing::MAX_WAKE_DELAY);
     }
+}
+
+#[test]
+fn a_due_park_does_not_wait_for_a_crowd_to_be_compared() {
+    let mut b = Bench::new();
+    (0..CROWD).for_each(|n| _ = b.park(DEAD, n, KEY, false));
+    b.park(LIVE, 0, KEY.var.at(1), false);
+    b.turn();
+    b.change(1, 0);
+    b.change_key(KEY.var.at(1), 2, 0);
+    b.turn();
+    assert!(b.told()[0] == [LIVE] && b.parking.watches.is_behind());
 }
 
 #[test]
