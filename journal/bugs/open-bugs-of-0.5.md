@@ -15,13 +15,12 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | A move to a node that is being rebuilt ends in a needless `--accept-data-loss`. | `Knowledge::is_quorum` counts the lost log of a learner that has never voted. | none |
 | `tessel status` says healthy with a replica 9 to 17 s behind on a link of 1 Mbit/s, and the next stop stalls the host for 20 s or more. | A follower dates the commit index by when it heard it (`replica/src/lag.rs`), and that word queues behind the entries. `check_caught_up` fixes its goal once. The leader should judge the lag. | none |
 | **At the limits** | | |
-| A long turn deposes a leader, and the next repeats it. Thousands of parked claims, millions of collections or very many watches bring that about. | `Scheduler::free_job`, `Purger::new`, `Watches::sweep`, `Watches::on_new_leader` and `Gateway::handle_left` each do all their work [in one turn](../bounded-turns.md). | none |
+| Some turns still grow with the load, as a new leader's first does with its host's workers and outcomes. | [The loops that remain](../bounded-turns.md#the-loops-that-remain) have no slices. | `known_issue_a_host_of_many_workers_gets_a_new_leader`, which `scripts/limits` runs |
 | After a burst at full bounded queues, the rate stays low and the backlog grows. | Each take wakes every parked push, and reruns pass admission. | none |
 | A small host is never repaired, or a large one overfills a node. | `Items::weight` and `Living::weight` scale up a sample: the first item, or the first 256 collections. | none |
 | Parked calls, or collecting a large cycle, take a node past its memory limit. | A watch counts as 128 bytes and takes about 1.5 kB. `Collector::learn_from` raises its budget whatever memory is free. | none |
 | A worker with very many handles or parks wakes up to 2 s late when its node is lost. | It repeats them all, in order, on its new connection. | none |
 | Thousands of calls that wait on ranges wake up to 3 s late. | `park_with_ranges` parks on whole pages, so each insert has every range on that leaf read again. | none |
-| Millions of exports that run out together stay, and keep deposing their leader. | `Collector::advance` logs them all in one turn, so none commits. | none |
 | Past a million scattered handles on a node, reclaiming stops, and `tessel status` calls live workers unheard. | `Holds::roots` gives an empty answer past `MAX_BLOCKS`, which is taken for silence. | none |
 | **Wakeups and progress** | | |
 | A rerun waits out an outage for a variable that only its last attempt read. | `Call::begin` prefetches all of that attempt's keys together, and repeats a stuck request for ever. | `a_rerun_does_not_wait_for_what_only_its_last_attempt_read` |
