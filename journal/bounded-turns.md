@@ -1,81 +1,103 @@
-# Bounded turns (a design; not yet built)
+# Bounded turns
 
-**The problem.** One thread runs a node, and its heartbeats leave only at the end of a turn. Some work in a turn grows with the load. A long turn then costs the
-leader its lead, and the next leader does the same work again. Outside tests of 0.5 showed seven such cases within the documented limits, and a reading found about thirty more loops.
+**The problem.** One thread runs a node, and its heartbeats leave only at the end of a turn. Some work in a turn grew with the load. A long turn then cost the
+leader its lead, and the next leader did the same work again. Outside tests of 0.5 showed seven such cases within the documented limits, and a reading found about thirty more loops.
 
-| case | the work | its turn | cost of one step |
-| --- | --- | --- | --- |
-| a new leader of 4 million small maps | `Purger::new` visits each | 1 to 1.4 s, and 22 leaders in a row | 0.3 µs |
-| a worker with 40,000 parks of 25 keys exits | `Gateway::handle_left` | 0.8 to 1 s | 0.9 µs a key |
-| one with 500,000 parks of one key exits | the same | 1.6 s | 3 µs a park |
-| 10,000 jobs arrive for parked claims | `free_job` walks past every reservation | 6.7 s | quadratic |
-| 800,000 watched keys, idle or in a failover | `Watches::sweep`, `on_new_leader` | commits of 3 to 7 s | not measured |
-| 3 million exports run out together | `expired_exports` | 0.25 to 1 s, in every period | 0.3 µs |
-| a million scattered handles | `Holds::roots` | 0.3 s, and 136 moves of leads | 0.3 µs |
+**The aim.** No turn's work grows with the data, or with the number of workers, parks, watches, handles, jobs or outcomes. It may grow with the nodes and hosts, and with the
+inputs that the turn is given. Six of the seven cases are fixed, and [some loops remain](#the-loops-that-remain).
 
-The turns are those tests' figures, and the last column is their quotient. The code already slices a dozen kinds of work, each with its own constant (`SLICE_FIRINGS`, `SLICE_JOBS`,
-`TRIM_SLICE`, `SLICE_REFS`, `KEYS_PER_TURN` and others). Nothing bounds their sum, and nothing notices a loop that has no slice.
+## The check
 
-## The invariant
+The first design wrapped every long-lived table in a counting type, and banned bare maps with Clippy. That would have touched 77 files, and still missed a loop over a `Vec`, a drop or a hash table's growth.
+Hardware counters are not there in CI, and Callgrind cannot cheaply report each of a million turns.
 
-**No turn's work grows with the data, or with the number of workers, parks, watches, handles, jobs or outcomes.** It may grow with the nodes and hosts, and with one
-request's size, which the limits bound.
+So the compiler counts. `scripts/limits` builds the simulator with LLVM's SanitizerCoverage, which stable Rust can switch on, and which calls one function from every basic block.
+That function adds one to a counter (`lab/sim/src/meter.rs`). Each load of `lab/sim/tests/turns.rs` runs at one size and at four times that, with the shipped allowance. It fails if its longest turn
+has tripled, and is then run again to print the stack halfway through that turn. At its first run it also named `Parking::set_deadline`, which nobody had meant to convert.
+It compares two sizes because an absolute bound would change with the compiler. Its build takes about ten minutes of CPU, and its loads under a minute.
 
-## The design
+The first counter overflowed its stack: `LocalKey::set` was not inlined, and so was itself counted.
 
-**One allowance.** `Node::poll` starts each turn with an `Allowance` of 2,048 **steps**. A step is one entry visited or 256 bytes copied. At 3 µs that is 6 ms, a quarter of the quick
-tempo's heartbeat. It is a count and not a time, since the protocols have no clock and a seed must replay.
+| load | sizes | thousands of blocks in the longest turn, before | after |
+| --- | --- | ---: | ---: |
+| as many jobs as parked claims | 1,000 and 4,000 | 148,381 and 2,493,900 | 6,303 and 18,973 |
+| half as many jobs | the same | 34,665 and 571,591 | 3,218 and 10,071 |
+| a new leader of empty maps | 10,000 and 40,000 | 183 and 870 | 9 and 8 |
+| the sweep of idle watches | 5,000 and 20,000 | 1,865 and 7,978 | 219 and 219 |
+| a new leader of watched keys | 20,000 and 80,000 | 5,581 and 23,849 | @WATCH@ |
+| a dead worker's parks of 25 keys | 1,000 and 4,000 | 1,926 and 8,248 | 570 and 570 |
+| a dead worker's pins | 10,000 and 40,000 | not run | 504 and 214 |
+| a write that wakes parks of 25 keys | 1,000 and 4,000 | 1,730 and 8,755 | 897 and 1,263 |
+| a write that wakes parks of one key | 10,000 and 40,000 | 3,232 and 14,471 | 2,723 and 4,773 |
+| exports that run out | 5,000 and 20,000, and then twice those | 1,792 and 8,545 | 2,803 and 3,871 |
 
-**Tasks are cursors in their owners' state.** Long work has the form `fn advance(&mut self, allowance: &mut Allowance) -> Progress`. It keeps the last key that it visited, and never an iterator,
-so its table may change between slices. A leader's tasks end with its term. No task is stored: a new leader finds what is due from the state's indexes.
-While any task has work, `next_timer` is now, so an idle node runs slices back to back, with a poll of its sockets between them.
+The claims may grow in proportion, since a turn serves up to 16,384 keys of requests, and all of these fit in one.
 
-**Three classes share the allowance,** in round robin within each, by host. A class that has work always gets its least share, and what one leaves goes to the others.
+## What was built
 
-| class | has | least share |
-| --- | --- | --- |
-| waking | wakeups, watches to set at a new leader, a moved worker's keys, and a new leader's inheritance | a half |
-| serving | requests, including the prefetches of woken calls, and due timers and jobs | three eighths |
-| housekeeping | dropping a closed connection's state, sweeps, exports, roots, purges and compaction | an eighth |
+**An `Allowance` of 8,192 steps** (`base/src/allowance.rs`), where a step is about one key. Long work keeps a cursor, and goes on while its owner's allowance lasts. Background work gets 512 steps
+every 10 ms. Half of all seeds run with an allowance of one step or eight, so that faults come between slices.
 
-Requests have their present, larger budget of keys, since one costs far less than 3 µs and batching them is what makes commits cheap. They lose the two exemptions (`MAX_WAITING_KEYS`,
-`MAX_WAITING_REQUESTS`) by which a backlog is served in one turn: the driver stops reading from gateways instead. Replicas' messages and ticks are outside the allowance, so heartbeats leave between any two slices.
+The design had one allowance for the node, with three classes and least shares. What was built has one for each owner: the gateway's parking, and in each leader the search for jobs, the release of wide locks and two sweeps.
+An allowance knows its turn by the time, so nothing is passed down from `Node::poll`, it works in a loan, and no owner can starve another. The sum grows with the hosts that a node leads, which the aim allows.
+The slices of timers, alarms, purges and trimming stay as they were. They wait for the log and not for the next turn, so to move them would have deleted nothing.
 
-**Each loop gets the first of these that fits.**
-
-1. *An index, so that there is no loop.* Tables with tombstones, exports by expiry, pins by session and free jobs are kept as the state changes. `Leader::new` then does no scan.
-2. *Detach at once, and drop in slices.* A closed connection's parks are marked dead by one flag, which every reader of them checks. A housekeeping task frees them. To drop a large table is such a task too.
-3. *Page the message.* Roots go by block and watches by key, with a window. A page that is missing is never taken for an empty one, or for a silent worker.
-4. *A cursor,* for sweeps. A sweep of a minute spreads its work over that minute.
-
-A hash table that can pass 65,536 entries is split into shards, since growing one is itself a long turn.
-
-**Safety does not depend on a slice's end.** A new leader serves only once it has inherited its intents, enrolments and void copies. Until then it leads, sends heartbeats and queues requests.
-A collection counts a node's roots only once it has every page, and the barrier covers what changes between pages, as it now covers what changes between nodes' answers. Those two need
-named rules and seeds. Every other task decides only when something happens.
-
-**The last resort.** After three terms in a row that each lasted under a second, a replica doubles its election timeout, up to 8 s, and a term of ten seconds resets it. A first failover is as quick as before.
-
-## The check, which comes first
-
-To count only what tasks spend would miss the loops that no one has converted. So the long-lived tables of the gateway, host, state and reclaim crates get one wrapper. With the feature `sabotage`, its
-iterators, `retain`, `clear` and drop add to a counter, and the simulator fails a seed whose turn passes a few allowances. Clippy's `disallowed_types` keeps bare maps out of those structs.
-Seeds draw an allowance of 4 to 64 steps, so that their small loads pass it, and so that every task is interrupted by faults.
-
-`scripts/limits` grows each dimension tenfold on real nodes, with and without a failover, and reports the longest turn's CPU time. The target is 50 ms. It is what finds a loop over a plain `Vec`.
-
-## What was weighed, on paper only
-
-| option | why not |
+| loop | now |
 | --- | --- |
-| Heartbeats from another thread | The lead would stay, but wakeups and commits would still wait for the turn. A node whose loop has hung would also keep its leads. |
-| A longer election timeout alone | P4 allows a second for a failover, and the turns grow without limit. It is kept only as the last resort. |
-| Slices by elapsed time | Seeds would not replay, and a starved machine would make no progress in a slice. |
-| `async` tasks that yield | They would hold borrows of the state across yields, or need shared cells throughout. A cursor shows in a trace, too. |
-| Long work on a snapshot, on another thread | It suits the heap, whose maps are persistent, but not the gateway's tables. The simulator would have to model that thread. |
-| A slice and a constant for each loop, as now | Their sum has no bound, and each has needed its own rule against starving. |
+| `Scheduler::free_job` | Claims search exactly until they have passed over an allowance of jobs. The rest of that turn's claims share a list of spare jobs, each of which is checked again when it is used. |
+| `Purger::new`, `start_round` | The heap has an index of the tables with tombstones. |
+| the host's `Watches::sweep` | It is background work, with a cursor over an `IndexMap`. A B-tree would have slowed the lookup that every write makes. |
+| `Watches::on_new_leader` | A watch is renewed when it is next used, or else by a walk with a window of 32,768 keys. Hosts take turns. |
+| `Gateway::handle_left` | A connection's parks are kept apart from its other requests, become orphans at once, and are dropped in slices. Five other scans of a connection's requests no longer visit them. |
+| `Parking::on_versions`, `poll`, `wake_early` | Parks are compared with a report, woken and put off in slices. |
+| `drop_pins_of` | A background pass drops the pins of sessions that are not enrolled. Each new leader makes one. |
+| `expired_exports` | A period begins with a pass over the exports, a page in each turn. |
 
-## The order of work
+No safety rule rests on the end of a slice, and no format has changed.
 
-The counter and the wrapper come first, with the list of what they find. Then come the allowance and the conversion of the existing slices, which must not change `dispatch`'s rate.
-Then the loops follow, worst first: `free_job`, `Leader::new`, watches, closed connections, roots and exports. The figure of 2,048 is a guess until `scripts/limits` has measured it.
+### Wrong guesses, and options not taken
+
+- **An index of free jobs** was the plan. But the order of claims is a merge of groups' turns, which every commit changes, so a lasting cursor would be reset all the time. To make claims wait once a few hundred jobs
+  are reserved would have limited the number of slow claimers.
+- **Comparing parks came before waking them,** at first. A sweep's report for a key of a million parks would then have held up every other wakeup on that gateway.
+- **The first window was one slice.** The oldest of 600,000 watches then woke its call 2.0 s after a write, and @OLDEST@ with four slices. In 0.5 that write itself waited while the leader set them all.
+- **The last resort was not built.** It would double the election timeout after three short terms. Three ordinary faults in a row would then make the fourth failover take over a second,
+  and none of these loads now needs it.
+- Heartbeats from another thread would keep the lead of a node whose loop has hung. Slices by elapsed time would not replay. `async` tasks would hold borrows of the state across their yields.
+
+## On real nodes
+
+These are the outside tests' programs, on three nodes of a release build without LTO. Each is one run, on five or eight reserved cores of a machine with a load average of 40 to 140. Under half a second of CPU was stolen in any run.
+A node logs a turn of over 250 ms, and none logged one afterwards. The figures with a star are the outside tests' own.
+
+| load | before | after |
+| --- | --- | --- |
+| 10,000 jobs for parked claims | 19 s, 38 moves of leads, a bystander's commit of 6.9 s | 1 s, no move, 0.10 to 0.28 s |
+| 30,000 | | 4 s, no move, 0.45 s |
+| a pause of the leader of 4 million maps | 10 to 28 leaders* | 2 leaders (away and home), a commit of 0.22 s |
+| 800,000 idle watches | commits of 3 to 7 s* | 0.03 s |
+| a failover with 600,000 watches | 6 moves, a commit of 2.5 s on another host | @FAILOVER@ |
+| the exit of a worker with 40,000 parks of 25 keys | a turn of 0.99 s, 4 moves | no move, a commit of 0.01 s |
+| exports that run out together | 19 leaders for 1.5 million* | no move for 1.2 million, all reclaimed in 70 s (on shared cores) |
+
+@COST@
+
+## The loops that remain
+
+All are from reading, but for the one that has a test.
+
+| grows with | where |
+| --- | --- |
+| handles | `Holds::roots`, whose pages need a new message, and `RootSet::add`; `Holds::to_deposit`, `expire`, `quiet_among` and `holders_of`; the drop of a session's `VarSet` |
+| workers | `inherit_enrolments`, which has an expected failure in `turns.rs`; `Sessions::renew_fallbacks`, `waiting`, `count_waiting`, `arrivals` and `has_open_commit` |
+| outcomes | `Participant::inherit` and `sweep`; `Orphans::review`, `forget` and `needed`; `results::of_sessions`; `HostedReplica::status`; `Pinned::open` and `prepared` |
+| reserved jobs | one pass in each turn, in `Spares::list` and in the watches' `free_jobs` |
+| watches | the host's `drop_subscribers` and `end_watches_on_deleted`; the drop of a deposed leader's tables |
+| parks | `Parking::parked_on`; passing once over the orphans that are due; `reruns_of` and `Scheduler::calls_of`, at each close |
+| calls with locks | `hurry_lock_holders`, `keys_in_use` and `over_lock_limit`; the host's `Leases::sweep` and `Waiters::sweep`; `Scheduler::awaited` |
+| open requests | `Respite::withdraw`, `uncount_large`, `undecided_refs`; `Transport::oldest_votes`, `doubt_node` and `redirect`; a backlog past `MAX_WAITING_KEYS` or `MAX_WAITING_REQUESTS` |
+| variables | `Barrier::close`; `Server::validate`; the start of each pass of `Compaction::advance`; `find_names` |
+| guards and counts | `send_looks`; `Extremes::sweep` |
+| any large hash table | its growth, as of `Parking::parks` |
+
+The ladder of real runs, which would grow each dimension tenfold up to its limit and report the longest turn in CPU time, was not built. So the target of 50 ms has not been measured.

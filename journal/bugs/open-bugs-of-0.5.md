@@ -16,6 +16,7 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | `tessel status` says healthy with a replica 9 to 17 s behind on a link of 1 Mbit/s, and the next stop stalls the host for 20 s or more. | A follower dates the commit index by when it heard it (`replica/src/lag.rs`), and that word queues behind the entries. `check_caught_up` fixes its goal once. The leader should judge the lag. | none |
 | **At the limits** | | |
 | Some turns still grow with the load, as a new leader's first does with its host's workers and outcomes. | [The loops that remain](../bounded-turns.md#the-loops-that-remain) have no slices. | `known_issue_a_host_of_many_workers_gets_a_new_leader`, which `scripts/limits` runs |
+| After a failover, a call that has long been parked on a host with over half a million watched keys wakes late. | Every watch is set again, and the oldest go last. | `known_issue_a_new_leader_need_not_answer_a_crowds_watches_before_an_old_park_can_wake` |
 | After a burst at full bounded queues, the rate stays low and the backlog grows. | Each take wakes every parked push, and reruns pass admission. | none |
 | A small host is never repaired, or a large one overfills a node. | `Items::weight` and `Living::weight` scale up a sample: the first item, or the first 256 collections. | none |
 | Parked calls, or collecting a large cycle, take a node past its memory limit. | A watch counts as 128 bytes and takes about 1.5 kB. `Collector::learn_from` raises its budget whatever memory is free. | none |

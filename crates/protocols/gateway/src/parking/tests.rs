@@ -5,6 +5,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Parked;
 use tessel_wire::{ClusterMap, NodeId, RequestId, SessionId, Timestamp};
 
+use super::renewals::WINDOW_KEYS;
 use super::*;
 
 const CROWD: u64 = 4 * Allowance::STEPS as u64;
@@ -190,25 +191,44 @@ fn an_offer_for_a_crowd_wakes_as_many_as_it_has_items() {
 
 #[test]
 fn a_new_leader_gets_a_window_of_watches_and_holds_up_no_new_park_and_no_other_host() {
+    const WATCHES: u64 = 3 * WINDOW_KEYS as u64;
     let (mut b, other) = (Bench::new(), VarId::root(HostId(2)).at(0));
-    (0..CROWD).for_each(|n| _ = b.park(LIVE, n, KEY.var.at(n), false));
-    b.park(LIVE, CROWD, other, false);
+    (0..WATCHES).for_each(|n| _ = b.park(LIVE, n, KEY.var.at(n), false));
+    b.park(LIVE, WATCHES, other, false);
     b.turn();
     b.watches_sent();
 
     [other.host(), KEY.host()].into_iter().for_each(|host| b.parking.on_new_leader(host));
-    b.park(LIVE, CROWD + 1, KEY, false);
+    b.park(LIVE, WATCHES + 1, KEY, false);
     while b.parking.next_timer() < Time::NEVER {
         b.turn();
     }
     let mut sent = b.watches_sent();
     let mut set = BTreeSet::from_iter(sent.iter().flat_map(|(_, keys)| keys.clone()));
-    assert!(set.contains(&KEY) && set.contains(&other) && set.len() <= 2 * Allowance::STEPS);
+    assert!(
+        set.contains(&KEY) && set.contains(&other) && set.len() <= WINDOW_KEYS + Allowance::STEPS
+    );
     while let Some((id, keys)) = sent.pop() {
         b.now = b.now + Allowance::NEXT_TURN;
         b.answer(id, keys[0].host());
         sent.extend(b.watches_sent());
         set.extend(keys);
     }
-    assert_eq!(set.len() as u64, CROWD + 1);
+    assert_eq!(set.len() as u64, WATCHES + 1);
+}
+
+/// The watches go from the newest to the oldest, at a few microseconds each, whichever keys have changed.
+#[test]
+#[should_panic(expected = "the oldest park's wakeup waits for all the other watches")]
+fn known_issue_a_new_leader_need_not_answer_a_crowds_watches_before_an_old_park_can_wake() {
+    let mut b = Bench::new();
+    (0..2 * WINDOW_KEYS as u64).for_each(|n| _ = b.park(LIVE, n, KEY.var.at(n), false));
+    b.turn();
+    b.watches_sent();
+    b.parking.on_new_leader(KEY.host());
+    while b.parking.next_timer() < Time::NEVER {
+        b.turn();
+    }
+    let is_set = b.watches_sent().iter().any(|(_, keys)| keys.contains(&KEY));
+    assert!(is_set, "the oldest park's wakeup waits for all the other watches");
 }
