@@ -9,16 +9,21 @@
 //!   needs no more reports.
 //! - While a **consumer** is parked on an empty bag or queue, the gateway also subscribes to the
 //!   key, and the host then offers it items.
+//! - A report is compared with a crowd's reads over several turns. A newer report starts that again, so each park is
+//!   compared with the latest. Its deadline still counts from the first change.
+//! - After a change of leader, a watch is **renewed** before any park or report is compared with it. So a new park
+//!   does not wait for the [walk](super::renewals) that renews the idle ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_base::Time;
+use tessel_base::{Allowance, Cursor, Time, WalkableMap};
 use tessel_wire::host::{Change, Inherited, Request};
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, expiry, limits};
 
+use super::renewals::Renewals;
 use crate::ids::ParkId;
 use crate::rules;
 use crate::timing;
@@ -68,6 +73,19 @@ pub struct Due {
     pub interest: Interest,
     pub reason: Reason,
     pub max_delay: Duration,
+    /// The earliest time at which the change may have been made, if the host knows it.
+    pub changed: Option<Time>,
+}
+
+/// How far a report has been compared with the reads of one interest's parks.
+#[derive(Clone, Copy, Debug)]
+struct Comparison {
+    /// The park to go on from, unless it has ended.
+    next: Option<ParkId>,
+    /// How many parks it has made due, and how many there were.
+    made_due: usize,
+    parks: usize,
+    changed: Option<Time>,
 }
 
 /// The parks with one interest.
@@ -82,24 +100,51 @@ impl Waiters {
         self.asleep.len() + self.due.len()
     }
 
-    /// Makes due each park in the range `ids` whose read is out of date according to `report`.
-    fn compare(&mut self, interest: Interest, ids: (ParkId, ParkId), report: Report) -> Vec<Due> {
-        let (count, mut due) = (self.len(), Vec::new());
-        for (&park, read) in self.asleep.range_mut(ids.0..=ids.1) {
+    fn comparison(&self, first: ParkId, changed: Option<Time>) -> Comparison {
+        Comparison { next: Some(first), made_due: 0, parks: self.len(), changed }
+    }
+
+    /// Makes due each of the next `most` parks whose read is out of date according to `report`.
+    fn compare(
+        &mut self,
+        interest: Interest,
+        (report, comparison): (Report, &mut Comparison),
+        most: usize,
+    ) -> Vec<Due> {
+        let Comparison { next: Some(first), made_due, parks, changed } = *comparison else {
+            return Vec::new();
+        };
+        let (mut rest, mut due) = (self.asleep.range_mut(first..), Vec::new());
+        for (&park, read) in rest.by_ref().take(most) {
             let Some(reason) = report.wake_reason(read) else { continue };
             let max_delay = match reason {
-                Reason::Woken => interest.max_delay(due.len(), count),
+                Reason::Woken => interest.max_delay(made_due + due.len(), parks),
                 Reason::Conflict => Duration::ZERO,
                 // A look that must be repeated leaves time to hear of real changes to the other keys.
                 Reason::First => timing::WAVE_TIMEOUT,
             };
-            due.push(Due { park, interest, reason, max_delay });
+            due.push(Due { park, interest, reason, max_delay, changed });
         }
+        comparison.next = rest.next().map(|(&park, _)| park);
+        comparison.made_due += due.len();
         for Due { park, .. } in &due {
             self.asleep.remove(park);
             self.due.insert(*park);
         }
         due
+    }
+
+    /// As [`Self::compare`], for as many parks as the allowance covers.
+    fn compare_slice(
+        &mut self,
+        interest: Interest,
+        with: (Report, &mut Comparison),
+        allowance: &mut Allowance,
+        now: Time,
+    ) -> Vec<Due> {
+        let most = allowance.reach(now);
+        allowance.spend(most.min(self.asleep.len()));
+        self.compare(interest, with, most)
     }
 }
 
@@ -188,6 +233,15 @@ struct Watch {
     subscription: Option<RequestId>,
     /// When to set the watch, if it is not set.
     set_at: Option<Time>,
+    /// The [`HostWatches::leader`] that all this is about.
+    leader: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct HostWatches {
+    watches: WalkableMap<Key, Watch>,
+    /// How many times the host has had a new leader.
+    leader: u64,
 }
 
 impl Watch {
@@ -213,7 +267,9 @@ struct HostRequests {
 
 #[derive(Clone, Debug, Default)]
 pub struct Watches {
-    watches: FxHashMap<Key, Watch>,
+    hosts: FxHashMap<HostId, HostWatches>,
+    renewals: Renewals,
+    unfinished: BTreeMap<Interest, Comparison>,
     /// When to check whether each key needs its watch set or a subscription.
     reviews: BTreeSet<(Time, Key)>,
     /// The watches and subscriptions that each host is yet to be told to drop.
@@ -222,54 +278,90 @@ pub struct Watches {
 
 impl Watches {
     pub fn len(&self) -> usize {
-        self.watches.len()
+        self.hosts.values().map(|host| host.watches.len()).sum()
     }
 
     /// Adds a park to a key's watch. The park is due at once if its read is known to be stale.
     pub fn join(&mut self, park: ParkId, read: &Parked, now: Time) -> Option<Due> {
-        let (interest, watch) = (Interest::of(read), self.watches.entry(read.key).or_default());
+        let HostWatches { watches, leader } = self.hosts.entry(read.key.host()).or_default();
+        watches.entry(read.key).or_insert_with(|| Watch { leader: *leader, ..Watch::default() });
+        let interest = Interest::of(read);
+        let watch = self.renewed(read.key).expect("the key has a watch by now");
         let report = watch.report;
         watch.waiters(interest).asleep.insert(park, *read);
-        let due = watch.waiters(interest).compare(interest, (park, park), report).pop();
+        let mut comparison = watch.waiters(interest).comparison(park, None);
+        let due = watch.waiters(interest).compare(interest, (report, &mut comparison), 1).pop();
         self.plan(read.key, now);
         due
     }
 
+    /// Takes a park out of a key's watch, if it is still there.
     pub fn leave(&mut self, park: ParkId, interest: Interest) {
-        let Some(watch) = self.watches.get_mut(&interest.key) else { return };
+        let Some(host) = self.hosts.get_mut(&interest.key.host()) else { return };
+        let Some(watch) = host.watches.get_mut(&interest.key) else { return };
         watch.waiters(interest).asleep.remove(&park);
         watch.waiters(interest).due.remove(&park);
         let subscription = watch.subscription.take_if(|_| watch.consumers.len() == 0);
         if watch.consumers.len() + watch.readers.len() == 0 {
-            let set_by = self.watches.remove(&interest.key).and_then(|watch| watch.set_by);
+            let set_by = host.watches.swap_remove(&interest.key).and_then(|watch| watch.set_by);
             self.withdraw(interest.key, set_by);
         }
         self.withdraw(interest.key, subscription);
     }
 
-    /// Takes in a key's version, and returns the parks that it makes due.
+    /// Takes in a key's version, and returns the first parks that it makes due.
     pub fn report(
         &mut self,
         term: Term,
-        &Change { key, version, is_purged, inherited, .. }: &Change,
+        change: &Change,
+        allowance: &mut Allowance,
+        now: Time,
     ) -> Vec<Due> {
+        let &Change { key, version, is_purged, inherited, age_us, .. } = change;
         let is_settled = inherited != Some(Inherited::Undecided);
         let report = Report { term, version, is_purged, is_settled, inherited };
-        let Some(watch) = self.watches.get_mut(&key).filter(|watch| watch.report <= report) else {
-            return Vec::new();
+        let mut due = Vec::new();
+        if self.renewed(key).is_none_or(|watch| report < watch.report) {
+            return due;
+        }
+        let watch = watch_in(&mut self.hosts, key).expect("it was just renewed");
+        let is_news = std::mem::replace(&mut watch.report, report) != report;
+        let changed = age_us.map(|age| now - Duration::from_micros(age));
+        for interest in [Interest::consumers(key), Interest::readers(key)] {
+            let waiters = watch.waiters(interest);
+            let mut comparison = match self.unfinished.remove(&interest) {
+                Some(earlier) if !is_news => earlier,
+                Some(earlier) => waiters.comparison(ParkId(0), earlier.changed),
+                None if waiters.asleep.is_empty() => continue,
+                None => waiters.comparison(ParkId(0), changed),
+            };
+            due.extend(waiters.compare_slice(interest, (report, &mut comparison), allowance, now));
+            self.unfinished.extend(comparison.next.map(|_| (interest, comparison)));
+        }
+        due
+    }
+
+    /// Whether more parks with this interest may be about to become due.
+    pub fn is_comparing(&self, interest: Interest) -> bool {
+        self.unfinished.contains_key(&interest)
+    }
+
+    /// Goes on with a comparison, if any is unfinished. Returns its key, and the parks that are now due.
+    pub fn resume(&mut self, allowance: &mut Allowance, now: Time) -> Option<(Key, Vec<Due>)> {
+        let (interest, mut comparison) = self.unfinished.pop_first()?;
+        let Some(watch) = watch_in(&mut self.hosts, interest.key) else {
+            return Some((interest.key, Vec::new()));
         };
-        watch.report = report;
-        let interests = [Interest::consumers(key), Interest::readers(key)].into_iter();
-        interests
-            .flat_map(|interest| watch.waiters(interest).compare(interest, ParkId::ALL, report))
-            .collect()
+        let with = (watch.report, &mut comparison);
+        let due = watch.waiters(interest).compare_slice(interest, with, allowance, now);
+        self.unfinished.extend(comparison.next.map(|_| (interest, comparison)));
+        Some((interest.key, due))
     }
 
     /// Takes in a host's notification, which ends a watch but not a subscription. A subscription
     /// that this gateway no longer wants is withdrawn.
     pub fn on_news(&mut self, change: &Change, now: Time) {
-        let watch = self.watches.get_mut(&change.key);
-        match watch {
+        match self.renewed(change.key) {
             Some(watch) if watch.subscription == Some(change.watch) => {}
             Some(watch) if watch.set_by == Some(change.watch) => {
                 watch.set_by = None;
@@ -281,7 +373,8 @@ impl Watches {
 
     /// The due parks with this interest, longest parked first.
     pub fn due(&self, interest: Interest) -> impl Iterator<Item = ParkId> {
-        let watch = self.watches.get(&interest.key);
+        let watch =
+            self.hosts.get(&interest.key.host()).and_then(|it| it.watches.get(&interest.key));
         let waiters =
             watch.map(|watch| if interest.wants_item { &watch.consumers } else { &watch.readers });
         waiters.into_iter().flat_map(|waiters| &waiters.due).copied()
@@ -289,7 +382,7 @@ impl Watches {
 
     /// Returns true once for each new version that makes a large group of readers due.
     pub fn needs_canary(&mut self, key: Key) -> bool {
-        self.watches.get_mut(&key).is_some_and(|watch| {
+        watch_in(&mut self.hosts, key).is_some_and(|watch| {
             watch.readers.len() > SMALL_GROUP
                 && !watch.readers.due.is_empty()
                 && std::mem::replace(&mut watch.canary_sent_for, watch.report) != watch.report
@@ -298,14 +391,44 @@ impl Watches {
 
     /// Sets all of a host's watches and subscriptions again, since its new leader knows of none.
     pub fn on_new_leader(&mut self, host: HostId) {
-        for (&key, watch) in self.watches.iter_mut().filter(|(key, _)| key.host() == host) {
+        if let Some(its) = self.hosts.get_mut(&host) {
+            its.leader += 1;
+            self.renewals.begin(host, Cursor::over(&its.watches));
+        }
+    }
+
+    /// A key's watch. If an earlier leader had it, it is first made ready to be set again.
+    fn renewed(&mut self, key: Key) -> Option<&mut Watch> {
+        let host = self.hosts.get_mut(&key.host())?;
+        let watch = host.watches.get_mut(&key)?;
+        if std::mem::replace(&mut watch.leader, host.leader) != host.leader {
             let old = watch.set_by.take().into_iter().chain(watch.subscription.take());
-            self.withdrawn.entry(host).or_default().extend(old.map(|id| (key, id)));
+            self.withdrawn.entry(key.host()).or_default().extend(old.map(|id| (key, id)));
             watch.set_at = Some(Time(0));
             // After an override, the new leader's term may be lower than that of the last report.
             watch.report = Report::default();
             self.reviews.insert((Time(0), key));
         }
+        Some(watch)
+    }
+
+    /// Renews as many watches as the allowance covers, and their hosts have room for.
+    pub fn renew_slice(&mut self, transport: &Transport, allowance: &mut Allowance, now: Time) {
+        self.renewals.note_answers(transport);
+        while allowance.has_left(now)
+            && let Some(mut renewal) = self.renewals.take_ready()
+        {
+            while !renewal.cursor.is_done() && allowance.take(1, now) {
+                let key = renewal.cursor.next(&self.hosts[&renewal.host].watches);
+                key.and_then(|key| self.renewed(key));
+            }
+            self.renewals.put_back(renewal);
+        }
+    }
+
+    /// Whether some work waits only for the allowance.
+    pub fn is_behind(&self) -> bool {
+        !self.unfinished.is_empty() || self.renewals.is_any_ready()
     }
 
     pub fn next_timer(&self) -> Time {
@@ -320,12 +443,13 @@ impl Watches {
         for (host, HostRequests { watch, subscribe }) in self.review(now) {
             for watch in watch.chunks(limits::BATCH) {
                 let id = transport.ask(host, Request::Watch(watch.into()), Purpose::Watch, now);
-                watch.iter().for_each(|key| self.watch(key).set_by = Some(id));
+                watch.iter().for_each(|&key| self.watch(key).set_by = Some(id));
+                self.renewals.note_sent(host, id, watch.len());
             }
             for subscribe in subscribe.chunks(limits::BATCH) {
                 let id =
                     transport.ask(host, Request::StandBy(subscribe.into()), Purpose::Watch, now);
-                subscribe.iter().for_each(|key| self.watch(key).subscription = Some(id));
+                subscribe.iter().for_each(|&key| self.watch(key).subscription = Some(id));
             }
         }
         for (host, ended) in std::mem::take(&mut self.withdrawn) {
@@ -342,7 +466,7 @@ impl Watches {
             keys.extend(self.reviews.pop_first().map(|(_, key)| key));
         }
         for key in keys {
-            let Some(watch) = self.watches.get_mut(&key) else { continue };
+            let Some(watch) = watch_in(&mut self.hosts, key) else { continue };
             if watch.set_at.take_if(|at| *at <= now).is_some() && watch.needs_setting() {
                 requests.entry(key.host()).or_default().watch.push(key);
             }
@@ -354,14 +478,15 @@ impl Watches {
     }
 
     fn plan(&mut self, key: Key, now: Time) {
-        let watch = self.watches.get_mut(&key).expect("only a watch is planned for");
+        let watch = self.watch(key);
         let at =
             if watch.readers.asleep.is_empty() { now + timing::CONSUMER_WATCH_DELAY } else { now };
+        let needs_subscription = watch.needs_subscription();
         if watch.needs_setting() && watch.set_at.is_none_or(|old| at < old) {
             watch.set_at = Some(at);
             self.reviews.insert((at, key));
         }
-        if watch.needs_subscription() {
+        if needs_subscription {
             self.reviews.insert((now, key));
         }
     }
@@ -372,7 +497,11 @@ impl Watches {
         }
     }
 
-    fn watch(&mut self, key: &Key) -> &mut Watch {
-        self.watches.get_mut(key).expect("a key that is being set has a watch")
+    fn watch(&mut self, key: Key) -> &mut Watch {
+        watch_in(&mut self.hosts, key).expect("a key that is being planned for or set has a watch")
     }
+}
+
+fn watch_in(hosts: &mut FxHashMap<HostId, HostWatches>, key: Key) -> Option<&mut Watch> {
+    hosts.get_mut(&key.host())?.watches.get_mut(&key)
 }
