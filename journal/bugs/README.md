@@ -41,10 +41,13 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The doubt of a take that had just succeeded named no record](doubt-of-a-finished-take.md).
 - [A request to drop a copy deleted any variable](dropping-a-copy-deleted-any-variable.md).
 - [`alter` and `load` hid what they had applied, or might yet apply](errors-hid-what-alter-and-load-applied.md).
+- [A handle that escaped from a body lost its variable](escaped-handle-lost-its-variable.md).
 - [A `remove` that failed took effect during an alteration](failed-remove-during-an-alteration.md).
 - [A Rust struct with a place for unknown fields accepted a misspelt index](flattened-struct-hid-a-misspelt-index.md).
+- [A new index sorted a text field as a number](former-decimal-sorted-as-a-number.md).
 - [The guard against rewrites let some losses through, and refused some sound writes](gaps-in-the-comparison.md).
 - [Rewrites in Go and Java changed what the program had not touched](go-and-java-rewrites-changed-values.md).
+- [A Go struct dropped newer fields when it was converted or taken out of another](go-conversion-dropped-fields.md).
 - [Go could not read a taken item with no type](go-could-not-read-a-taken-item.md).
 - [Go's `Decode` kept fields of the previous item](go-decode-kept-the-previous-item.md).
 - [A handle that no host had given kept nothing](handles-that-no-host-gave.md).
@@ -54,33 +57,44 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [One commit's jobs were split by a later commit's](jobs-split-by-a-later-commit.md).
 - [Keys behind an interface were refused](keys-behind-an-interface-were-refused.md).
 - [Parked calls woke late, or not at all, after one cut](late-wakeups-in-splits.md).
+- [A lead stayed on a slow machine](lead-stays-on-a-slow-machine.md).
+- [A long turn deposed the leader, and the next leader repeated it](long-turns-deposed-leaders.md).
 - [The loss of a machine swallowed the news of new leaders](lost-machine-swallowed-gossip.md).
 - [A correct call failed for good, by a layout that its worker remembered](misuse-by-a-remembered-layout.md).
+- [Workers with many parks or handles woke late when their node was lost](movers-wake-late.md).
 - [A field that was declared a number sorted as text in a later index](number-declaration-was-dropped.md).
+- [An alteration by release 0.5 erased the required fields](old-alter-erased-required-fields.md).
 - [The bugs of 0.5 that are still open](open-bugs-of-0.5.md).
+- [An override in the middle of an upgrade freed a live worker's variable](override-beside-the-last-release.md).
 - [After an override, a host stopped listing a live worker's sponsors](override-delisted-sponsors.md).
 - [An override freed a variable under a live worker's handle](override-freed-a-held-variable.md).
 - [An override in a split left a copied variable with two values](override-in-a-split.md).
 - [An override enrols a worker that has said goodbye](override-revives-an-ended-worker.md).
 - [A test of a pair raced the end of a stop mark](pair-test-raced-a-stop-mark.md).
 - [Python's guard of unknown fields failed open](python-guard-failed-open.md).
+- [A Python set dropped a stored repeat as it gained an item](python-set-dropped-a-repeat.md).
+- [Python stored a record that was a key as a list](python-tuple-key-spoiled-a-record.md).
 - [A read failed because its value could not be encoded](read-failed-in-an-encoder.md).
 - [A reader's goodbye is lost at a node of 0.5](readers-goodbye-lost-at-an-old-node.md).
 - [A reader's live handle led nowhere](readers-handle-kept-nothing.md).
 - [A rebooted node retired its own folder](rebooted-node-retired-its-own-folder.md).
 - [A set of records in another order was a false loss](reordered-set-was-a-false-loss.md).
-- [A restore from a dump or a followed folder leaves out empty hosts](restore-drops-empty-hosts.md). **Open.**
+- [A replica that was seconds behind counted as fit](replica-behind-on-a-narrow-link.md).
+- [A restore from a dump or a followed folder left out empty hosts](restore-drops-empty-hosts.md).
 - [A result that was delivered after a close held nothing](result-delivered-after-a-close.md).
 - [Rust and Python changed values in ways that no detector knew](rewrites-that-no-detector-knew.md).
+- [A Rust newtype or flattened struct escaped the guard](rust-parts-escaped-the-guard.md).
 - [`save_in` took a position that the cluster had not given](save-in-took-any-position.md).
 - [`tessel set` overwrote a channel's link](set-overwrote-a-channels-link.md).
 - [`tessel set` of a reference overwrote the variable that an entry referred to](set-overwrote-a-referred-variable.md).
 - [`tessel set` turned a time to live into a date](set-turned-a-delay-into-a-date.md).
+- [An index on a status cut the rate of writes by 5 to 20 times](status-index-collapses.md).
 - [A sum passed the range of its declared type](sum-passed-its-declared-type.md).
 - [`TooLarge` came from a value that was never committed](too-large-from-a-lost-write.md).
 - [TypeScript forgot which numbers were floats](typescript-forgot-whole-floats.md).
 - [The test of an upgrade starved its nodes](upgrade-test-starved-its-nodes.md).
 - [`tessel watch` missed a path that was replaced and put back](watch-missed-a-path-that-came-back.md).
+- [A worker with parks on both sides of a split starved its own calls](worker-flaps-across-a-split.md).
 - [Replacing every machine stranded the workers](workers-stranded-by-replaced-machines.md).
 - [A write behind an interface lost its class](write-behind-an-interface-lost-its-class.md).
 
