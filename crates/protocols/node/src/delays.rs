@@ -30,6 +30,8 @@ use crate::timing;
 const STALLS_IN_A_ROUND_TRIP: u32 = 16;
 /// A busy loop adds up to a whole turn at each end of a round trip, and the mean wait for a turn is half of one.
 const TURN_WAITS_IN_A_ROUND_TRIP: u32 = 4;
+/// A commit passes through the loop twice. It seldom meets two stalls, but it meets a slow turn each time.
+const DRAG_WEIGHT: f64 = 1.5;
 /// A round trip below this is too short to make a machine slow, or to keep a leadership from it.
 const NEAR: Duration = timing::part(timing::HEARTBEAT, 1, 5);
 /// A neighbour that has been quiet for this much longer than another would hide a change, so it is left out.
@@ -123,7 +125,7 @@ impl DelayMeter {
     /// Ends the window, and returns its delays. Only these `neighbours` are measured from now on.
     fn measure(&mut self, neighbours: impl Iterator<Item = NodeId>, now: Time) -> Delays {
         let seconds = (now - self.window_began).as_secs_f64();
-        let (stall, drag) = (self.waiting / seconds, self.drag / seconds);
+        let (stall, drag) = (self.waiting / seconds, DRAG_WEIGHT * self.drag / seconds);
         let last_flush = match self.flushing.checked_div(self.flushes) {
             Some(mean) => (mean, now),
             None if now - self.last_flush.1 < timing::PROBATION => self.last_flush,
@@ -251,7 +253,7 @@ fn long_stalls_count_for_more_than_many_short_ones_and_an_idle_disk_is_forgotten
     (0..10).for_each(|_| meter.note_stall(ms(45), ms(10)));
     assert_eq!(delays(&mut meter, 1500).stall_us, 10_000);
     meter.drag = 0.002;
-    assert_eq!(delays(&mut meter, 2000).stall_us, 4000);
+    assert_eq!(delays(&mut meter, 2000).stall_us, 6000);
     assert_eq!(delays(&mut meter, 11_000), Delays::default());
 }
 

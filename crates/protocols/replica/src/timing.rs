@@ -17,7 +17,7 @@ pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
 // Slow machines.
 
 /// A machine that adds less than this to a commit is not slow, however quick the others are.
-pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 1, 50);
+pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 3, 100);
 /// Nor is a network whose round trips take less than this.
 pub const MIN_SLOW_ROUND_TRIP: Duration = part(HEARTBEAT, 2, 5);
 
