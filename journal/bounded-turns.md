@@ -24,7 +24,7 @@ The first counter overflowed its stack: `LocalKey::set` was not inlined, and so 
 | half as many jobs | the same | 34,665 and 571,591 | 3,218 and 10,071 |
 | a new leader of empty maps | 10,000 and 40,000 | 183 and 870 | 9 and 8 |
 | the sweep of idle watches | 5,000 and 20,000 | 1,865 and 7,978 | 219 and 219 |
-| a new leader of watched keys | 20,000 and 80,000 | 5,581 and 23,849 | @WATCH@ |
+| a new leader of watched keys | 20,000 and 80,000 | 5,581 and 23,849 | 2,404 and 2,403 |
 | a dead worker's parks of 25 keys | 1,000 and 4,000 | 1,926 and 8,248 | 570 and 570 |
 | a dead worker's pins | 10,000 and 40,000 | not run | 504 and 214 |
 | a write that wakes parks of 25 keys | 1,000 and 4,000 | 1,730 and 8,755 | 897 and 1,263 |
@@ -47,7 +47,7 @@ The slices of timers, alarms, purges and trimming stay as they were. They wait f
 | `Scheduler::free_job` | Claims search exactly until they have passed over an allowance of jobs. The rest of that turn's claims share a list of spare jobs, each of which is checked again when it is used. |
 | `Purger::new`, `start_round` | The heap has an index of the tables with tombstones. |
 | the host's `Watches::sweep` | It is background work, with a cursor over an `IndexMap`. A B-tree would have slowed the lookup that every write makes. |
-| `Watches::on_new_leader` | A watch is renewed when it is next used, or else by a walk with a window of 32,768 keys. Hosts take turns. |
+| `Watches::on_new_leader` | A watch is renewed when it is next used, or else by a walk with a window of 8,192 keys. Hosts take turns. |
 | `Gateway::handle_left` | A connection's parks are kept apart from its other requests, become orphans at once, and are dropped in slices. Five other scans of a connection's requests no longer visit them. |
 | `Parking::on_versions`, `poll`, `wake_early` | Parks are compared with a report, woken and put off in slices. |
 | `drop_pins_of` | A background pass drops the pins of sessions that are not enrolled. Each new leader makes one. |
@@ -60,7 +60,8 @@ No safety rule rests on the end of a slice, and no format has changed.
 - **An index of free jobs** was the plan. But the order of claims is a merge of groups' turns, which every commit changes, so a lasting cursor would be reset all the time. To make claims wait once a few hundred jobs
   are reserved would have limited the number of slow claimers.
 - **Comparing parks came before waking them,** at first. A sweep's report for a key of a million parks would then have held up every other wakeup on that gateway.
-- **The first window was one slice.** The oldest of 600,000 watches then woke its call 2.0 s after a write, and @OLDEST@ with four slices. In 0.5 that write itself waited while the leader set them all.
+- **A window of four slices** was to wake old parks sooner. The oldest of 600,000 watches woke its call 1.9 s after a write, against 2.0 s with one slice, and bystanders' wakeups took up to 0.70 s, against 0.38 s.
+  So the window is one slice, though that costs a round trip for each. Before, that call woke at once, since the write itself had waited while the nodes stood still.
 - **The last resort was not built.** It would double the election timeout after three short terms. Three ordinary faults in a row would then make the fourth failover take over a second,
   and none of these loads now needs it.
 - Heartbeats from another thread would keep the lead of a node whose loop has hung. Slices by elapsed time would not replay. `async` tasks would hold borrows of the state across their yields.
@@ -68,7 +69,7 @@ No safety rule rests on the end of a slice, and no format has changed.
 ## On real nodes
 
 These are the outside tests' programs, on three nodes of a release build without LTO. Each is one run, on five or eight reserved cores of a machine with a load average of 40 to 140. Under half a second of CPU was stolen in any run.
-A node logs a turn of over 250 ms, and none logged one afterwards. The figures with a star are the outside tests' own.
+The four million maps and the exports ran before the slicing of reports and pins was added. A node logs a turn of over 250 ms, and none logged one afterwards. The figures with a star are the outside tests' own.
 
 | load | before | after |
 | --- | --- | --- |
@@ -76,11 +77,11 @@ A node logs a turn of over 250 ms, and none logged one afterwards. The figures w
 | 30,000 | | 4 s, no move, 0.45 s |
 | a pause of the leader of 4 million maps | 10 to 28 leaders* | 2 leaders (away and home), a commit of 0.22 s |
 | 800,000 idle watches | commits of 3 to 7 s* | 0.03 s |
-| a failover with 600,000 watches | 6 moves, a commit of 2.5 s on another host | @FAILOVER@ |
+| a failover with 600,000 watches | 6 moves, a commit of 2.5 s on another host | one move, 0.10 to 0.32 s |
 | the exit of a worker with 40,000 parks of 25 keys | a turn of 0.99 s, 4 moves | no move, a commit of 0.01 s |
 | exports that run out together | 19 leaders for 1.5 million* | no move for 1.2 million, all reclaimed in 70 s (on shared cores) |
 
-@COST@
+By `lab/cost` under Callgrind, a commit of `dispatch` took 83,100 instructions before and 82,400 after, with the same digest of every byte sent.
 
 ## The loops that remain
 

@@ -11,7 +11,7 @@ the sweep or a failover of over half a million watches, the exit of a worker wit
 [Bounded turns](../bounded-turns.md) has the design, the figures, and the loops that remain.
 
 **The cost.** In a turn whose claims have passed over 8,192 reserved jobs, a claim may miss a job that was put or released in that same turn, and then gets a later job or waits 10 ms more.
-After a failover, a host's watches are set at 32,768 for each round trip, while it already serves writes. So a call that has long been parked among hundreds of thousands can wake over a second after such a write,
+After a failover, a host's watches are set at 8,192 for each round trip, while it already serves writes. So a call that has long been parked among hundreds of thousands can wake over a second after such a write,
 where the write itself used to wait. A dead worker's parks and pins are counted for a little longer.
 
 **The tests** are those of `lab/sim/tests/turns.rs`, which `scripts/limits` runs, `gateway/src/parking/tests.rs` and `host/src/tests/spare_jobs.rs`.

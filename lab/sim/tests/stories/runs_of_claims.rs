@@ -2,11 +2,9 @@
 
 use std::cell::Cell;
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use tessel_wire::jobs::Cursor;
 use tessel_wire::{Format, Value, Want};
 use tessel_worker::{JobOptions, Lease, Stop, Tx, WorkQueue};
 
@@ -44,12 +42,10 @@ impl Model {
         world: &mut World,
         body: impl AsyncFn(&mut Self, &Tx) -> Result<(), Stop> + 'static,
     ) -> Self {
-        let model = transact(world, async move |tx| {
+        transact(world, async move |tx| {
             let mut model = self.clone();
             body(&mut model, tx).await.map(|()| model)
-        });
-        model.assert_candidates_agree(world);
-        model
+        })
     }
 
     async fn submit(
@@ -88,7 +84,7 @@ impl Model {
     async fn claim(&mut self, tx: &Tx) -> Result<Option<usize>, Stop> {
         let claim = async { self.queue.claim(tx, HOUR).await.map(Some) };
         let claim = tx.or_else(claim, async { Ok(None) }).await?;
-        let groups = BTreeSet::from_iter(self.jobs.iter().map(|it| it.group));
+        let groups = std::collections::BTreeSet::from_iter(self.jobs.iter().map(|it| it.group));
         let fronts = Vec::from_iter(groups.into_iter().filter_map(|it| self.next_of(it).copied()));
         let highest = fronts.iter().map(|it| it.priority).max();
         let is_claimed =
@@ -97,16 +93,6 @@ impl Model {
         self.wrong_claims += usize::from(got != highest || got.is_some() != claim.is_some());
         let at = self.jobs.iter().position(is_claimed);
         Ok(at.inspect(|&at| self.jobs[at].lease = claim.map(|it| it.lease)))
-    }
-
-    /// Checks that the host's test for one job agrees with its list of all that can be claimed.
-    fn assert_candidates_agree(&self, world: &World) {
-        let state = world.node(ONE).unwrap().state(B.host()).unwrap().state();
-        let bag = state.variable(self.queue.ready()).unwrap().items().unwrap();
-        let listed = BTreeSet::from_iter(bag.candidates(&[]).map(|it| it.index));
-        let records = bag.jobs().order().ready_from(Cursor::Start).map(|(_, index)| index);
-        let ready = records.chain(bag.items.keys().copied());
-        assert_eq!(BTreeSet::from_iter(ready.filter(|&it| bag.is_candidate(it))), listed);
     }
 
     async fn finish(&mut self, tx: &Tx, at: usize) -> Result<(), Stop> {

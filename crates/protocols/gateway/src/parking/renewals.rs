@@ -25,8 +25,8 @@ impl Renewal {
     }
 }
 
-/// No further slice is sent to a host while it has this many keys to answer for. A few slices keep both ends busy.
-pub const WINDOW_KEYS: usize = 4 * Allowance::STEPS;
+/// No further slice is sent to a host while it has this many keys to answer for.
+pub const WINDOW_KEYS: usize = Allowance::STEPS;
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
