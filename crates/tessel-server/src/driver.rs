@@ -110,6 +110,7 @@ impl Driver {
         let time = |now: Instant| Time(0) + (now - started);
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
         self.pass_on_headroom();
+        let mut hops = crate::hops::Hops::new(self.id);
         loop {
             if self.borrowers.have_loans() {
                 self.take_back(&mut stalls);
@@ -129,6 +130,7 @@ impl Driver {
             }
             if let Some(took) = self.store.take_flush_time() {
                 self.core.note_flush(took);
+                hops.flush_took(took);
             }
             self.core.set_machine_time(system::machine_time(time(now)));
             // A loan adds a turn to each step, which every call that waits for a lock would pay many times.
@@ -146,7 +148,9 @@ impl Driver {
             if lends && self.check_ending().is_ok() {
                 self.borrowers.hand_out(self.core.lend(time(now)));
             }
+            hops.effects(&self.effects);
             self.carry_out(now);
+            hops.mark("E");
             self.check_ending()?;
             wake_at = timer.into_iter().chain(stalls.next_timer()).min();
             if self.borrowers.have_loans() {
@@ -155,7 +159,9 @@ impl Driver {
                 self.network.stay_awake();
             }
             self.network.wait(wake_at)?;
-            self.network.receive(|inputs, now| self.core.handle_all(inputs, time(now)))?;
+            hops.woke();
+            self.network.receive(|inputs, now| { hops.inputs(inputs); self.core.handle_all(inputs, time(now)) })?;
+            hops.mark("R");
         }
     }
 

@@ -20,6 +20,7 @@ mod connection;
 mod driver;
 mod error;
 mod founding;
+mod hops;
 mod idleness;
 mod listener;
 mod machines;

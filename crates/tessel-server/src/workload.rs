@@ -99,7 +99,7 @@ impl Workload {
 
     /// How long to rest so as to keep the [`PACE`]. Work that is due by the `deadline` waits only for [`MIN_REST`].
     pub fn rest(&self, now: Instant, deadline: Option<Instant>) -> Duration {
-        let until = deadline.into_iter().fold(self.turn_began + PACE, Instant::min);
+        let until = deadline.into_iter().fold(self.turn_began + Duration::from_micros(tessel_base::knobs::get("pace", 800) as u64), Instant::min);
         until.saturating_duration_since(now + TIMER_SLACK).max(MIN_REST)
     }
 }

@@ -26,3 +26,5 @@ pub struct ConnId(pub u64);
 
 /// A node of a larger cluster than this rations the work that it would otherwise do for every peer.
 pub const FEW_MEMBERS: usize = 16;
+
+pub mod knobs;

@@ -90,7 +90,7 @@ impl HedgeDelay {
     /// One step up undoes nine steps down. A long stall is only one step, so it barely counts.
     fn observe(&mut self, round_trip: Duration) {
         let (delay, step) = (self.get(), self.get() / 64);
-        self.0 = if round_trip > delay { delay + 9 * step } else { delay - step };
+        self.0 = if round_trip > delay { delay + tessel_base::knobs::get("hedge", 9) as u32 * step } else { delay - step };
     }
 }
 
@@ -145,7 +145,7 @@ impl Replica {
         let mut next = leader_state.follower_after(NodeId(0));
         while let (Some(node), Some(leader_state)) = (next, &self.leader_state) {
             next = leader_state.follower_after(node);
-            let is_spare = is_steady && leader_state.can_spare(node, now);
+            let is_spare = tessel_base::knobs::get("nospare", 0) == 0 && is_steady && leader_state.can_spare(node, now);
             self.follower(node).into_iter().for_each(|it| it.flow.is_spare = is_spare);
             self.send_entries(node, is_spare && !is_late, ticks, now);
             if !is_spare || is_late {

@@ -241,10 +241,10 @@ impl Replica {
         let Some(leader_state) = &self.leader_state else { return Time::NEVER };
         match (self.speculative.batch_bytes(), leader_state.uncommitted.len()) {
             _ if leader_state.is_far_ahead_of_disk() => Time::NEVER,
-            (0, _) | (..FULL_BATCH_BYTES, ENTRIES_IN_FLIGHT..) | (_, FULL_ENTRIES_IN_FLIGHT..) => {
-                Time::NEVER
-            }
-            (..SMALL_BATCH_BYTES, 1..) => leader_state.last_proposed + timing::SMALL_ENTRY_SPACING,
+            (0, _) => Time::NEVER,
+            (..FULL_BATCH_BYTES, n) if n >= tessel_base::knobs::get("flight", ENTRIES_IN_FLIGHT as i64) as usize => Time::NEVER,
+            (FULL_BATCH_BYTES.., FULL_ENTRIES_IN_FLIGHT..) => Time::NEVER,
+            (..SMALL_BATCH_BYTES, 1..) => leader_state.last_proposed + std::time::Duration::from_micros(tessel_base::knobs::get("spacing", timing::SMALL_ENTRY_SPACING.as_micros() as i64) as u64),
             _ => Time(0),
         }
     }

@@ -448,6 +448,7 @@ impl Links {
                 _ = self.dialler.watch(connection);
             }
             let flushed = framing.flush(connection, now);
+            if tessel_base::knobs::get("quick", 0) > 0 { _ = connection.socket().set_tcp_quickack(false); }
             match framing.pieces.has_replies() {
                 true => self.answered.insert(peer),
                 false => self.answered.remove(&peer),

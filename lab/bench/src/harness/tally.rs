@@ -33,6 +33,8 @@ pub struct Tally {
     /// never happened.
     pub drained_after: Option<Micros>,
     pub(super) machines: MachineTails,
+    trials: BTreeMap<(usize, String), Latency>,
+    wall: Option<(Micros, usize)>,
 }
 
 #[derive(Clone, Default)]
@@ -85,6 +87,10 @@ impl Tally {
             self.unfinished += 1;
             return;
         }
+        if kind == Kind::Transfer && self.window.contains(&call.timing.due) {
+            self.trial("T-before".into(), call.timing.due, call.timing.sent - call.timing.due);
+            self.trial("T-commit".into(), call.timing.due, ended - call.timing.sent);
+        }
         self.ended += 1;
         if let Some(slice) = self.slice(ended.max(self.window.start)) {
             slice.waiting_change -= waits;
@@ -118,10 +124,25 @@ impl Tally {
             return;
         }
         self.kinds.entry(kind).or_default().latency.record(took);
+        self.trial(format!("{kind:?}"), due, took);
         if kind.is_in_totals() {
             self.total.latency.record(took);
             if let Some(slice) = self.slice(due + took.max(0)) {
                 slice.latency.record(took);
+            }
+        }
+    }
+
+    fn trial(&mut self, kind: String, due: Micros, took: Micros) {
+        let (offset, count) = *self.wall.get_or_insert_with(|| {
+            let wall = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_micros() as Micros;
+            (wall - crate::clock::now(), std::env::var("TESSEL_KNOBS").unwrap_or_default().split(';').count())
+        });
+        let at = due + offset;
+        if (150_000..930_000).contains(&(at % SECOND)) {
+            self.trials.entry(((at / SECOND) as usize % count, kind.clone())).or_default().record(took);
+            if kind == "Transfer" {
+                self.trials.entry(((at / SECOND) as usize, kind)).or_default().record(took);
             }
         }
     }
@@ -237,6 +258,9 @@ impl Tally {
             report.set("light_p50_ms", self.light.quantile_ms(0.5));
             report.set("light_p99_ms", self.light.quantile_ms(0.99));
             report.set("light_max_ms", self.light.quantile_ms(1.0));
+        }
+        for ((variant, kind), it) in &self.trials {
+            eprintln!("TRIAL {variant} {kind} {} {} {} {}", it.count(), it.quantile_ms(0.5), it.quantile_ms(0.9), it.quantile_ms(0.99));
         }
         self.machines.report(report);
         report.calls_waiting = self.calls_waiting();
