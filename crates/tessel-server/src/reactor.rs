@@ -146,7 +146,7 @@ impl Reactor {
 
     /// Whether the loop is keeping a pace.
     pub fn is_paced(&self) -> bool {
-        self.is_crowded && self.workload.is_streaming && tessel_base::knobs::get("pace", 1) > 0
+        self.is_crowded && self.workload.is_streaming && tessel_base::knobs::get("pace", 0) > 0
     }
 
     pub fn registry(&self) -> io::Result<Registry> {

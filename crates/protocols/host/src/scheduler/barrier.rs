@@ -99,7 +99,7 @@ impl Barriers {
         };
         let is_holding = self.holds.get(&reader).is_some_and(|hold| view.now < hold.until);
         if !is_holding && view.intents.oldest_writer(blocked).is_none_or(is_moving) {
-            let length = (view.now - arrived).clamp(timing::MIN_VOTE_HOLD, timing::MAX_VOTE_HOLD);
+            let length = (view.now - arrived).clamp(timing::MIN_VOTE_HOLD, timing::MAX_VOTE_HOLD).min(std::time::Duration::from_millis(tessel_base::knobs::get("hold", 1000) as u64));
             self.hold_votes(reader, counts, view.now + length);
         }
     }
