@@ -157,6 +157,9 @@ impl Cluster {
     /// As [`Self::kill_all`], for some of the nodes.
     pub fn kill_where(&mut self, is_killed: impl Fn(NodeId) -> bool) {
         let killed = Vec::from_iter(self.nodes.iter_mut().filter(|node| is_killed(node.id())));
+        if killed.len() == 1 && std::env::var("TRIAL_FREEZE").is_ok() {
+            return killed[0].freeze_then_kill();
+        }
         killed.iter().for_each(|node| node.signal(Signal::KILL));
         killed.into_iter().for_each(Node::kill);
     }

@@ -252,6 +252,18 @@ impl Node {
     }
 }
 
+impl Node {
+    /// Stops the node, and kills it a second later.
+    pub fn freeze_then_kill(&self) {
+        self.signal(Signal::STOP);
+        let pid = Pid::from_raw(self.pid().unwrap() as i32).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            _ = kill_process(pid, Signal::KILL);
+        });
+    }
+}
+
 impl Drop for Node {
     fn drop(&mut self) {
         self.kill();

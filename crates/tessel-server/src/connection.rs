@@ -143,7 +143,7 @@ impl Connection {
     /// Notes that the other end of the shared-memory channel has written something, or made room.
     pub fn note_call(&mut self) {
         (self.readable, self.writable) = (true, true);
-        self.shm.iter().for_each(|shm| shm.requests.prefetch());
+        if !tessel_base::is_off(4) { self.shm.iter().for_each(|shm| shm.requests.prefetch()); }
     }
 
     /// The bell to ring for what has been read and written, if the other side is waiting for it.
@@ -342,7 +342,7 @@ impl Connection {
 
     /// Where to append frames, for the next flush.
     pub fn outbox(&mut self) -> &mut Vec<u8> {
-        self.shm.iter().for_each(|shm| shm.responses.prefetch());
+        if !tessel_base::is_off(4) { self.shm.iter().for_each(|shm| shm.responses.prefetch()); }
         if self.session.is_some() { &mut self.unsealed } else { &mut self.outbox }
     }
 

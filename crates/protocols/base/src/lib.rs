@@ -26,3 +26,11 @@ pub struct ConnId(pub u64);
 
 /// A node of a larger cluster than this rations the work that it would otherwise do for every peer.
 pub const FEW_MEMBERS: usize = 16;
+
+/// Whether $TRIAL_OFF has this bit: 1 the gateway's prefetches, 2 the hosts', 4 the rings', 8 the quick tempo, 16 shared reads.
+#[inline]
+pub fn is_off(bit: u32) -> bool {
+    static OFF: std::sync::LazyLock<u32> =
+        std::sync::LazyLock::new(|| std::env::var("TRIAL_OFF").map_or(0, |it| it.parse().unwrap()));
+    *OFF & bit != 0
+}

@@ -18,6 +18,7 @@ impl Gateway {
 
     /// Prefetches for some workers' requests.
     pub fn expect_requests<'a>(&self, requests: impl Iterator<Item = (ConnId, &'a FromWorker)>) {
+        if tessel_base::is_off(1) { return; }
         let mut callers = Run::new();
         for (conn, &FromWorker { id, ref request }) in requests {
             match request {
@@ -33,6 +34,7 @@ impl Gateway {
 
     /// Prefetches for some hosts' replies.
     pub fn expect_replies<'a>(&self, replies: impl Iterator<Item = &'a FromHost>) {
+        if tessel_base::is_off(1) { return; }
         let (mut asked, mut rounds, mut callers) = (Run::new(), Run::new(), Run::new());
         for pending in replies.filter_map(|reply| self.transport.pending(reply.id)) {
             prefetch(pending);

@@ -19,6 +19,7 @@ pub fn expect<'a>(
     requests: impl Iterator<Item = &'a ToHost>,
     replica_of: impl Fn(&HostId) -> Option<&'a HostedReplica>,
 ) {
+    if tessel_base::is_off(2) { return; }
     let mut keys = SmallVec::<[_; 64]>::new();
     let mut last: Option<(&HostId, &Leader, &State)> = None;
     let mut decided = SmallVec::<[_; 32]>::new();

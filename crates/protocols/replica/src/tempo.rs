@@ -256,7 +256,7 @@ impl Replica {
         let least_rate = if conductor.tempo == Tempo::Quick { BUSY_RATE / 2.0 } else { BUSY_RATE };
         let tempo = match conductor.calm_ticks {
             timing::CALM_TICKS.. => Tempo::Resting,
-            _ if is_steady && conductor.rate >= least_rate => Tempo::Quick,
+            _ if !tessel_base::is_off(8) && is_steady && conductor.rate >= least_rate => Tempo::Quick,
             _ => Tempo::Usual,
         };
         self.set_tempo(tempo);

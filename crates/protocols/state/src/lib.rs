@@ -364,16 +364,17 @@ impl State {
             }
             _ => None,
         };
-        prefetch(mutations.iter().filter_map(element));
+        let on = !tessel_base::is_off(2);
+        if on { prefetch(mutations.iter().filter_map(element)); }
         for mutation in &mut mutations {
             if let Mutation::Outcome(id, outcome) = mutation {
                 *outcome = self.swap_outcome(*id, outcome.take());
-                if let Some(Outcome::Prepared(to_drop)) = outcome {
+                if on && let Some(Outcome::Prepared(to_drop)) = outcome {
                     tessel_base::cache::prefetch(&**to_drop);
                 }
             }
         }
-        for mutation in &mutations {
+        for mutation in if on { &mutations[..] } else { &[] } {
             if let Mutation::Outcome(_, Some(Outcome::Prepared(to_drop))) = mutation {
                 tessel_base::cache::prefetch(&to_drop.part.writes[..]);
             }

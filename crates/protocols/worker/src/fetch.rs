@@ -238,7 +238,7 @@ impl Tx {
                 state.first_pop = asks.adapt(expected, state.wants_queue);
             }
             let sharing = match state.expects_joins || state.rounds_open > 0 {
-                _ if !asks.may_be_shared() => Sharing::Never,
+                _ if tessel_base::is_off(16) || !asks.may_be_shared() => Sharing::Never,
                 true => Sharing::Expected,
                 false => Sharing::IfInTime,
             };

@@ -190,7 +190,7 @@ impl Participant {
         if self.pause.stops_forgetting(step.now) {
             return self.outbox.now(asker, Reply::Busy);
         }
-        ids.iter().for_each(|&id| step.state().prefetch_outcome(id));
+        if !tessel_base::is_off(2) { ids.iter().for_each(|&id| step.state().prefetch_outcome(id)); }
         for id in ids {
             if !matches!(
                 step.state().outcome(id),

@@ -46,7 +46,7 @@ impl Participant {
     pub fn prefetch_durable_votes(&self, step: &Step) {
         let durable =
             self.unflushed_votes.iter().take_while(|it| it.0 <= step.speculative.durable());
-        if durable.clone().nth(1).is_some() {
+        if !tessel_base::is_off(2) && durable.clone().nth(1).is_some() {
             self.intents.prefetch(durable.map(|(_, vote)| vote.id), |_| {});
         }
     }
