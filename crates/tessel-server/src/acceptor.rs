@@ -226,7 +226,7 @@ impl Acceptor {
 
     /// Accepts one connection. Returns whether that listener may have more waiting.
     fn accept(&mut self, entrance: Entrance) -> io::Result<bool> {
-        for _ in 0..ACCEPTS_PER_TURN {
+        for _ in 0..if system::fo('a') { 2 } else { ACCEPTS_PER_TURN } {
             let listening = self.listener.as_ref().and_then(|listener| listener.socket(entrance));
             let Some(listening) = listening else { return Ok(false) };
             match listening.accept() {

@@ -110,7 +110,9 @@ impl Driver {
         let time = |now: Instant| Time(0) + (now - started);
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
         self.pass_on_headroom();
+        let mut file = std::env::var("FO_DIR").ok().map(|it| std::fs::File::create(format!("{it}/turns.{}", self.id.0)).unwrap());
         loop {
+            let t0 = Instant::now();
             if self.borrowers.have_loans() {
                 self.take_back(&mut stalls);
             }
@@ -146,7 +148,9 @@ impl Driver {
             if lends && self.check_ending().is_ok() {
                 self.borrowers.hand_out(self.core.lend(time(now)));
             }
+            let t1 = Instant::now();
             self.carry_out(now);
+            let t2 = Instant::now();
             self.check_ending()?;
             wake_at = timer.into_iter().chain(stalls.next_timer()).min();
             if self.borrowers.have_loans() {
@@ -155,7 +159,31 @@ impl Driver {
                 self.network.stay_awake();
             }
             self.network.wait(wake_at)?;
-            self.network.receive(|inputs, now| self.core.handle_all(inputs, time(now)))?;
+            let (t3, t4) = (self.network.workload().turn_began, Instant::now());
+            let (mut lost, mut joined, mut rel, mut n, mut core) = (0, 0, 0, 0, std::time::Duration::ZERO);
+            self.network.receive(|inputs, now| {
+                if file.is_some() {
+                    n += inputs.len();
+                    for it in inputs.iter() {
+                        match it {
+                            Input::PeerLost(_) => lost += 1,
+                            Input::WorkerJoined(..) => joined += 1,
+                            Input::Worker(_, it) if matches!(it.request, tessel_wire::worker::Request::Release(_)) => rel += 1,
+                            _ => {}
+                        }
+                    }
+                }
+                self.core.handle_all(inputs, time(now));
+                core += now.elapsed();
+            })?;
+            if let Some(file) = &mut file {
+                use std::io::Write;
+                let at = SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64();
+                let [a, b, c, d, e, f] = [t1 - t0, t2 - t1, t3 - t2, t4 - t3, t4.elapsed() - core, core].map(|it| it.as_micros());
+                if a + b + d + e + f > 700 || lost + joined > 0 {
+                    _ = file.write_all(format!("{at} {a} {b} {c} {d} {e} {f} {lost} {joined} {rel} {n}\n").as_bytes());
+                }
+            }
         }
     }
 

@@ -98,3 +98,9 @@ pub(crate) fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     }
     Ok(found)
 }
+
+/// A trial's setting.
+pub fn fo(name: char) -> bool {
+    static ALL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ALL.get_or_init(|| std::env::var("FO").unwrap_or_default()).contains(name)
+}

@@ -29,7 +29,7 @@ pub struct Workload {
     lent: Duration,
     inputs: u32,
     turns: u32,
-    turn_began: Instant,
+    pub turn_began: Instant,
     /// Whether the loop worked for over a third of the last period.
     pub is_busy: bool,
     /// Whether that period had enough inputs for a pace, or left the loop saturated. Its share of work alone

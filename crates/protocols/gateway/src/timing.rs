@@ -68,3 +68,9 @@ pub const CLOCK_PROBE_INTERVAL: Duration = KEEPALIVE;
 pub const CALLS_WINDOW: Duration = times(WAKE_DEADLINE, 5);
 /// A gateway that has too many names of calls forgets those that have not been used for this long.
 pub const NAME_MEMORY: Duration = times(WAKE_DEADLINE, 600);
+
+/// A trial's setting.
+pub fn fo(name: char) -> bool {
+    static ALL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ALL.get_or_init(|| std::env::var("FO").unwrap_or_default()).contains(name)
+}

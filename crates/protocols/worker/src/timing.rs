@@ -54,3 +54,9 @@ pub const SLOW_BODY: Duration = HEARTBEAT;
 /// longer than a release lingers, so that a commit's report can go with its release.
 pub const REPORT_DELAY: Duration = part(RELEASE_LINGER, 1, 2);
 pub const LONGEST_REPORT_DELAY: Duration = part(RELEASE_LINGER, 3, 2);
+
+/// A trial's setting.
+pub fn fo(name: char) -> bool {
+    static ALL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ALL.get_or_init(|| std::env::var("FO").unwrap_or_default()).contains(name)
+}

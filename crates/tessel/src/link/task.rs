@@ -188,6 +188,9 @@ async fn reconnect(
     stalled: bool,
     failures: u32,
 ) -> Dialled {
+    if std::env::var("FO").is_ok_and(|it| it.contains('d')) {
+        sleep(Duration::from_millis(100 + super::random() % 300)).await;
+    }
     if failures > 1 {
         sleep(backoff(failures)).await;
     }

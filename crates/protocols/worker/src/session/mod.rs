@@ -502,6 +502,7 @@ impl Session {
         }
         self.knows_several_machines |= id == Welcome::ON_SEVERAL_MACHINES;
         self.holds.welcomed(&welcome);
+        self.releases.pause(self.names.session.0, now);
         (self.link, self.welcome) = (Link::Up, Some(Arc::new(welcome)));
         Ok(())
     }

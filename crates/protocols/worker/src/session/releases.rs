@@ -49,6 +49,7 @@ pub struct Releases {
     beats: FxHashMap<HostId, [Time; BEATS]>,
     /// Reused for the hosts of each release that is sent.
     buffer: Vec<HostId>,
+    paused_until: Time,
 }
 
 struct Release {
@@ -133,13 +134,13 @@ impl Releases {
 
     /// When the oldest unsent release has waited long enough.
     pub fn due(&self) -> Time {
-        self.recent.get(self.sent).map_or(Time::NEVER, |it| it.known + timing::RELEASE_LINGER)
+        self.recent.get(self.sent).map_or(Time::NEVER, |it| self.paused_until.max(it.known + timing::RELEASE_LINGER))
     }
 
     /// Emits the releases that this connection has not been sent.
     #[inline(always)]
     pub fn tell(&mut self, secret: Secret, now: Time, mut say: impl FnMut(&Request)) {
-        while let Some(release) = self.recent.get_mut(self.sent) {
+        while now >= self.paused_until && let Some(release) = self.recent.get_mut(self.sent) {
             (release.last_sent, release.record) = (now, None);
             let Release { id, timestamp, ref hosts, .. } = *release;
             let mut listed = std::mem::take(&mut self.buffer);
@@ -198,6 +199,12 @@ impl Releases {
 
     fn were_up_after(&self, release: &Release, time: Time) -> bool {
         release.hosts.iter().all(|host| self.heard.get(host).is_some_and(|&heard| heard > time))
+    }
+
+    pub fn pause(&mut self, seed: u64, now: Time) {
+        if self.recent.len() > 4 && timing::fo('r') {
+            self.paused_until = now + std::time::Duration::from_millis(250 + seed % 750);
+        }
     }
 
     pub fn disconnected(&mut self) {

@@ -50,7 +50,7 @@ impl Destination {
     }
 
     pub fn has_room(&self) -> bool {
-        self.window.has_room(0) && !(self.is_crowded() && self.window.in_flight() >= CROWDED_WINDOW)
+        timing::fo('w') || self.window.has_room(0) && !(self.is_crowded() && self.window.in_flight() >= CROWDED_WINDOW)
     }
 }
 
@@ -71,7 +71,7 @@ impl Default for Congestion {
 
 impl Congestion {
     pub fn has_budget(&self) -> bool {
-        self.budget.has_room(self.background)
+        timing::fo('b') || self.budget.has_room(self.background)
     }
 
     pub fn node(&mut self, node: NodeId) -> &mut Destination {
