@@ -67,6 +67,9 @@ impl Node {
 
 fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
     tessel_server::raise_file_limit();
+    if env::var("FO").is_ok_and(|it| it.contains('e')) {
+        _ = crate::memory::executor::appoint_executor();
+    }
 
     let (node, console) = start(settings, sibling)?;
     let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());

@@ -164,6 +164,13 @@ impl Leader {
         self.participant.intents.prefetch(ids, visit);
     }
 
+    /// Trial.
+    pub fn on_node_lost(&mut self, now: Time) {
+        if std::env::var("FO").is_ok_and(|it| it.contains('v')) {
+            self.scheduler.barriers.on_node_lost(now);
+        }
+    }
+
     /// Notes that messages to or from `node` may have been lost.
     pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
         self.watches.on_broken_link(node, now);

@@ -289,6 +289,7 @@ impl HostedReplica {
         leader.handle_broken_link(node, now);
         if is_dead {
             leader.participant().on_gateway_lost(node, now);
+            leader.on_node_lost(now);
         }
     }
 

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod executor;
 mod recycler;
 
 use std::ffi::c_long;

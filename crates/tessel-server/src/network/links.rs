@@ -88,12 +88,15 @@ struct Link {
     /// Whether the kernel may have bytes left to send, and what the last review found.
     needs_review: bool,
     is_window_closed: bool,
+    _high: Option<std::os::fd::OwnedFd>,
 }
 
 impl Link {
     fn new(mut connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
         connection.keep_large_buffer();
+        let _high = crate::system::fo('h').then(|| rustix::io::fcntl_dupfd_cloexec(connection.socket(), 3000).unwrap());
         Self {
+            _high,
             connection,
             framing: Framing::new(),
             theirs,

@@ -67,6 +67,7 @@ pub struct Barriers {
     last_voted: Option<SendOrder>,
     /// When a held vote may next be free to go.
     review_at: Option<Time>,
+    node_lost_at: Time,
 
     /// The keys that each reader has closed.
     closed_by: FxHashMap<Asker, Vec<Key>>,
@@ -95,13 +96,19 @@ impl Barriers {
         let is_moving = |writer: &Prepared| {
             writer
                 .since
-                .is_some_and(|at| view.now - at < timing::STUCK_INTENT_TIMEOUT || at > arrived)
+                .is_some_and(|at| at >= self.node_lost_at && (view.now - at < timing::STUCK_INTENT_TIMEOUT || at > arrived))
         };
         let is_holding = self.holds.get(&reader).is_some_and(|hold| view.now < hold.until);
         if !is_holding && view.intents.oldest_writer(blocked).is_none_or(is_moving) {
             let length = (view.now - arrived).clamp(timing::MIN_VOTE_HOLD, timing::MAX_VOTE_HOLD);
             self.hold_votes(reader, counts, view.now + length);
         }
+    }
+
+    pub fn on_node_lost(&mut self, now: Time) {
+        self.node_lost_at = now;
+        (self.holds, self.readers) = Default::default();
+        self.review_at = self.review_at.and(Some(Time(0)));
     }
 
     /// Removes both stages of a reader's barrier. Returns the keys that it had closed.

@@ -56,7 +56,7 @@ pub struct Scheduler {
     locks: Locks,
     leases: Leases,
     waiters: Waiters,
-    barriers: Barriers,
+    pub(crate) barriers: Barriers,
     reservations: Reservations,
     pub large: LargeCommits,
     wide: WideWork,
