@@ -98,9 +98,11 @@ pub fn check_places(history: &History, events: &[CommittedEvent]) -> Verdict {
         TimerEvent::Job(JobEvent::Submitted { job, is_new: true, .. }) => Some((job % 2, *it)),
         _ => None,
     };
-    for event in events.iter().filter(|it| gives_a_place(it.timer_event)) {
+    for (at, event) in events.iter().enumerate().filter(|it| gives_a_place(it.1.timer_event)) {
         let mut verdicts = event.commit.iter().flat_map(|id| &history.commits[id].verdicts);
-        if verdicts.any(|&(_, told)| told.is_some_and(|it| it != event.timestamp)) {
+        if verdicts.any(|&(_, told)| told.is_some_and(|it| it != event.timestamp))
+            && !is_cancelled_at_once(events, at)
+        {
             return Promise::InOrder.broken(format!("{event:?} has two timestamps"));
         }
     }
@@ -166,6 +168,29 @@ pub fn check_last_claims(events: &[CommittedEvent]) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether the same call went on to cancel the job of the event `at` this index. Its commit then gives that job no place.
+fn is_cancelled_at_once(events: &[CommittedEvent], at: usize) -> bool {
+    let job = match events[at].timer_event {
+        TimerEvent::Job(JobEvent::Submitted { job, .. } | JobEvent::Changed { job, .. }) => {
+            Some(job)
+        }
+        TimerEvent::Job(JobEvent::Stepped { lease: held, .. }) => {
+            events.iter().find_map(|it| match it.timer_event {
+                TimerEvent::Job(JobEvent::Claimed { job, lease, .. }) if lease == held => Some(job),
+                _ => None,
+            })
+        }
+        _ => None,
+    };
+    events[at..].iter().filter(|it| it.call == events[at].call).any(|it| {
+        matches!(
+            it.timer_event,
+            TimerEvent::Job(JobEvent::Changed { job: other, change: JobChange::Cancel, is_done: true })
+                if Some(other) == job
+        )
+    })
 }
 
 /// Whether the event puts a job in its queue's order, at a new place or back at its old one.

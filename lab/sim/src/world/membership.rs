@@ -192,6 +192,10 @@ impl World {
         if map.hosting.adopters.len() > self.map.hosting.adopters.len() {
             self.probes.hit("host taken over");
         }
+        // No one asks a removed node for its images, though its process may not have ended yet.
+        if self.map.members.keys().any(|node| !map.members.contains_key(node)) {
+            self.history.borrow_mut().upsets.push(self.now());
+        }
         self.map = map.clone();
         for &node in map.members.keys() {
             if node.0 as usize > self.machines.len() {
