@@ -38,9 +38,11 @@ figures are of the commit and the machine that it names. Older entries use older
 | [two-machines](two-machines.md) | commits wait for a second machine, and repairs do not | history: [founding](founding.md) replaced it |
 | [founding](founding.md) | a cluster is on one machine or on three and more, and stays so; why witnesses went | current |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
-| [slow machines](slow-machines.md) | leaving a slow network, going only where there is room, and three ways to flap | current |
+| [slow machines](slow-machines.md) | leaving a slow network, going only where there is room, and three ways to flap | partly: see [evidence-of-slowness](evidence-of-slowness.md) |
+| [evidence-of-slowness](evidence-of-slowness.md) | judging a machine by its last four seconds, and what stolen CPU looks like to a loop | current |
 | [tempo](tempo.md) | quicker elections for a busy host, fewer heartbeats for an idle one, and what a kill costs other calls | current |
 | [moving-to-another-node](moving-to-another-node.md) | what it costs when a dead node's workers all reconnect: needless dials, and holds as bitmaps | current |
+| [bystanders-of-a-failover](bystanders-of-a-failover.md) | why a failover slows the calls that do not need the dead node | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
 | [admission](admission.md) | one rule for when a restarted replica takes part, its exhaustive search, and what no rule can tell apart | current |
 | [dead-nodes](dead-nodes.md) | restarting beside a dead node: five replicas, and logging a member of three out | current |
@@ -50,6 +52,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [snapshots](snapshots.md) | reading one state without locks, and rerunning slow readers on it | current |
 | [ordered-maps](ordered-maps.md) | trees beside a hash table, inboxes for busy leaves, and waiting on a range | current |
+| [commuting-removals](commuting-removals.md) | keeping entries in inboxes while a crowd removes them, for an index on a status | current |
 | [altering-maps](altering-maps.md) | changing an ordered map's indexes and layout while it is in use | current |
 | [rota](rota.md) | wide batches, turns at a busy key and prefetching what follows a range, which all lost; `orders` on PostgreSQL | current |
 | [busy-sku](busy-sku.md) | the turn of a busy key, its limit, and the calls that waited beside it needlessly | current |
@@ -68,9 +71,10 @@ figures are of the commit and the machine that it names. Older entries use older
 | [reader role](reader-role.md) | a certificate that only reads and holds up no writer, and the log of who changed what | current |
 | [watch-leases](watch-leases.md) | one lease in place of five checks on a parked call's host | current |
 | [enrolling-again](enrolling-again.md) | keeping workers' handles through an override | current |
+| [losses-without-a-fix](losses-without-a-fix.md) | the losses of handles that are left, and why | current |
 | [numbering-requests](numbering-requests.md) | why a gateway gives each request its own number | current |
 | [layouts-and-epochs](layouts-and-epochs.md) | keeping an ordered map's writers to the layout that is in force | current |
-| [bounded-turns](bounded-turns.md) | one allowance for all the long work in a node's turn | a design, not built |
+| [bounded-turns](bounded-turns.md) | counting the work in a turn, slicing long work, and the loops that remain | current |
 
 | around them | about | status |
 | --- | --- | --- |
@@ -99,6 +103,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [manual](manual.md) | which document each fact belongs in | current |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness | current |
 | [one-comparison](one-comparison.md) | judging every read by what it would store, and what that costs Rust and Python | current |
+| [what-the-guard-cannot-see](what-the-guard-cannot-see.md) | the rewrites and indexes that no comparison can judge | current |
 | [comparing-in-go-and-java](comparing-in-go-and-java.md) | the same comparison in those clients | current |
 | [required-fields](required-fields.md) | indexes on fields that a type reads with a default | current |
 | [opening-0.6](opening-0.6.md) | freezing 0.5, and what was deleted with the support for 0.4 | current |
@@ -136,6 +141,9 @@ figures are of the commit and the machine that it names. Older entries use older
 | [thousand-nodes](thousand-nodes.md) | 1,000 nodes on one machine and on 167: what grows, and two collapses | current |
 | [fleet-of-0.5](fleet-of-0.5.md) | 1,000 nodes and 80 machines with 0.5: how two slow machines brought down the rest, the tail, and failovers | current |
 | [where-the-time-goes-on-many-machines](where-the-time-goes-on-many-machines.md) | the main job on 80 machines and 1,000 nodes: its phases, its limit, the causes of its tail and late wakeups, and what did not help | current |
+| [hops](hops.md) | a transfer hop by hop on 24 and 80 machines, and a dozen settings that changed each second | current |
+| [tail-of-0.6](tail-of-0.6.md) | releases 0.5 and 0.6 in turn on 80 machines, and where the time goes in each | current |
+| [what-pays](what-pays.md) | lending, prefetches, the quick tempo, shared reads and aligned code, each timed alone | current |
 | [suspicion](suspicion.md) | why a weak minority brought a large cluster down: the retry budget, patience, gossip of leaders and waiting acknowledgements | current |
 | [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines and on 32 cores | current |
 | [first-figures](first-figures.md) | every run behind the first full performance page | history |

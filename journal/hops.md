@@ -15,7 +15,7 @@ One machine cannot answer these, since its packets are nearly free and all its n
 The machines are virtual, with 4 cores unless more are named. Their network is a tunnel that runs on those cores, with a round trip of 2 ms when idle, and their hosts take CPU from them, which is called *stolen*.
 Each had one node and 300 unrelated workers, with TLS and 100,000 bins. A further machine ran the controller. Every answer was right. The run on 80 machines, which also had the first form of the new rule for slow leaders, failed by a wakeup of 1.1 s.
 
-The commit "Trace sampled commits hop by hop, with trial switches that change every second" has the trial build, and the next commit has the script that sums its trace up. Each node logged every turn, append, acknowledgement and flush, and one request in eight.
+The commit "Trace sampled commits hop by hop, with trial switches that change every second" has the trial build, and "Sum up a trace of hops" has the script that sums its trace up. Each node logged every turn, append, acknowledgement and flush, and one request in eight.
 The script follows each commit's **slowest** participant. It needs no common clock, since a hop between two nodes is a round trip less the time at the far end.
 
 Machines differ so much from minute to minute that separate runs hide a gain of a tenth. So all nodes **switched designs on each second of the wall clock**, within one run, and the benchmark kept each design's calls apart.

@@ -47,5 +47,7 @@ def test_known_issue_a_body_commits_nothing_without_its_goroutine(tmp_path: Path
         body = ["do", ["in_background", take], ["counter.add", ["get", "target"], 5]]
         driver.start(["atomically", body])[1].result(PATIENCE)
         counts = (["counter.get", ["get", name]] for name in ("source", "target"))
-        if sum(driver.ask("atomically", ["list", *counts])) != 10:
+        total = sum(driver.ask("atomically", ["list", *counts]))
+        if total == 15:
             raise HalfAppliedError
+        assert total == 10

@@ -206,6 +206,25 @@ fn no_lead_moves_among_machines_that_stutter_alike() {
     });
 }
 
+/// Each machine's stalls are drawn afresh four times a second. Most are short, and a few are ten times as long.
+/// A leader's bad spell then cannot be told from a slow machine (journal/evidence-of-slowness.md).
+#[test]
+#[should_panic(expected = "a lead moved for nothing")]
+fn known_issue_no_lead_moves_among_machines_that_stutter_at_random() {
+    for seed in 0..40 {
+        let world = &mut World::ready(3, 3, seed).unwrap();
+        let (mut dice, term) = (fastrand::Rng::with_seed(seed), term_of(world, A.host()));
+        for _ in 0..240 {
+            for node in world.nodes() {
+                let stall = ms([0, 0, 4, 4, 6, 6, 10, 10, 20, 50][dice.usize(..10)]);
+                world.inflict(Fault::Stutter(node, stall, ms(dice.u64(20..80))));
+            }
+            slowest_write(world, ms(250)).unwrap();
+        }
+        assert_eq!(term_of(world, A.host()), term, "a lead moved for nothing");
+    }
+}
+
 /// Node 3 takes in 1 Mbit/s, and `A` is written at three times that until node 3 is over four seconds behind.
 fn with_a_replica_behind_a_narrow_link() -> Verdict<World> {
     let hardware = Hardware { mbit_per_second: Some(1000), ..Hardware::plain(3, 3) };

@@ -229,6 +229,8 @@ fn known_issue_a_new_leader_need_not_answer_a_crowds_watches_before_an_old_park_
     while b.parking.next_timer() < Time::NEVER {
         b.turn();
     }
-    let is_set = b.watches_sent().iter().any(|(_, keys)| keys.contains(&KEY));
+    let sent = b.watches_sent();
+    assert!(!sent.is_empty(), "no watch was set again");
+    let is_set = sent.iter().any(|(_, keys)| keys.contains(&KEY));
     assert!(is_set, "the oldest park's wakeup waits for all the other watches");
 }

@@ -97,6 +97,21 @@ fn brief_delays_add_up() {
 }
 
 #[test]
+fn a_disk_that_is_slow_every_other_second_moves_a_lead() {
+    let mut group = loaded();
+    for delays in [SLOW_DISK, QUICK].repeat(5) {
+        run(&mut group, 1, |member, _| if member == A { delays } else { QUICK });
+    }
+    assert!(!group.serves(A));
+}
+
+#[test]
+fn mildly_slow_followers_take_the_lead_from_a_very_slow_machine() {
+    let stalls = [40_000, 2000, 2000].map(|stall_us| Delays { stall_us, ..QUICK });
+    assert_ne!(run(&mut loaded(), 4, |member, _| stalls[member])[7], A);
+}
+
+#[test]
 fn a_lead_does_not_go_to_a_slow_machine_in_a_quiet_spell() {
     let mut group = loaded();
     run(&mut group, 10, |member, _| [QUICK, HALF_CPU, HALF_CPU][member]);
