@@ -92,7 +92,7 @@ All are from reading, but for the one that has a test.
 | handles | `Holds::roots`, whose pages need a new message, and `RootSet::add`; `Holds::to_deposit`, `expire`, `quiet_among` and `holders_of`; the drop of a session's `VarSet` |
 | workers | `inherit_enrolments`, which has an expected failure in `turns.rs`; `Sessions::renew_fallbacks`, `waiting`, `count_waiting`, `arrivals` and `has_open_commit` |
 | outcomes | `Participant::inherit` and `sweep`; `Orphans::review`, `forget` and `needed`; `results::of_sessions`; `HostedReplica::status`; `Pinned::open` and `prepared` |
-| reserved jobs | one pass in each turn, in `Spares::list` and in the watches' `free_jobs` |
+| reserved jobs | a pass for each claim that follows its attempt's own writes; one pass in each turn, in `Spares::list` and in the watches' `free_jobs` |
 | watches | the host's `drop_subscribers` and `end_watches_on_deleted`; the drop of a deposed leader's tables |
 | parks | `Parking::parked_on`; passing once over the orphans that are due; `reruns_of` and `Scheduler::calls_of`, at each close |
 | calls with locks | `hurry_lock_holders`, `keys_in_use` and `over_lock_limit`; the host's `Leases::sweep` and `Waiters::sweep`; `Scheduler::awaited` |

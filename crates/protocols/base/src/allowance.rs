@@ -49,6 +49,8 @@ impl Allowance {
     #[inline]
     pub fn spend(&mut self, steps: usize) {
         self.left = self.left.saturating_sub(steps);
+        #[cfg(feature = "sabotage")]
+        SPENT.set(SPENT.get() + steps as u64);
     }
 
     /// Whether some work may be done in this turn. If so, its `steps` are counted.
@@ -92,6 +94,13 @@ pub fn few() -> usize {
 #[cfg(feature = "sabotage")]
 thread_local! {
     static STEPS: std::cell::Cell<usize> = const { std::cell::Cell::new(Allowance::STEPS) };
+    static SPENT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// How many steps this thread has taken, if a test has lowered its allowances. Otherwise it is zero.
+#[cfg(feature = "sabotage")]
+pub fn steps_in_small_slices() -> u64 {
+    if steps() < Allowance::STEPS { SPENT.get() } else { 0 }
 }
 
 /// Runs `test` with allowances of this size on this thread, so that a small load is sliced too.

@@ -97,13 +97,15 @@ pub struct Schedule {
     spins: u32,
     /// Its progress when it last asked so.
     progress: u64,
+    /// The steps that it has taken under a lowered allowance. Those are progress too, since a small load then takes many turns.
+    pub steps: u64,
 }
 
 impl Schedule {
     const MOST_SPINS: u32 = 100;
 
     pub fn new() -> Self {
-        Self { next: Time::NEVER, paused: false, spins: 0, progress: 0 }
+        Self { next: Time::NEVER, paused: false, spins: 0, progress: 0, steps: 0 }
     }
 
     /// Whether a run at `time` needs an event: it does not if an earlier one is coming.
@@ -135,7 +137,7 @@ impl Schedule {
             return;
         }
         // The progress may date from an earlier turn, so this turn counts either way.
-        let progress = progress();
+        let progress = progress() + self.steps;
         let has_advanced = std::mem::replace(&mut self.progress, progress) < progress;
         self.spins = if has_advanced { 1 } else { self.spins + 1 };
         assert!(self.spins < Self::MOST_SPINS, "an idle process's timer does not move forward");

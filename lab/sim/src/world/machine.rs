@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessel_base::{MachineTime, Time, WallClock};
+use tessel_base::{MachineTime, Time, WallClock, allowance};
 use tessel_io::disk::{DiskEvent, DiskJob};
 use tessel_io::{Effect, Fullness, Input};
 use tessel_node::{Fence, Node, Origin};
@@ -254,7 +254,9 @@ impl World {
         process.polled = local;
         let (mut effects, boot) = (Vec::new(), now + process.boot_ahead);
         process.node.set_machine_time(MachineTime { wall: wall_clock, boot, at: local });
+        let steps = allowance::steps_in_small_slices();
         process.node.poll(local, &mut effects);
+        process.schedule.steps += allowance::steps_in_small_slices() - steps;
         meter::end_turn(began);
         self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
         let timer = process.clock.reaches(process.node.next_timer());

@@ -7,6 +7,8 @@
 //! claims have used up its [`Allowance`], the rest share one list of a queue's **spare** jobs.
 //!
 //! - A spare job is reserved only if it can still be claimed, so groups keep their limits and their order.
+//! - A claim still gets a job that its own transaction has locked, but only if that comes before the first spare one.
+//! - A claim that follows its attempt's own writes to the queue sees another order, so it has no use for the list.
 //! - A list lasts for one turn. A claim may miss a job that was put or released since the list was made, as it
 //!   would have if it had come earlier in that turn. If it then waits, it is soon attempted again.
 
@@ -15,7 +17,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use tessel_base::allowance::few;
 use tessel_base::{Allowance, Time};
-use tessel_state::Items;
+use tessel_state::{Items, Variable};
 use tessel_wire::{Access, Ask, Key, Priority, VarId};
 
 use super::Scheduler;
@@ -39,6 +41,8 @@ pub struct JobSearch {
 #[derive(Clone, Debug, Default)]
 struct Spares {
     jobs: VecDeque<u64>,
+    /// The place in the queue's order of every job up to the last of those, whether it is free or not.
+    places: FxHashMap<u64, usize>,
     /// Whether the queue had no others.
     is_all: bool,
 }
@@ -46,15 +50,16 @@ struct Spares {
 impl Spares {
     /// Lists as many free jobs as it passes over others, so that a turn's listings take linear time together.
     fn list(bag: &Items, is_free: impl Fn(u64) -> bool) -> Self {
-        let (mut jobs, mut passed) = (VecDeque::new(), 0);
-        for index in bag.candidates(&[]).map(|it| it.index) {
+        let (mut jobs, mut places, mut passed) = (VecDeque::new(), FxHashMap::default(), 0);
+        for (place, index) in bag.candidates(&[]).map(|it| it.index).enumerate() {
             match is_free(index) {
                 false => passed += 1,
-                true if jobs.len() > passed => return Self { jobs, is_all: false },
+                true if jobs.len() > passed => return Self { jobs, places, is_all: false },
                 true => jobs.push_back(index),
             }
+            places.insert(index, place);
         }
-        Self { jobs, is_all: true }
+        Self { jobs, places, is_all: true }
     }
 }
 
@@ -102,7 +107,9 @@ impl Scheduler {
         bag: &Items,
         view: View,
     ) -> Option<u64> {
-        let reach = self.job_search.reach(view.now);
+        let stored = view.state.variable(var).and_then(Variable::items);
+        let is_as_stored = stored.is_some_and(|it| std::ptr::eq(it, bag));
+        let reach = if is_as_stored { self.job_search.reach(view.now) } else { usize::MAX };
         for (passed, index) in bag.candidates(&[]).map(|it| it.index).enumerate() {
             if passed == reach {
                 return self.spare_job(priority, var, bag, view);
@@ -114,7 +121,7 @@ impl Scheduler {
         None
     }
 
-    /// A job that this transaction has reserved already, or else the first spare one.
+    /// The first spare job, or an earlier one that this transaction has locked.
     fn spare_job(
         &mut self,
         priority: Priority,
@@ -126,24 +133,23 @@ impl Scheduler {
         let can_claim = |index| {
             is_free(index) && (bag.is_candidate(index) || !rules::SpareJobsAreCheckedAgain.kept())
         };
-        let own = self.leases.locked_keys(priority).filter(|key| key.var == var).take(few());
-        if let Some(index) =
-            own.map(|key| key.index).find(|&it| is_free(it) && bag.is_candidate(it))
-        {
-            return Some(index);
-        }
         if std::mem::replace(&mut self.job_search.listed_at, view.now) != view.now {
             self.job_search.spares.clear();
         }
         let spares = self.job_search.spares.entry(var).or_default();
         while spares.jobs.pop_front_if(|index| !can_claim(*index)).is_some() {}
-        if spares.jobs.is_empty() && spares.is_all {
-            self.notify_later(var.head(), view.now);
-            return None;
-        } else if spares.jobs.is_empty() {
+        let is_used_up = spares.jobs.is_empty() && spares.is_all;
+        if spares.jobs.is_empty() && !is_used_up {
             *spares = Spares::list(bag, is_free);
         }
-        spares.jobs.front().copied()
+        let own = self.leases.locked_keys(priority).filter(|key| key.var == var);
+        let own = own.map(|key| key.index).filter(|it| spares.places.contains_key(it));
+        let own = own.filter(|&it| is_free(it) && bag.is_candidate(it));
+        let first = own.chain(spares.jobs.front().copied()).min_by_key(|it| spares.places[it]);
+        if first.is_none() && is_used_up {
+            self.notify_later(var.head(), view.now);
+        }
+        first
     }
 
     /// Whether a deferred take should choose this item or job.

@@ -74,3 +74,18 @@ fn a_spare_job_that_has_been_taken_is_not_offered() {
     assert_eq!(next_job(), Some(CROWD + 2));
     assert_eq!(rules::SpareJobsAreCheckedAgain.broken_in(next_job), Some(CROWD + 1));
 }
+
+#[test]
+fn a_claim_does_not_jump_to_a_later_job_that_its_call_has_locked() {
+    for lock in [Lock::Shared, Lock::Exclusive] {
+        let mut b = with_jobs(1000);
+        (1..=CROWD).for_each(|n| claim(&mut b, n, n));
+        for (call, later) in [(900, 1000), (901, CROWD + 10)] {
+            let asks = vec![Ask { key: BAG.var.at(later), want: Want::Exact, lock }];
+            let read = Query::Read { asks, at: Timestamp::NEVER };
+            in_this_turn(&mut b, 1000 + call, Request::Query(priority(call), read.into()));
+            claim(&mut b, call, call);
+        }
+        assert_eq!([900, 901].map(|n| job_of(&mut b, n)), [Some(CROWD + 1), Some(CROWD + 2)]);
+    }
+}
