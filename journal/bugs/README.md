@@ -34,6 +34,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The archive example lost orders, and stopped at some](archive-example-lost-orders.md).
 - [`restore --check` passed a damaged base, and failed a sound folder](check-passed-a-damaged-base.md).
 - [A forked child's first call ignored its limit](childs-first-call-ignored-its-limit.md).
+- [A claim took a job that its transaction had only looked up](claim-took-a-job-that-it-had-looked-up.md).
 - [The commands counted on replicas that could not acknowledge](commands-counted-on-unfit-replicas.md).
 - [A waiting consumer starves beside deferred takes](consumer-starves-beside-deferred-takes.md). **Open.**
 - [A type's own code lost a taken item in Python and Rust](decoder-lost-a-taken-item.md).
