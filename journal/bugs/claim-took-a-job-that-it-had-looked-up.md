@@ -8,6 +8,7 @@
 
 **The fix.** The list of spare jobs now has the place of every job that it passed. A transaction's own job counts only if it comes before the first spare one.
 A claim that follows its attempt's own writes sees another order, so it no longer makes or uses the shared list.
+A second reader found that a job whose priority was lowered in the same turn kept its place in the list, so a spare job must now have the version that was listed.
 
 **The cost.** Such claims search from the front, as in 0.5. So thousands of bodies that each claim several jobs can still make a long turn.
 

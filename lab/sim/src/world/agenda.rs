@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tessel_base::Time;
+use tessel_base::{Allowance, Time};
 
 use crate::dice::Dice;
 
@@ -97,15 +97,17 @@ pub struct Schedule {
     spins: u32,
     /// Its progress when it last asked so.
     progress: u64,
-    /// The steps that it has taken under a lowered allowance. Those are progress too, since a small load then takes many turns.
+    /// The steps that it has taken meanwhile under a lowered allowance, in which a small load takes many turns.
+    /// As many as one shipped allowance are progress too.
     pub steps: u64,
+    counted_steps: u64,
 }
 
 impl Schedule {
     const MOST_SPINS: u32 = 100;
 
     pub fn new() -> Self {
-        Self { next: Time::NEVER, paused: false, spins: 0, progress: 0, steps: 0 }
+        Self { next: Time::NEVER, paused: false, spins: 0, progress: 0, steps: 0, counted_steps: 0 }
     }
 
     /// Whether a run at `time` needs an event: it does not if an earlier one is coming.
@@ -133,13 +135,15 @@ impl Schedule {
         progress: impl FnOnce() -> u64,
     ) {
         if had_input || timer > now {
-            self.spins = 0;
+            (self.spins, self.steps, self.counted_steps) = (0, 0, 0);
             return;
         }
         // The progress may date from an earlier turn, so this turn counts either way.
-        let progress = progress() + self.steps;
+        let progress = progress();
+        let steps = self.steps.min(Allowance::STEPS as u64);
+        let has_stepped = std::mem::replace(&mut self.counted_steps, steps) < steps;
         let has_advanced = std::mem::replace(&mut self.progress, progress) < progress;
-        self.spins = if has_advanced { 1 } else { self.spins + 1 };
+        self.spins = if has_advanced || has_stepped { 1 } else { self.spins + 1 };
         assert!(self.spins < Self::MOST_SPINS, "an idle process's timer does not move forward");
     }
 }

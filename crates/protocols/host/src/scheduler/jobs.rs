@@ -6,19 +6,20 @@
 //! Thousands of claims that each passed over all the earlier ones' jobs would take quadratic time. So once a turn's
 //! claims have used up its [`Allowance`], the rest share one list of a queue's **spare** jobs.
 //!
-//! - A spare job is reserved only if it can still be claimed, so groups keep their limits and their order.
+//! - A spare job is reserved only if it is unchanged and can still be claimed, so groups keep their limits and their order.
 //! - A claim still gets a job that its own transaction has locked, but only if that comes before the first spare one.
 //! - A claim that follows its attempt's own writes to the queue sees another order, so it has no use for the list.
-//! - A list lasts for one turn. A claim may miss a job that was put or released since the list was made, as it
-//!   would have if it had come earlier in that turn. If it then waits, it is soon attempted again.
+//! - A list lasts for one turn. A claim may miss a job that was put, changed or released since the list was made, or a
+//!   change of the groups' turns, as it would have if it had come earlier in that turn. If it then waits, it is soon attempted again.
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use tessel_base::allowance::few;
 use tessel_base::{Allowance, Time};
+use tessel_shapes::Behaviour;
 use tessel_state::{Items, Variable};
-use tessel_wire::{Access, Ask, Key, Priority, VarId};
+use tessel_wire::{Access, Ask, Key, Priority, Timestamp, VarId};
 
 use super::Scheduler;
 use super::items::wait_for_item;
@@ -41,8 +42,8 @@ pub struct JobSearch {
 #[derive(Clone, Debug, Default)]
 struct Spares {
     jobs: VecDeque<u64>,
-    /// The place in the queue's order of every job up to the last of those, whether it is free or not.
-    places: FxHashMap<u64, usize>,
+    /// The place in the queue's order, and the version, of every job up to the last of those, whether it is free or not.
+    places: FxHashMap<u64, (usize, Timestamp)>,
     /// Whether the queue had no others.
     is_all: bool,
 }
@@ -57,7 +58,7 @@ impl Spares {
                 true if jobs.len() > passed => return Self { jobs, places, is_all: false },
                 true => jobs.push_back(index),
             }
-            places.insert(index, place);
+            places.insert(index, (place, bag.version(index)));
         }
         Self { jobs, places, is_all: true }
     }
@@ -130,21 +131,27 @@ impl Scheduler {
         view: View,
     ) -> Option<u64> {
         let is_free = |index| is_free(&self.locks, priority, var.at(index), bag, view);
-        let can_claim = |index| {
-            is_free(index) && (bag.is_candidate(index) || !rules::SpareJobsAreCheckedAgain.kept())
-        };
         if std::mem::replace(&mut self.job_search.listed_at, view.now) != view.now {
             self.job_search.spares.clear();
         }
         let spares = self.job_search.spares.entry(var).or_default();
-        while spares.jobs.pop_front_if(|index| !can_claim(*index)).is_some() {}
+        let can_claim = |spares: &Spares, index| {
+            let is_as_listed = || {
+                spares.places.get(&index).is_some_and(|it| it.1 == bag.version(index))
+                    && bag.is_candidate(index)
+            };
+            is_free(index) && (!rules::SpareJobsAreCheckedAgain.kept() || is_as_listed())
+        };
+        while spares.jobs.front().is_some_and(|&index| !can_claim(spares, index)) {
+            spares.jobs.pop_front();
+        }
         let is_used_up = spares.jobs.is_empty() && spares.is_all;
         if spares.jobs.is_empty() && !is_used_up {
             *spares = Spares::list(bag, is_free);
         }
         let own = self.leases.locked_keys(priority).filter(|key| key.var == var);
         let own = own.map(|key| key.index).filter(|it| spares.places.contains_key(it));
-        let own = own.filter(|&it| is_free(it) && bag.is_candidate(it));
+        let own = own.filter(|&it| can_claim(spares, it));
         let first = own.chain(spares.jobs.front().copied()).min_by_key(|it| spares.places[it]);
         if first.is_none() && is_used_up {
             self.notify_later(var.head(), view.now);

@@ -1,6 +1,6 @@
 //! More claims in one turn than its allowance covers.
 
-use tessel_wire::jobs::{About, Question, Report, Run};
+use tessel_wire::jobs::{About, Job, JobKey, Question, Report, Run, TALLY};
 
 use super::*;
 
@@ -75,17 +75,41 @@ fn a_spare_job_that_has_been_taken_is_not_offered() {
     assert_eq!(rules::SpareJobsAreCheckedAgain.broken_in(next_job), Some(CROWD + 1));
 }
 
+/// The index of a job that has a record.
+const RECORD: u64 = JobKey::Generated.at(1);
+
+/// Stores that job. With a priority of zero, it comes just after the plain job `after`.
+fn write_record(b: &mut Bench, after: u64, priority: i32, version: u64) {
+    let job = Job { bytes: &[0], priority, place: (Timestamp(after), 1), ..Job::default() };
+    for (index, content) in [(TALLY, Content::Count(0)), (RECORD, Content::Value(job.to_value()))] {
+        let cell = Cell { version: Timestamp(version), content };
+        b.speculative.mutation(Mutation::Cell(BAG.var.at(index), cell));
+    }
+}
+
 #[test]
 fn a_claim_does_not_jump_to_a_later_job_that_its_call_has_locked() {
-    for lock in [Lock::Shared, Lock::Exclusive] {
+    for (lock, after) in [(Lock::Shared, 1000), (Lock::Exclusive, CROWD + 10)] {
         let mut b = with_jobs(1000);
+        write_record(&mut b, after, 0, 1001);
         (1..=CROWD).for_each(|n| claim(&mut b, n, n));
-        for (call, later) in [(900, 1000), (901, CROWD + 10)] {
-            let asks = vec![Ask { key: BAG.var.at(later), want: Want::Exact, lock }];
-            let read = Query::Read { asks, at: Timestamp::NEVER };
-            in_this_turn(&mut b, 1000 + call, Request::Query(priority(call), read.into()));
-            claim(&mut b, call, call);
-        }
-        assert_eq!([900, 901].map(|n| job_of(&mut b, n)), [Some(CROWD + 1), Some(CROWD + 2)]);
+        let asks = vec![Ask { key: BAG.var.at(RECORD), want: Want::Exact, lock }];
+        let read = Query::Read { asks, at: Timestamp::NEVER };
+        in_this_turn(&mut b, 899, Request::Query(priority(900), read.into()));
+        claim(&mut b, 900, 900);
+        assert_eq!(job_of(&mut b, 900), Some(CROWD + 1));
     }
+}
+
+#[test]
+fn a_spare_job_whose_priority_is_lowered_loses_its_place() {
+    let next_job = |lowered_to: Option<i32>| {
+        let mut b = with_jobs(1000);
+        write_record(&mut b, CROWD, 0, 1001);
+        (1..=CROWD).for_each(|n| claim(&mut b, n, n));
+        lowered_to.inspect(|&priority| write_record(&mut b, CROWD, priority, 1002));
+        claim(&mut b, 900, 900);
+        job_of(&mut b, 900)
+    };
+    assert_eq!([None, Some(-1)].map(next_job), [Some(RECORD), Some(CROWD + 1)]);
 }
