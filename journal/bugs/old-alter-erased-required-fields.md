@@ -17,3 +17,6 @@ The other places fail. Release 0.5 refuses a layout with one more item, and so c
 that were stored in between. `tessel alter --rebuild-index` of 0.6 names any such record.
 
 **The test.** `test_an_alteration_by_the_last_release_keeps_the_required_fields` in `python/tests/mixed_releases.py`, which runs that release's command.
+
+**Open.** An outside test of this fix had 0.5 drop a required field's last index and add it again, with a record that lacked the field stored in between. The mark outlives that, so a typed `alter` checks nothing,
+and the index misses that record. The fix is kept, since any alteration by 0.5 used to erase the mark. The expected failure is in `python/tests/mixed_releases.py`.

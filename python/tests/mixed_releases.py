@@ -231,3 +231,36 @@ def test_an_alteration_by_the_last_release_keeps_the_required_fields(address: st
     with tessel.connect(address) as t:
         t.atomically((shops := t.lookup("shops")).insert, 3, {"name": "c", "price": "2"})
         assert [key for key, _ in t.atomically(shops.range, index="price")] == [1, 3, 2]
+
+
+def test_a_number_that_the_last_release_has_declared_outlives_its_index(address: str) -> None:
+    with tessel.connect(address) as t:
+        t.register("priced", shops := t.ordered_map().of(int, Shop))
+        t.load(shops, {1: Shop("a", price="10"), 2: Shop("b", price="9.5")})
+    run(OLD, address, "alter", "priced", "--add-index=price=price", "--number=price")
+    run(NEW, address, "alter", "priced", "--drop-index=price")
+    with tessel.connect(address) as t:
+        t.alter(shops := t.lookup("priced").of(int, Shop), add_indexes={"price": ["price"]})
+        assert [key for key, _ in t.atomically(shops.range, index="price")] == [2, 1]
+
+
+class MissedRecordError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=MissedRecordError)
+def test_known_issue_an_index_that_the_last_release_adds_again_is_checked(address: str) -> None:
+    indexes = {"region": ["region"]}
+    with tessel.connect(address) as t:
+        t.register("branches", t.ordered_map(indexes=indexes, of=(int, Shop)))
+    run(OLD, address, "alter", "branches", "--drop-index=region")
+    with tessel.connect(address) as t:
+        t.atomically(t.lookup("branches").insert, 1, {"name": "a"})
+    run(OLD, address, "alter", "branches", "--add-index=region=region")
+    with tessel.connect(address) as t:
+        try:
+            t.alter(shops := t.lookup("branches").of(int, Shop), add_indexes=indexes)
+        except tessel.Misuse:
+            return
+        if not t.atomically(shops.range, index="region", equal="eu"):
+            raise MissedRecordError

@@ -143,6 +143,21 @@ def test_a_former_decimal_is_indexed_as_text_unless_it_was_declared_a_number(
     assert found == ([1, 2] if numbers else [1])
 
 
+@dataclass
+class LooseOffer:
+    price: Any
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_decimal_stays_a_number_under_a_type_that_is_not_text(
+    t: tessel.Tessel,
+) -> None:
+    offers = t.ordered_map(of=(int, Shop)).of(int, LooseOffer)
+    t.load(offers, {1: LooseOffer("10"), 2: LooseOffer("9.5")})
+    t.alter(offers, add_indexes={"it": ["price"]})
+    assert [key for key, _ in t.atomically(offers.range, index="it")] == [2, 1]
+
+
 def test_the_command_makes_text_of_an_indexed_decimal(t: tessel.Tessel, cluster: Cluster) -> None:
     offers = t.ordered_map(indexes={"it": ["price"]}, of=(int, Shop)).of(int, Offer)
     t.load(offers, {1: Offer("1.1"), 2: Offer("1.10")})

@@ -86,8 +86,9 @@ pub struct Order {
     pub collation: Collation,
     /// The map's fields that sort as numbers.
     pub numbers: Vec<String>,
-    /// Those of them that a program has declared by name. A type has shown the others, and a later type may differ.
-    pub declared: Vec<String>,
+    /// Those of them that only a type has shown, so that a later type may differ. The others were declared by name,
+    /// or may have been, since release 0.5 does not record which.
+    pub inferred: Vec<String>,
     /// The map's indexed fields that every record must have. A type that has declared the index reads a missing one as
     /// a default, whereas the index would take it for nil.
     pub required: Vec<String>,

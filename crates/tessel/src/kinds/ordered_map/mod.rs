@@ -160,8 +160,9 @@ impl Schema {
         let is_indexed = |field: &&String| self.indexes.iter().any(|it| it.1.contains(field));
         let numbers = self.numbers.iter().chain(&self.decimals).chain(&typed.decimals);
         let required = self.defaulted.iter().chain(&typed.defaulted).filter(is_indexed);
+        let inferred = numbers.clone().filter(|it| !self.numbers.contains(it));
         let name =
-            stored::name_of_keys(BTreeSet::from_iter(required), BTreeSet::from_iter(&self.numbers));
+            stored::name_of_keys(BTreeSet::from_iter(required), BTreeSet::from_iter(inferred));
         (name, numbers.cloned().collect())
     }
 

@@ -12,19 +12,19 @@ use crate::kinds::record_map::layout::RecordLayout;
 use crate::{AnyHandle, Dynamic, Id, Kind, Result, binding, value};
 
 const REQUIRED: &str = "required";
-const DECLARED: &str = "declared";
+const INFERRED: &str = "inferred";
 
-/// The stored name of the keys' order, which lists the [required](Order::required) and the [declared](Order::declared)
+/// The stored name of the keys' order, which lists the [required](Order::required) and the [inferred](Order::inferred)
 /// fields, as in `required 4 rank`. The number is the length of the field's name.
 ///
 /// A client of release 0.5 refuses a layout with one more item, and its alterations prune the list of numbers. But it
 /// stores this name as it has found it.
 pub(super) fn name_of_keys<'a>(
     required: impl IntoIterator<Item = &'a String>,
-    declared: impl IntoIterator<Item = &'a String>,
+    inferred: impl IntoIterator<Item = &'a String>,
 ) -> String {
     let required = required.into_iter().map(|field| (REQUIRED, field));
-    let all = required.chain(declared.into_iter().map(|field| (DECLARED, field)));
+    let all = required.chain(inferred.into_iter().map(|field| (INFERRED, field)));
     all.map(|(kind, field)| format!("{kind} {} {field}", field.len())).collect()
 }
 
@@ -158,18 +158,18 @@ fn orders_in(mut stored: Vec<StoredOrder>, numbers: Option<Vec<String>>) -> Opti
         Some(Vec::from_iter(fields.filter(stays)))
     };
     let required = listed(REQUIRED, &|field| stored.iter().any(|order| order.1.contains(field)))?;
-    let declared = listed(DECLARED, &|field| numbers.contains(field))?;
+    let inferred = listed(INFERRED, &|field| numbers.contains(field))?;
     let order = |StoredOrder(name, fields, trees, is_added, placing)| {
         let trees = trees.iter().map(|tree| Some(binding::unheld(tree)?.id().var));
         let trees = trees.collect::<Option<_>>()?;
-        let (numbers, declared, required) = (numbers.clone(), declared.clone(), required.clone());
+        let (numbers, inferred, required) = (numbers.clone(), inferred.clone(), required.clone());
         Some(Order {
             name,
             fields,
             trees,
             collation,
             numbers,
-            declared,
+            inferred,
             required,
             is_added,
             placing,
@@ -183,7 +183,7 @@ fn stored_orders(orders: &[Order], map: &AnyHandle) -> Dynamic {
     let stored = |order: &Order| {
         let fields = order.fields.iter().map(String::as_str).collect();
         let name = match order.fields.is_empty() {
-            true => name_of_keys(&order.required, &order.declared),
+            true => name_of_keys(&order.required, &order.inferred),
             false => order.name.clone(),
         };
         let items = [name.into(), fields, order.trees.iter().map(handle).collect()];

@@ -190,9 +190,11 @@ impl Alteration {
         let kept = keys.required.iter().filter(is_indexed);
         let required =
             Vec::from_iter(BTreeSet::from_iter(kept.chain(&self.typed.defaulted).cloned()));
-        let is_named =
-            |it: &&String| keys.declared.contains(it) || self.choices.numbers.contains(it);
-        let declared = Vec::from_iter(choices.numbers.iter().filter(is_named).cloned());
+        let is_inferred = |it: &&String| {
+            (keys.inferred.contains(it) || !keys.numbers.contains(it))
+                && !self.choices.numbers.contains(it)
+        };
+        let inferred = Vec::from_iter(choices.numbers.iter().filter(is_inferred).cloned());
         let only_drops = self.builds_nothing() && !self.dropped.is_empty();
         for order in &mut orders {
             let is_declared = |it| {
@@ -208,7 +210,7 @@ impl Alteration {
                 (order.trees, order.collation) = (Vec::new(), Collation::V0_4);
             }
             (order.numbers, order.placing) = (choices.numbers.clone(), placing);
-            (order.declared, order.required) = (declared.clone(), required.clone());
+            (order.inferred, order.required) = (inferred.clone(), required.clone());
         }
         Ok(Pending { id: crate::link::random() as u32, orders, records, choices })
     }
@@ -256,7 +258,7 @@ impl Alteration {
                     trees: Vec::new(),
                     collation: Collation::V0_4,
                     numbers: Vec::new(),
-                    declared: Vec::new(),
+                    inferred: Vec::new(),
                     required: Vec::new(),
                     is_added: true,
                     placing: 0,
@@ -282,7 +284,7 @@ impl Alteration {
         let is_retyped = |name: &String| {
             self.typed.known.contains(name)
                 && !old.contains(&name[..])
-                && !keys.declared.contains(name)
+                && keys.inferred.contains(name)
         };
         let stays = |name: &&String| {
             !is_retyped(name) && (!texts.contains(name) || self.keeps_index_on(name, layout))
