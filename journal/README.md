@@ -52,7 +52,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [snapshots](snapshots.md) | reading one state without locks, and rerunning slow readers on it | current |
 | [ordered-maps](ordered-maps.md) | trees beside a hash table, inboxes for busy leaves, and waiting on a range | current |
-| [commuting-removals](commuting-removals.md) | keeping entries in inboxes while a crowd removes them, for an index on a status | current |
+| [commuting-removals](commuting-removals.md) | keeping entries in inboxes while a crowd removes them, for an index on a status | history: it starved some calls, and was undone |
 | [altering-maps](altering-maps.md) | changing an ordered map's indexes and layout while it is in use | current |
 | [rota](rota.md) | wide batches, turns at a busy key and prefetching what follows a range, which all lost; `orders` on PostgreSQL | current |
 | [busy-sku](busy-sku.md) | the turn of a busy key, its limit, and the calls that waited beside it needlessly | current |

@@ -1,5 +1,9 @@
 # Removals that commute
 
+**This design was built in `408f4f37`, and then undone.** An outside test found no wrong answer in about 20 runs of crowds. But with 750 Python tasks on three busy cores and no fault, 480 to 950 calls in each run took over 10 s, and some 30 s.
+Before, 5 to 13 did, at a third of the rate. The cause was not traced. Ascending inserts of long keys also ran at 55 to 75% of their old rate. A promise of progress comes before a rate.
+The rest of this page describes that commit.
+
 An [index on a status](bugs/status-index-collapses.md) left a fifth of the writes that an index on a customer did, or less. The target was 0.7.
 [Inboxes](ordered-maps.md) already let removals commute, but only while the entry is still in one. Everything that drained an inbox took that away.
 

@@ -200,10 +200,8 @@ A model that wrote none of them read every line that tests lost from `7f84d3fe` 
 | A leader's stalls of 40 ms, beside followers' of 2 ms, had to move no lead. The followers' are now 14 ms. | **The old case asserted the bug.** Another test now requires that it moves the lead. |
 | A disk that was slow in every other second had to move no lead. Its rests are now 3 s. | The same. |
 | The simulator counts the sleep before a stall, up to 50 ms. | **More generous than the driver,** which sleeps for at most 15 ms after one. It may flatter the stories of three seconds. Real nodes took 2.4 to 2.8 s. |
-| The expected failure of late wakeups on ranges has another load. | The limit is the same. The old load stopped showing the bug, and no test runs it now. |
 | The check of trees accepts a reader that saw the empty first state. | **Sound.** That state is legal, and stale reads are still caught. |
 | A Go test's second struct has another name for its field. | **It follows a declared change:** structs of one shape now share a loss. |
-| The load that plants a contended index for `tessel top` also reads a range. | **The old load plants nothing now:** its calls take 1.0 attempts, since removals commute. With the range they take 2.1. The assertions are the same. |
 | A commit that places a job may have two timestamps, if the same call cancels that job. | **The check was wrong.** Seed 295 of `--timers` put a job off and cancelled it, so its only write deleted the record, and no place rested on its timestamp. |
 | A snapshot may be lost as a node is removed from the map, and not only as its process ends. | **The check was wrong.** In seed 217 of `--grow --deferred --kinds --snapshots`, a drained node had the image, and was removed 0.75 ms before the read. The manual says that a snapshot is then lost. |
 | The check for a spinning node counts the steps of a lowered allowance as progress, up to one shipped allowance between two inputs. | **The check was wrong for such seeds.** In seed 421 of `--trees`, a node took one step in each of over 100 turns, just after a failover. Seeds with the shipped allowance are checked as before. |

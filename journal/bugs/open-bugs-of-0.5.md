@@ -43,8 +43,8 @@ Each test's name begins with `known_issue_`, which the table leaves out. They ar
 | An alteration cannot resume after a restore that merges hosts. | The plan's hosts are plain numbers, which `backup/transplant.rs` does not map. | none |
 | An audit line does not name the certificate of a command that runs on a node's machine. | The command has moved to the Unix socket, which has no certificate (`Caller::describe`). | `an_audit_line_names_a_caller_on_the_nodes_machine` |
 | **Speed** | | |
-| An index on a time of update, or on a status with a long backlog, takes a third to a half of the writes that other indexes do. | Old entries are in small leaves, whose merges take turns at their parent ([the measurements](../commuting-removals.md)). | none |
 | A lead stays behind a narrow link. | Small packets cross it quickly, and [no follower knows what large ones would take it](lead-stays-on-a-slow-machine.md). | `a_lead_leaves_a_narrow_link`, in `lab/sim/tests/stories/slow_machines.rs` |
+| An index on a status or on a time of update cuts the rate of writes by 5 to 20 times. | Removals rewrite one leaf, which takes one commit in each round trip. | none |
 
 The simulator has two more. `--seed 1 --kinds --sponsors` fails its check of progress, with nine attempts against no rival. That pair of modes is not one that CI runs, and it has not been traced.
 The excuse for a wakeup that a split delays is too wide: it covers every earlier commit on several hosts, even if all of them are on one side.

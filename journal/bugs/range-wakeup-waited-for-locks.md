@@ -14,6 +14,6 @@ In the simulator, the slowest of 36 such wakeups fell from 1,540 ms to 15 ms.
 
 **What is left.** After eight losses in a row the errand still takes locks, so that it cannot starve. That was first thought to need pages on several hosts.
 But a leaf with an inbox takes several rounds to read. With the fix, the same outside test woke 28 calls within 0.05 s. Beside 94 quick writers and six slow ones that read the leaf, about one wakeup in twenty took 1.3 s.
-That load no longer shows it, since [removals commute](../commuting-removals.md). It is still **open**, and has an expected failure whose slow writers conflict in another tree. Rerunning the body after the eighth loss would end it, at the price of a needless rerun.
+That is **open**, and has an expected failure. Rerunning the body after the eighth loss would end it, at the price of a needless rerun.
 
 **The test** is in `lab/sim/tests/ranges.rs`, and fails without `ErrandsTryWithoutLocks`.

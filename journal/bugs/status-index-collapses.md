@@ -1,18 +1,14 @@
-# An index on a status cut the rate of writes by 5 to 20 times
+# An index on a status cuts the rate of writes by 5 to 20 times (open)
 
 **Found by** an outside test of plain use. Its 256 tasks took orders of their own through three states, and no one read a range.
 
-**Cause.** Rotations, crowds and merges all drained inboxes whose entries were about to be removed. Those removals then took turns at the leaf, which caused more drains.
+**Cause.** Rotations, crowds and merges all drain inboxes whose entries are about to be removed. Those removals then take turns at the leaf, which causes more drains.
 
-**Fix.** Busy inboxes are left alone, and an errand opens one for a crowd. [Removals that commute](../commuting-removals.md) has the design and the numbers. No format changed.
-An index on a time of update, or on a status with a long backlog, has gained less, and is still a known issue.
+**The attempt.** `408f4f37` left busy inboxes alone, and raised the rate three to five times. It was undone, since it starved some calls. [Removals that commute](../commuting-removals.md) has the design and the numbers.
 
-**Cost.** A range over the busy part of an index is slower, and a call may lose three more attempts before it takes locks.
+**What stayed.** That attempt's load showed a gap in the simulator's check of trees, which never compared a reader with the state before the first commit. It does now.
+The check's known false alarm is now a history that is written by hand, and no longer a seed.
 
-**Tests.** `lab/sim/tests/stories/trees.rs` has stories that fail without `ErrandsOpenInboxes`, `BusyInboxesStay` and `LeavesWithInboxesAreMerged`.
-The simulator's `--trees` now has crowds that move keys through states beside ranges, parked calls and faults. Without `MergesKeepInboxes`, 47 of 100 seeds give a wrong answer.
-
-That load can begin with empty trees, which showed a gap in the check: it never compared a reader with the state before the first commit. Nine of 900 seeds failed for that reason, and pass unchanged now that it does.
-
-Two expected failures rested on histories that this changed, and both bugs remain. The check's false alarm is now a history that is written by hand.
-The [late wakeup](range-wakeup-waited-for-locks.md) no longer showed in 97 seeds of its old load, so its slow writers now conflict in a second tree, and it shows in most seeds.
+**A second bug,** which an outside test of the attempt found, is not in 0.5 and is **open**. After 200 tasks had removed every fourth key in order, an idle range of 1,000 entries read 10 MB for 38 kB,
+and a range of 133,500 records failed with `TooLarge`. By reading, an inbox keeps the entries that it took over from its leaf, and `find_leaves` counts only a leaf's own.
+Its expected failure is in `lab/sim/tests/stories/trees.rs`.

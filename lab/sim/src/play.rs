@@ -56,7 +56,6 @@ pub fn play(
         for tree_load in [&tree_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| tree_load.clone().task(context, dice.fork(), end));
             world.spawn(worker, |context| tree_load.clone().append(context, dice.fork(), end));
-            world.spawn(worker, |context| tree_load.clone().crowd(context, end));
         }
         for load in [&expiry_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| load.clone().task(context, dice.fork(), end));

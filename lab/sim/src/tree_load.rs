@@ -4,12 +4,10 @@
 //! [`check::trees`](crate::check::trees) judges what the bodies saw and did against a plain sorted set.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use tessel_base::Time;
 use tessel_wire::{Shape, Value, VarId};
 use tessel_worker::tree::{Edit, Entry, Span};
@@ -25,9 +23,6 @@ use crate::world::World;
 /// Keys are drawn at random from below this. Those that ascend or descend start in the middle of the rest.
 const SCATTERED: u64 = 8000;
 const ALL: Range<u64> = 0..4 * SCATTERED;
-/// How many jobs a crowd runs in all, and how many of them each of its tasks runs at once.
-const JOBS: u64 = 200;
-const CROWD: usize = 6;
 
 pub(crate) struct TreeLoad {
     /// For each part, the table of its keys' cells, and its tree.
@@ -36,9 +31,6 @@ pub(crate) struct TreeLoad {
     descends: bool,
     /// If the keys that are appended are also removed, how many later ones come first.
     lag: Option<u64>,
-    /// If a crowd moves jobs through states, how many wait in the first, and how many have begun.
-    backlog: Option<u64>,
-    jobs: Cell<u64>,
     is_over: Cell<bool>,
     calls: RefCell<Vec<TreeCall>>,
 }
@@ -64,19 +56,12 @@ impl TreeLoad {
             let tables = world.create(0, vec![create; 2])?;
             parts.push([tables[0], tables[1]]);
         }
-        let (appended, jobs, is_over, calls) = Default::default();
+        let (appended, is_over, calls) = Default::default();
         let (descends, lag) =
             (dice.chance(0.3), dice.pick(&[None, None, Some(9), Some(60), Some(300)]));
-        let backlog = dice.pick(&[None, None, None, Some(0), Some(JOBS), Some(JOBS)]);
-        let load = Rc::new(Self { parts, appended, descends, lag, backlog, jobs, is_over, calls });
+        let load = Rc::new(Self { parts, appended, descends, lag, is_over, calls });
         world.expect_trees(load.trees());
-        let mut keys =
-            BTreeSet::from_iter((0..SCATTERED).step_by(dice.pick(&[1, 20, 20, 20, 200, 8000])));
-        if let Some(backlog) = backlog {
-            keys = keys.split_off(&job_key(1, 0));
-            keys.extend((0..backlog).map(|job| job_key(0, job)));
-        }
-        let keys = Vec::from_iter(keys);
+        let keys = Vec::from_iter((0..SCATTERED).step_by(dice.pick(&[1, 20, 20, 20, 200, 8000])));
         load.complete(world, 0, TreeStep::Set(keys, true)).map(|()| load)
     }
 
@@ -118,24 +103,6 @@ impl TreeLoad {
             for steps in steps.chunks(dice.pick(&[1, 1, 2])) {
                 self.call(&context, steps, ms(3000)).await;
             }
-        }
-    }
-
-    /// Takes jobs through three states, as an index on a status sees them, in bursts that all such tasks share.
-    pub async fn crowd(self: Rc<Self>, context: Context, end: Time) {
-        let Some(backlog) = self.backlog else { return };
-        let set = |state, job, is_there| TreeStep::Set(vec![job_key(state, job)], is_there);
-        let run_job = async |job| {
-            self.call(&context, &[set(0, job + backlog, true)], ms(3000)).await;
-            for state in [0, 1] {
-                let steps = [set(state, job, false), set(state + 1, job, true)];
-                self.call(&context, &steps, ms(3000)).await;
-            }
-        };
-        while context.now() < end && self.jobs.get() < JOBS {
-            context.sleep(ms((end - context.now()).as_millis() as u64 % 500 + 1)).await;
-            let first = self.jobs.replace(self.jobs.get() + CROWD as u64);
-            join_all((first..).take(CROWD).map(&run_job)).await;
         }
     }
 
@@ -328,11 +295,6 @@ impl TreeLoad {
         self.note(call, |attempt| attempt.deeds.extend(keys.iter().zip(were_there).map(deed)));
         Ok(())
     }
-}
-
-/// Each state has a quarter of the scattered keys.
-fn job_key(state: u64, job: u64) -> u64 {
-    state * SCATTERED / 4 + 4 * job
 }
 
 fn entry(key: u64) -> Entry {

@@ -22,18 +22,11 @@ async fn set(tx: &Tx, tree: VarId, key: u64, is_there: bool) -> Result<(), Stop>
 }
 
 /// The time from the commit of the awaited key until its waiter reruns. One writer in `one_in` is slow, and takes that long.
-/// It reads a range of the same tree, or else of another that it also edits.
-fn wakeup(
-    seed: u64,
-    writers: u64,
-    (one_in, takes): (u64, Duration),
-    reads_another: bool,
-) -> Duration {
+fn wakeup(seed: u64, writers: u64, (one_in, takes): (u64, Duration)) -> Duration {
     let world =
         &mut World::ready_on(Hardware { latency: ms(1), ..Hardware::plain(3, 3) }, seed).unwrap();
-    let trees = world.create(0, vec![Step::Create(HostId(1), Shape::RecordTable); 2]).unwrap();
-    let (tree, read) = (trees[0], trees[usize::from(reads_another)]);
-    world.expect_trees(trees);
+    let tree = world.create(0, [Step::Create(HostId(1), Shape::RecordTable)]).unwrap()[0];
+    world.expect_trees(vec![tree]);
     for writer in 0..writers {
         world.spawn(0, async move |context| {
             for is_there in [true, false].into_iter().cycle() {
@@ -42,10 +35,7 @@ fn wakeup(
                     let is_slow = writer % one_in == 0;
                     if is_slow {
                         let span = Span { start: entry(0), end: entry(writers) };
-                        tx.range(&[read], span, false, 1).await?;
-                    }
-                    if is_slow && reads_another {
-                        set(tx, read, writer, is_there).await?;
+                        tx.range(&[tree], span, false, 1).await?;
                     }
                     set(tx, tree, writer, is_there).await?;
                     context.sleep(if is_slow { takes } else { ms(0) }).await;
@@ -84,18 +74,17 @@ fn wakeup(
 
 #[test]
 fn a_wakeup_for_a_range_does_not_wait_behind_its_leafs_writers() {
-    let slowest = || (0..12).map(|seed| wakeup(seed, 60, (3, ms(80)), false)).max().unwrap();
+    let slowest = || (0..12).map(|seed| wakeup(seed, 60, (3, ms(80)))).max().unwrap();
     let waits = [slowest(), rules::ErrandsTryWithoutLocks.broken_in(slowest)];
     assert!(waits[0] < ms(100) && waits[1] > ms(1000), "{waits:?}");
 }
 
-/// The slow writers conflict in another tree, so their reruns keep locks in this one that do not hold up the quick writers.
-/// An errand loses to those until it takes locks.
+/// About one errand in twenty loses to the quick writers until it takes locks. The search begins at a seed in which one does.
 #[test]
 #[should_panic(expected = "a wakeup took")]
-fn known_issue_nor_does_it_beside_quick_writers_that_never_pause() {
-    for seed in 0..30 {
-        let wait = wakeup(seed, 60, (6, ms(400)), true);
+fn known_issue_nor_does_it_beside_many_more_writers() {
+    for seed in 3..100 {
+        let wait = wakeup(seed, 150, (15, ms(400)));
         assert!(wait < ms(1000), "a wakeup took {wait:?}");
     }
 }

@@ -728,7 +728,6 @@ fn trees_need_their_rules() {
         InboxesAreWeighed,
         DrainsOmitRemovals,
         TakenEntriesUseRoom,
-        MergesKeepInboxes,
         RangesAreReadAgain,
     ] {
         seeds_with_options_need(rule, Options { trees: true, ..Options::default() });

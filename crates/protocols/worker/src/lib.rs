@@ -165,7 +165,6 @@ struct Shared {
     layouts: layouts::Layouts,
     forwards: forwards::Known,
     pages: RwLock<tree::Cache>,
-    errands: tree::Errands,
     driver: Arc<dyn Driver>,
 }
 
@@ -181,7 +180,6 @@ impl Worker {
             layouts: Default::default(),
             forwards: Default::default(),
             pages: RwLock::default(),
-            errands: tree::Errands::default(),
             driver,
         }))
     }

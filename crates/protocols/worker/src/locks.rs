@@ -40,8 +40,6 @@ const MAX_POPS_LOST: u32 = 2;
 const MAX_DEFERRALS_LOST: u8 = 2;
 /// How many times a call that only reads, and at one host, may lose before it takes locks.
 const MAX_READS_LOST: u8 = 5;
-/// How many times a call may lose a leaf of a tree before it takes locks.
-const MAX_EDITS_LOST: u8 = 3;
 /// How many times a call may start afresh because its connection ended under its commit.
 const MAX_INTERRUPTIONS: u32 = 2;
 
@@ -57,7 +55,6 @@ pub struct Locks {
     deferrals_lost: u8,
     pops_lost: u32,
     reads_lost: u8,
-    edits_lost: u8,
     interruptions: u32,
     /// Most calls never ask for a lock, and so have none of this.
     history: Option<Box<History>>,
@@ -103,7 +100,6 @@ impl Locks {
             deferrals_lost,
             pops_lost,
             reads_lost,
-            edits_lost: 0,
             interruptions,
             history,
         }
@@ -159,24 +155,6 @@ impl Locks {
     pub fn try_reading_again(&mut self) -> bool {
         self.reads_lost = self.reads_lost.saturating_add(1);
         self.attempt == 1 && self.reads_lost <= MAX_READS_LOST && rules::ReadersPassQueues.kept()
-    }
-
-    /// Whether a call that has edited a leaf of a [tree](crate::tree) may run as a first attempt once more. If it has
-    /// lost to a crowd, it can then use an inbox. With locks, the whole crowd would pass through the leaf one at a time.
-    ///
-    /// After the first time, the attempt must have found that a leaf `was_lost`, and not just some other key.
-    pub fn try_editing_again(&mut self, was_lost: bool) -> bool {
-        self.edits_lost = self.edits_lost.saturating_add(1);
-        let most = if was_lost { MAX_EDITS_LOST } else { 1 };
-        self.attempt == 1
-            && !self.may_hold
-            && self.edits_lost <= most
-            && rules::ErrandsOpenInboxes.kept()
-    }
-
-    /// Whether this attempt is the last that [`Self::try_editing_again`] allows.
-    pub fn is_last_try_at_editing(&self) -> bool {
-        self.edits_lost >= MAX_EDITS_LOST
     }
 
     /// Whether a call whose connection ended under its commit may run as a first attempt once more. It

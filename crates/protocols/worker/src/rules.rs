@@ -53,14 +53,6 @@ tessel_base::rules! {
     DrainsOmitRemovals,
     /// The entries that a new inbox takes over from its leaf use up its room, as any others do.
     TakenEntriesUseRoom,
-    /// A leaf that is merged hands each inbox that it does not drain to its sibling.
-    MergesKeepInboxes,
-    /// A leaf that has inboxes is merged once it is sparse, or has lost the last entry of its own.
-    LeavesWithInboxesAreMerged,
-    /// A rotation is put off while calls still edit the inbox that it would drain.
-    BusyInboxesStay,
-    /// The calls at a crowded leaf have an errand open an inbox, and do not queue for the leaf's lock.
-    ErrandsOpenInboxes,
     /// An edit of a tree that is being built first looks whether its entry is there.
     InexactTreesAreSearched,
     /// A call that is parked on a range reruns only if reading the range again gives other entries.

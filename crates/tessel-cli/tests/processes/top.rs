@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tessel::{Attempt, Range, Schema, TVar, Tessel, Tx};
+use tessel::{Attempt, Schema, TVar, Tessel, Tx};
 use tessel_launch::{Cluster, Plan};
 use tessel_wire::calls::NAMES;
 use tokio::task::JoinSet;
@@ -151,7 +151,7 @@ async fn top_finds_a_hot_key_and_the_call_that_writes_it() {
     });
 }
 
-/// Each call reads an empty range of an index, moves a task within the same leaf, and adds to a count that no one reads.
+/// Each call moves a task within one leaf of an index, and adds to a count that no one reads.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn top_names_a_contended_index_before_a_count_that_is_only_added_to() {
     let (site, mut load) = (Site::new(1), JoinSet::new());
@@ -169,7 +169,6 @@ async fn top_names_a_contended_index_before_a_count_that_is_only_added_to() {
             for turn in 20.. {
                 let finish = async |tx: &Tx| {
                     done.add(tx, 1)?;
-                    tasks.first(tx, Range::by("due\n").start("<c>")).await?;
                     tasks.insert(tx, key, task(turn)).await
                 };
                 _ = worker.atomically(finish).await;

@@ -513,10 +513,7 @@ impl Call {
         let is_wide =
             saw_the_end && view.condition_count() >= WIDE_KEYS && rules::WideCallsLockAtOnce.kept();
         let blames_copy = !self.stamps.is_empty() && attempt.may_presume && !is_wide;
-        let was_lost = attempt.trees.as_ref().and_then(|notes| notes.leaf_was_lost);
-        let edits_again = was_lost.is_some_and(|it| self.locks().try_editing_again(it));
-        attempt.trees.iter().for_each(|notes| self.locks().note_pages(&notes.glimpsed));
-        if !attempt.has_presumed() && !blames_copy && !edits_again {
+        if !attempt.has_presumed() && !blames_copy {
             let changes: Vec<_> = attempt.changes.accesses().collect();
             // Little is known of an attempt that was cut short, so what it has written gets one try at a batch.
             let is_likely =
@@ -526,6 +523,7 @@ impl Call {
                 self.prefetch.lock_shortfalls(&attempt.view);
             }
             self.locks().advance(&changes, saw_the_end);
+            attempt.trees.iter().for_each(|notes| self.locks().note_pages(&notes.glimpsed));
             self.worker.session().credits.note_conflict(self.kind);
             self.prefetch.changes = changes;
         }

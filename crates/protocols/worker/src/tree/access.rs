@@ -16,9 +16,9 @@ use tessel_wire::worker::Request;
 use tessel_wire::{Ask, Found, Key, Lock, Value, VarId, Want, frame};
 use twox_hash::XxHash64;
 
-use super::inbox::Mail;
+use super::Notes;
+use super::inbox::{Inbox, Mail};
 use super::page::{Page, ROOT, Span};
-use super::{Errands, Notes};
 use crate::attempt::Halt;
 use crate::snapshot::Source;
 use crate::tx::State;
@@ -61,8 +61,6 @@ pub(super) struct Needs {
     asks: BTreeMap<Key, Want>,
     /// The labels of the inboxes to list.
     pub listings: BTreeSet<Key>,
-    /// The cells whose versions are wanted, and what to ask of each.
-    pub versions: BTreeMap<Key, Want>,
     /// The pages to forget.
     stale: BTreeSet<Key>,
 }
@@ -98,7 +96,6 @@ pub(super) enum Reached {
 pub(super) struct Pass<'a> {
     pub state: &'a State,
     pub notes: &'a Notes,
-    pub errands: &'a Errands,
     cache: &'a Cache,
     /// Whether it uses only pages that are in the view.
     is_strict: bool,
@@ -117,9 +114,10 @@ pub(super) struct Pass<'a> {
 impl Pass<'_> {
     /// Ends the pass here, if any step has had to wait.
     pub fn require_all(&self) -> Result<(), Pause> {
-        let Needs { glimpses, asks, listings, versions, stale } = &self.needs;
-        let has_hints = glimpses.is_empty() && listings.is_empty() && versions.is_empty();
-        if has_hints && asks.is_empty() && stale.is_empty() { Ok(()) } else { Err(Pause::Wait) }
+        let Needs { glimpses, asks, listings, stale } = &self.needs;
+        let has_all =
+            glimpses.is_empty() && asks.is_empty() && listings.is_empty() && stale.is_empty();
+        if has_all { Ok(()) } else { Err(Pause::Wait) }
     }
 
     /// The result of one of the attempt's own operations.
@@ -193,12 +191,13 @@ impl Pass<'_> {
         }
     }
 
-    /// The leaf for `entry`. It may lack its entries, if it has an inbox.
-    pub fn find_head(&mut self, tree: VarId, entry: &[u8]) -> Result<(Key, Arc<Page>), Pause> {
+    /// The leaf for `entry`, and its open inbox for that entry if it has one.
+    pub fn find_inbox(&mut self, tree: VarId, entry: &[u8]) -> Result<(Key, Option<Inbox>), Pause> {
         self.skims = true;
         let found = self.find(tree, entry, 0);
         self.skims = false;
-        found
+        let (leaf, page) = found?;
+        Ok((leaf, page.inboxes.iter().find(|it| it.is_open && it.span.has(entry)).cloned()))
     }
 
     pub fn descend(&mut self, tree: VarId, probe: Probe, level: usize) -> Result<Reached, Pause> {
@@ -248,7 +247,7 @@ impl Pass<'_> {
         Ok(page)
     }
 
-    pub fn fetched(&self, cell: Key) -> Option<&Value> {
+    fn fetched(&self, cell: Key) -> Option<&Value> {
         let prefetched = || value_in(&self.state.prefetched.get(&cell)?.seen.found);
         self.notes.glimpsed.get(&cell).or_else(prefetched)
     }
@@ -290,9 +289,6 @@ impl Tx {
             if !needs.listings.is_empty() {
                 Box::pin(self.list_inboxes(needs.listings)).await?;
             }
-            if !needs.versions.is_empty() {
-                Box::pin(self.fetch_versions(needs.versions)).await?;
-            }
             if !needs.asks.is_empty() {
                 let has_asked = AtomicBool::new(false);
                 self.run(|_| match has_asked.swap(true, Ordering::Relaxed) {
@@ -321,7 +317,6 @@ impl Tx {
             let mut pass = Pass {
                 state,
                 notes,
-                errands: &self.worker().0.errands,
                 cache: &cache,
                 is_strict,
                 skims: false,

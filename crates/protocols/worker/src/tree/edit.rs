@@ -5,18 +5,16 @@ use std::sync::Arc;
 use tessel_wire::{Key, VarId};
 
 use super::access::{Pass, Pause, unless_waiting};
-use super::errands::Errand;
-use super::inbox::{MAX_INBOXES, Mail};
+use super::inbox::{Inbox, Mail, rotates};
 use super::page::{ENTRY_BYTES, Entry, Page, Span};
-use super::rotation::rotates;
 use crate::attempt::Halt;
 use crate::error::check_size;
-use crate::{Stop, Tx, rules};
+use crate::{Finish, Stop, Tx, rules};
 
 /// An attempt that has made more edits than this writes to the leaves themselves, which costs less for each.
 const MAX_POSTS: usize = 256;
 /// A leaf opens an inbox once this many edits in a row have had to rerun for it.
-pub(super) const HOT_STREAK: usize = 3;
+const HOT_STREAK: usize = 3;
 /// An insertion into a leaf with more bytes of entries than this drains the inboxes that keep it from splitting.
 const MAX_LEAF_BYTES: usize = 128 << 10;
 
@@ -41,6 +39,13 @@ pub struct Plan {
     pages: Vec<(Key, Option<Arc<Page>>)>,
     mail: Mail,
     drawn: u64,
+}
+
+/// A rotation that is best made by a transaction of its own, so that the attempt need not rely on the leaf.
+struct Rotation {
+    leaf: Key,
+    inbox: Inbox,
+    entry: Entry,
 }
 
 impl Tx {
@@ -85,7 +90,7 @@ impl Tx {
         loop {
             match self.in_passes(&trees, |pass| pass.edit_all(&edits, &is_inexact)).await? {
                 Ok(plan) => return Ok(Plan { edits, ..plan }),
-                Err(errand) => Box::pin(self.run_errand(errand)).await?,
+                Err(rotation) => Box::pin(self.rotate_apart(rotation)).await?,
             }
         }
     }
@@ -98,7 +103,6 @@ impl Tx {
             let notes = attempt.trees.get_or_insert_default();
             notes.has_removed |= edits.iter().any(|edit| edit.is_removal);
             notes.edited.extend(edits.into_iter().map(|edit| edit.entry));
-            notes.leaf_was_lost = notes.leaf_was_lost.max(mail.leaf_was_lost);
             notes.drawn = drawn;
             let encode = |(cell, page): (Key, Option<Arc<Page>>)| {
                 let value = page.as_deref().map(Page::encode).unwrap_or_default();
@@ -117,6 +121,38 @@ impl Tx {
             Err(stop)
         })
     }
+
+    /// Makes a rotation, unless another call has made it first. If it fails, a later insertion will try.
+    async fn rotate_apart(&self, Rotation { leaf, inbox, entry }: Rotation) -> Result<(), Stop> {
+        let find_leaf = |pass: &mut Pass| {
+            let (leaf, page) = pass.find(leaf.var, &entry, 0)?;
+            Ok(page.inboxes.contains(&inbox).then_some(leaf))
+        };
+        let rotate = |pass: &mut Pass| {
+            find_leaf(pass)?
+                .map(|leaf| pass.rotate(leaf, &inbox, &entry).and_then(|()| pass.finish()))
+                .transpose()
+        };
+        let mut errand = self.worker().errand();
+        while let Ok(tx) = errand.begin().await {
+            let result = match tx.in_passes(&[leaf.var], rotate).await.transpose() {
+                Some(plan) => plan.and_then(|plan| tx.apply_plan(plan)),
+                None => break,
+            };
+            if errand.finish(result.is_ok()).await != Ok(Finish::Rerun) {
+                break;
+            }
+            // A rerun locks every cell that it drains, so a call with no locks first sees whether it is needed.
+            let mut look = self.worker().errand();
+            let Ok(tx) = look.begin().await else { break };
+            let Ok(Some(_)) = tx.in_passes(&[leaf.var], find_leaf).await else { break };
+        }
+        self.with(|state| {
+            state.attempt.trees.get_or_insert_default().has_run_errand = true;
+            self.forget_page(state, leaf);
+            Ok(())
+        })
+    }
 }
 
 impl Pass<'_> {
@@ -124,9 +160,9 @@ impl Pass<'_> {
         &mut self,
         edits: &[Edit],
         is_inexact: impl Fn(VarId) -> bool,
-    ) -> Result<Result<Plan, Errand>, Pause> {
+    ) -> Result<Result<Plan, Rotation>, Pause> {
         let may_post = self.notes.edited.len() + edits.len() <= MAX_POSTS;
-        for edit @ Edit { tree, entry, is_removal } in edits {
+        for Edit { tree, entry, is_removal } in edits {
             if is_inexact(*tree)
                 && rules::InexactTreesAreSearched.kept()
                 && unless_waiting(self.has(*tree, entry))? != Some(*is_removal)
@@ -134,11 +170,11 @@ impl Pass<'_> {
                 continue;
             }
             let step = match is_removal {
-                true => self.remove(edit, may_post),
-                false => self.insert(edit, may_post),
+                true => self.remove(*tree, entry, may_post).map(|()| None),
+                false => self.insert(*tree, entry, may_post),
             };
-            if let Some(errand) = unless_waiting(step)?.flatten() {
-                return Ok(Err(errand));
+            if let Some(rotation) = unless_waiting(step)?.flatten() {
+                return Ok(Err(rotation));
             }
         }
         self.finish().map(Ok)
@@ -155,11 +191,11 @@ impl Pass<'_> {
         Ok(is_there)
     }
 
-    pub fn finish(&mut self) -> Result<Plan, Pause> {
+    fn finish(&mut self) -> Result<Plan, Pause> {
         self.require_all()?;
         self.rebalance()?;
-        for edit in std::mem::take(&mut self.mail.crowded) {
-            unless_waiting(self.relieve(&edit))?;
+        for (tree, entry) in std::mem::take(&mut self.mail.crowded) {
+            unless_waiting(self.relieve(tree, &entry))?;
         }
         let pages = self.changed.iter().map(|&cell| (cell, self.pages[&cell].clone())).collect();
         Ok(Plan {
@@ -170,27 +206,29 @@ impl Pass<'_> {
         })
     }
 
-    fn insert(&mut self, edit: &Edit, may_post: bool) -> Result<Option<Errand>, Pause> {
-        let Edit { tree, entry, .. } = edit;
-        let (leaf, head) = self.find_head(*tree, entry)?;
-        let (streak, inbox) = (head.streak, head.open_inbox_for(entry).cloned());
-        drop(head);
+    fn insert(
+        &mut self,
+        tree: VarId,
+        entry: &Entry,
+        may_post: bool,
+    ) -> Result<Option<Rotation>, Pause> {
+        let (leaf, inbox) = self.find_inbox(tree, entry)?;
         let Some(inbox) = inbox.filter(|_| may_post) else {
-            if may_post && let Some(errand) = self.relief_for((leaf, streak), edit) {
-                return Ok(Some(errand));
-            }
-            return self.insert_in_leaf(leaf, edit, may_post).map(|()| None);
+            return self.insert_in_leaf(leaf, entry, may_post).map(|()| None);
         };
-        if rotates(entry) && self.may_run_errand(leaf) && !self.notes.has_rotated {
-            return Ok(Some(Errand { leaf, edit: edit.clone(), rotated: Some(inbox) }));
+        let has_leaf = self.is_relied_on(leaf);
+        // An errand could wait for a rerun's own locks.
+        if rotates(entry)
+            && !has_leaf
+            && self.state.locks.attempt == 1
+            && !self.notes.has_run_errand
+        {
+            return Ok(Some(Rotation { leaf, inbox, entry: entry.clone() }));
         }
-        if !self.post(*tree, &inbox, entry)? {
-            self.insert_in_leaf(leaf, edit, may_post)?;
-        } else if rotates(entry) && self.is_relied_on(leaf) {
-            let page = self.firm_page(leaf)?;
-            if self.is_rotation_due(leaf, &page.inboxes, (&inbox, entry))? {
-                self.rotate(leaf, &inbox, entry)?;
-            }
+        if !self.post(tree, &inbox, entry)? {
+            self.insert_in_leaf(leaf, entry, may_post)?;
+        } else if rotates(entry) && has_leaf {
+            self.rotate(leaf, &inbox, entry)?;
         } else {
             self.bypass(leaf);
         }
@@ -204,8 +242,7 @@ impl Pass<'_> {
         }
     }
 
-    fn insert_in_leaf(&mut self, leaf: Key, edit: &Edit, may_open: bool) -> Result<(), Pause> {
-        let entry = &edit.entry;
+    fn insert_in_leaf(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
         // A leaf cannot split within an inbox's span. But draining is too slow for every late insertion to do.
         // A bulk edit does not weigh the leaf, which holds all its entries until the pass ends.
         if !may_open
@@ -214,11 +251,7 @@ impl Pass<'_> {
         {
             self.drain(leaf, |inbox| inbox.span.has(entry))?;
         }
-        if self.count_edit(leaf, may_open)? {
-            // Such an inbox has had no place for the entry.
-            self.drain(leaf, |it| it.is_open && it.span.has(entry))?;
-            self.note_crowded(leaf, edit)?;
-        }
+        self.count_edit(leaf, entry, may_open)?;
         let page = self.page_mut(leaf);
         if let Err(at) = page.entries.binary_search(entry) {
             page.entries.insert(at, entry.clone());
@@ -227,52 +260,39 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Counts the first edit that an attempt makes to a leaf itself, and returns whether the leaf should open an inbox.
-    fn count_edit(&mut self, leaf: Key, may_open: bool) -> Result<bool, Pause> {
+    /// Counts the first edit that an attempt makes to a leaf itself, and notes if the leaf should open an inbox.
+    fn count_edit(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
         let (value, attempt) = (self.rely_on(leaf)?, &self.state.attempt);
         if self.changed.contains(&leaf) || attempt.changes.touches(leaf) {
-            return Ok(false);
+            return Ok(());
         }
-        let may_open = may_open && self.may_open(leaf);
-        let has_lost = may_open && self.state.locks.has_lost_page(leaf, &value);
-        self.mail.leaf_was_lost = self.mail.leaf_was_lost.max(may_open.then_some(has_lost));
+        // A call that has read a range would conflict with its rivals anyway.
+        let is_blind = !self.notes.ranges.iter().any(|it| it.trees.contains(&leaf.var));
+        let has_lost = may_open
+            && is_blind
+            && !attempt.is_frugal
+            && self.state.locks.has_lost_page(leaf, &value);
         self.firm_page(leaf)?;
         let page = self.page_mut(leaf);
         page.streak = if has_lost { (page.streak + 1).min(HOT_STREAK) } else { 0 };
-        Ok(page.streak == HOT_STREAK)
+        if page.streak == HOT_STREAK {
+            self.drain(leaf, |it| !it.is_open || it.span.has(entry))?;
+            self.mail.crowded.push((leaf.var, entry.clone()));
+        }
+        Ok(())
     }
 
-    /// Whether an inbox at this leaf could help the attempt. A call that has read a range would conflict with its rivals anyway.
-    pub fn may_open(&self, leaf: Key) -> bool {
-        !self.state.attempt.is_frugal
-            && !self.notes.ranges.iter().any(|it| it.trees.contains(&leaf.var))
-    }
-
-    /// Has a leaf open an inbox for such edits as this, once the pass has made its own.
-    pub fn note_crowded(&mut self, leaf: Key, edit: &Edit) -> Result<(), Pause> {
-        self.mail.crowded.push(edit.clone());
-        self.trim(leaf, MAX_INBOXES - 1)
-    }
-
-    fn remove(&mut self, edit: &Edit, may_post: bool) -> Result<Option<Errand>, Pause> {
-        let Edit { tree, entry, .. } = edit;
-        let (leaf, page) = self.find(*tree, entry, 0)?;
+    fn remove(&mut self, tree: VarId, entry: &Entry, may_post: bool) -> Result<(), Pause> {
+        let (leaf, page) = self.find(tree, entry, 0)?;
         if may_post
             && page.entries.binary_search(entry).is_err()
-            && self.withdraw(*tree, &page.inboxes, entry)?
+            && self.withdraw(tree, &page.inboxes, entry)?
         {
             self.bypass(leaf);
-            return Ok(None);
+            return Ok(());
         }
-        let may_open = may_post && page.can_hand_over(entry);
-        if may_open && let Some(errand) = self.relief_for((leaf, page.streak), edit) {
-            return Ok(Some(errand));
-        }
-        let may_open = may_post && page.entries.len() > 1;
         drop(page);
-        if self.count_edit(leaf, may_open)? {
-            self.note_crowded(leaf, edit)?;
-        }
+        self.count_edit(leaf, entry, may_post)?;
         if self.firm_page(leaf)?.entries.binary_search(entry).is_err() {
             self.drain(leaf, |inbox| inbox.span.has(entry))?;
         }
@@ -282,6 +302,6 @@ impl Pass<'_> {
             page.entries.remove(at);
             page.latest -= usize::from(at < page.latest);
         }
-        Ok(None)
+        Ok(())
     }
 }

@@ -11,11 +11,9 @@
 //!   holds for as long as the room and those entries' cells are unchanged. The listing that led it to them is only a hint.
 //! - When an inbox is **drained** into its leaf, its label, its room and all its cells are emptied. So a cell that holds
 //!   an entry is in an inbox that a leaf lists, and a removal need rely on nothing else.
-//! - An inbox leaves its leaf only by being drained, or by going to the page that takes over its span in a split or a
-//!   merge. That changes none of its cells, so it conflicts with no edit of the inbox.
 //!
-//! A drain conflicts with every edit of its inbox that is under way, and leaves the later removals to queue for the leaf. So
-//! neither a crowd nor a merge drains a busy inbox while there is room, and a [rotation](super::rotation) waits for it.
+//! Now and then an insertion **rotates** the inboxes. It opens a new one, and drains the one before last, which
+//! no one is using any more. So a rotation does not conflict with the insertions that are under way.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +24,6 @@ use tessel_wire::{Ask, Found, Key, Lock, Shape, Value, VarId, Want};
 use twox_hash::XxHash64;
 
 use super::access::{Pass, Pause, damaged, unless_waiting};
-use super::edit::Edit;
 use super::page::{Entry, Page, Span};
 use super::shape::LEAF_ENTRIES;
 use crate::attempt::{Attempt, Halt, each};
@@ -36,14 +33,16 @@ use crate::{Stop, Tx, rules};
 /// The index of the first inbox's label. Each inbox has 2³² cells, of which its label is the first.
 const FIRST_LABEL: u64 = 3 << 62;
 const CELL_BITS: u32 = 32;
-/// The room in a new inbox. A leaf has room for the entries of several, in one value.
-pub(super) const ROOM: i64 = 192 << 10;
+/// The room in a new inbox. A leaf has room for the entries of two, in one value.
+const ROOM: i64 = 192 << 10;
 /// What an entry weighs besides its bytes.
 const TARE: i64 = 24;
-/// A leaf that has this many inboxes gets another only by rotating one, or by draining its smallest.
-pub(super) const MAX_INBOXES: usize = 6;
-/// A new inbox takes over no more weight than this.
-const MAX_TAKEN: i64 = ROOM * 2 / 3;
+/// A leaf that has this many inboxes opens one only by rotating another.
+const MAX_INBOXES: usize = 2;
+/// A new inbox takes over no more bytes of entries than this, which bounds what that adds to a transaction.
+const MAX_TAKEN_BYTES: usize = 8 << 10;
+/// One entry in this many rotates the inbox that it is put in.
+const ROTATE_EVERY: u64 = 128;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Inbox {
@@ -72,47 +71,11 @@ impl Inbox {
     }
 }
 
-impl Page {
-    /// The inbox that an insertion of `entry` into this leaf is to use.
-    pub fn open_inbox_for(&self, entry: &Entry) -> Option<&Inbox> {
-        self.inboxes.iter().find(|it| it.is_open && it.span.has(entry))
-    }
-
-    /// Whether a leaf has `entry`, and an inbox may take that over. The last entry stays, since only a removal from the
-    /// leaf itself merges it.
-    pub fn can_hand_over(&self, entry: &Entry) -> bool {
-        self.entries.binary_search(entry).is_ok_and(|at| at + 1 < self.entries.len())
-    }
-
-    /// The span of a leaf's entries that are within `reach` places of `entry`, and that one inbox can take over.
-    fn around(&self, entry: &Entry, reach: usize) -> Span {
-        let (before, after) = self.entries.split_at(self.entries.partition_point(|it| it < entry));
-        let is_beyond = || {
-            let mut weighed = 0;
-            move |&(count, it): &(usize, &Entry)| {
-                weighed += weight(it);
-                count >= reach || weighed > MAX_TAKEN / 2
-            }
-        };
-        let start = before
-            .iter()
-            .rev()
-            .enumerate()
-            .find(is_beyond())
-            .map(|(count, _)| before.get(before.len() - count).unwrap_or(entry));
-        let end = after.iter().enumerate().find(is_beyond()).map(|(_, it)| it);
-        Span {
-            start: start.unwrap_or(&self.span.start).clone(),
-            end: end.unwrap_or(&self.span.end).clone(),
-        }
-    }
-}
-
 fn number_of(label: Key) -> u64 {
     (label.index - FIRST_LABEL) >> CELL_BITS
 }
 
-pub(super) fn room_of(label: Key) -> Key {
+fn room_of(label: Key) -> Key {
     label.var.at(Shape::FIELD_COUNTS.start | number_of(label))
 }
 
@@ -120,8 +83,13 @@ fn label_of(cell: Key) -> Key {
     cell.var.at(cell.index >> CELL_BITS << CELL_BITS)
 }
 
-pub(super) fn weight(entry: &[u8]) -> i64 {
+fn weight(entry: &[u8]) -> i64 {
     TARE + entry.len() as i64
+}
+
+/// Whether the insertion of this entry should rotate its inbox, or drain one that it cannot use.
+pub(super) fn rotates(entry: &[u8]) -> bool {
+    XxHash64::oneshot(0, entry).is_multiple_of(ROTATE_EVERY)
 }
 
 /// The cells that a host has listed in an inbox.
@@ -136,10 +104,8 @@ pub(super) struct Listed {
 pub(super) struct Mail {
     /// The leaves that a rerun has locked, and then not needed because they have an inbox.
     pub bypassed: Vec<Key>,
-    /// An edit of each leaf that is to open an inbox, once the leaves have been split.
-    pub crowded: Vec<Edit>,
-    /// See [`Notes::leaf_was_lost`](super::Notes::leaf_was_lost).
-    pub leaf_was_lost: Option<bool>,
+    /// An entry of each leaf that is to open an inbox, once the leaves have been split.
+    pub crowded: Vec<(VarId, Entry)>,
     /// The values of the new inboxes' labels, and the entries that each takes over from its leaf.
     opened: BTreeMap<Key, (Value, BTreeMap<Key, Entry>)>,
     /// The entries that are removed from inboxes, by their cells.
@@ -291,9 +257,7 @@ impl Pass<'_> {
             };
             moved.extend(entries.into_iter().filter(stays).map(|it| it.1));
         }
-        for (_, taken) in labels.iter().filter_map(|label| self.mail.opened.remove(label)) {
-            assert!(taken.is_empty(), "an inbox takes over entries only after a pass's drains");
-        }
+        self.mail.opened.retain(|label, _| !labels.contains(label));
         let is_moved = |(cell, _): &(Key, Entry)| labels.contains(&label_of(*cell));
         let posted: BTreeMap<_, _>;
         (posted, self.mail.posted) =
@@ -309,7 +273,7 @@ impl Pass<'_> {
     }
 
     /// Gives a leaf a new inbox.
-    pub fn open_inbox(&mut self, leaf: Key, span: Span, drift: Ordering) -> Result<Inbox, Pause> {
+    fn open_inbox(&mut self, leaf: Key, span: Span, drift: Ordering) -> Result<Inbox, Pause> {
         let label = self.free_cell(|random| label_of(leaf.var.at(FIRST_LABEL | random)))?;
         let inbox = Inbox { number: number_of(label), is_open: true, drift, span };
         self.mail.opened.insert(label, (inbox.label_value(), BTreeMap::new()));
@@ -317,71 +281,61 @@ impl Pass<'_> {
         Ok(inbox)
     }
 
-    /// Gives a crowded leaf an inbox for the neighbourhood of an edit, and drains none.
-    ///
-    /// After a removal the inbox takes over the entries there, so that they can be removed without conflicts too. If an open
-    /// inbox has that span already, the new one is closed from the start. No drain may follow in the same pass, since
-    /// it would miss those entries.
-    pub fn relieve(&mut self, Edit { tree, entry, is_removal }: &Edit) -> Result<(), Pause> {
-        let (leaf, _) = self.find(*tree, entry, 0)?;
+    /// Opens an inbox for all of `entry`'s leaf that has none. If that leaf has just lost an entry, the inbox takes
+    /// over the others, so that they can be removed without conflicts too. The last stays, since only a removal from
+    /// the leaf itself merges it.
+    pub fn relieve(&mut self, tree: VarId, entry: &Entry) -> Result<(), Pause> {
+        let (leaf, _) = self.find(tree, entry, 0)?;
         let page = self.firm_page(leaf)?;
-        let mut span = page.around(entry, if *is_removal { usize::MAX } else { LEAF_ENTRIES });
-        let mut is_covered = false;
-        for Inbox { span: open, .. } in page.inboxes.iter().filter(|it| it.is_open) {
-            match open.start > *entry {
-                _ if open.has(entry) => is_covered = true,
-                true => span.end = span.end.min(open.start.clone()),
-                false => span.start = span.start.max(open.end.clone()),
+        let mut span = page.span.clone();
+        for Inbox { span: taken, .. } in &page.inboxes {
+            match taken.start > *entry {
+                true => span.end = span.end.min(taken.start.clone()),
+                false => span.start = span.start.max(taken.end.clone()),
             }
         }
-        let taken =
-            page.entries_in(&span).iter().filter(|it| *is_removal && page.can_hand_over(it));
-        let taken = Vec::from_iter(taken);
-        if page.inboxes.len() >= MAX_INBOXES || (taken.is_empty() && (is_covered || *is_removal)) {
+        if page.inboxes.len() >= MAX_INBOXES || !span.has(entry) {
             return Ok(());
         }
         let inbox = self.open_inbox(leaf, span, Ordering::Equal)?;
-        if is_covered {
-            self.close_inbox(leaf, &inbox);
-        }
-        if !taken.is_empty() {
-            let taken = taken.into_iter().map(|it| (inbox.cell_for(*tree, it), it.clone()));
+        if self.shrunk.contains(&leaf) && page.weight_in(&inbox.span) <= MAX_TAKEN_BYTES {
+            let all_but_last = page.entries_in(&inbox.span).iter().rev().skip(1);
+            let taken = all_but_last.map(|it| (inbox.cell_for(tree, it), it.clone()));
             let taken = BTreeMap::from_iter(taken);
             let page = self.page_mut(leaf);
-            page.entries.retain(|it| taken.get(&inbox.cell_for(*tree, it)) != Some(it));
+            page.entries.retain(|it| taken.get(&inbox.cell_for(tree, it)) != Some(it));
             page.latest = 0;
-            self.mail.opened.insert(inbox.label(*tree), (inbox.label_value(), taken));
+            self.mail.opened.insert(inbox.label(tree), (inbox.label_value(), taken));
         }
         Ok(())
     }
 
-    /// Sends no more insertions to an inbox. Those that are under way may still commit there.
-    pub fn close_inbox(&mut self, leaf: Key, open: &Inbox) {
-        let inboxes = &mut self.page_mut(leaf).inboxes;
-        inboxes.iter_mut().filter(|it| *it == open).for_each(|it| it.is_open = false);
-    }
-
-    /// About how many entries each of these inboxes has. The attempt does not rely on that.
-    pub fn sizes(&mut self, tree: VarId, inboxes: &[Inbox]) -> Result<Vec<usize>, Pause> {
-        let mut sizes = Vec::new();
-        for label in inboxes.iter().map(|it| it.label(tree)) {
-            let is_own = |cell: &&Key| label_of(**cell) == label;
-            let withdrawn = self.mail.withdrawn.keys().filter(is_own).count();
-            let listed = unless_waiting(self.listed(label))?;
-            sizes.push(listed.map(|(cells, _)| cells.len().saturating_sub(withdrawn)));
+    /// Replaces a leaf's open inbox, and drains the one before that. `newest` is an entry that is on its way.
+    pub fn rotate(&mut self, leaf: Key, open: &Inbox, newest: &Entry) -> Result<(), Pause> {
+        let drained = self.drain(leaf, |it| !it.is_open && it.span.overlaps(&open.span));
+        let drained = unless_waiting(drained)?.unwrap_or_default();
+        // Even slow insertions have moved past the older half of those, so the leaf may soon shed it.
+        let (mut span, mut drift) = (open.span.clone(), open.drift);
+        if let Some(middle) = drained.get(drained.len() / 2).filter(|it| span.is_split_by(it)) {
+            // A slow insertion looks like a descending one, so descent needs better evidence.
+            if newest > middle || (*newest < drained[0] && drained.len() >= LEAF_ENTRIES) {
+                drift = drift.then(newest.cmp(middle));
+            }
+            match drift {
+                Ordering::Greater => span.start = middle.clone(),
+                Ordering::Less => span.end = middle.clone(),
+                Ordering::Equal => {}
+            }
         }
-        sizes.into_iter().collect::<Option<_>>().ok_or(Pause::Wait)
-    }
-
-    /// Drains a leaf's smallest inboxes, until it has no more than `most`.
-    pub fn trim(&mut self, leaf: Key, most: usize) -> Result<(), Pause> {
-        let inboxes = self.firm_page(leaf)?.inboxes.clone();
-        let Some(excess @ 1..) = inboxes.len().checked_sub(most) else { return Ok(()) };
-        let sizes = self.sizes(leaf.var, &inboxes)?;
-        let mut by_size = Vec::from_iter(sizes.into_iter().zip(inboxes));
-        // An open inbox may be busy, however small it is.
-        by_size.sort_by_key(|(size, it)| size + LEAF_ENTRIES * usize::from(it.is_open));
-        self.drain(leaf, |inbox| by_size[..excess].iter().any(|it| it.1 == *inbox)).map(drop)
+        if self.firm_page(leaf)?.weight_in(&span) > ROOM as usize {
+            return self.drain(leaf, |it| it == open).map(drop);
+        }
+        self.page_mut(leaf)
+            .inboxes
+            .iter_mut()
+            .filter(|it| *it == open)
+            .for_each(|it| it.is_open = false);
+        self.open_inbox(leaf, span, drift).map(drop)
     }
 }
 

@@ -12,17 +12,13 @@
 //!   do not conflict with each other.
 //! - A [range read](range) relies on every leaf and inbox that overlaps the span which it reports. Any
 //!   [edit] in that span changes one of those, so there are no phantoms.
-//! - A removal that takes the last entry from a leaf itself merges that leaf with a sibling, and an inbox never takes over
-//!   that entry. So the number of pages and inboxes depends on the entries that there are, and not on those that have gone.
 //! - A page that splits or merges changes in the same commit as its parent, which that commit has read.
 
 mod access;
 mod edit;
-mod errands;
 mod inbox;
 mod page;
 mod range;
-mod rotation;
 mod shape;
 
 use std::collections::BTreeSet;
@@ -30,11 +26,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::{Key, Timestamp, Value, VarId};
+use tessel_wire::{Key, Value, VarId};
 
 pub(crate) use self::access::Cache;
 pub use self::edit::{Edit, Plan};
-pub(crate) use self::errands::Errands;
 use self::page::Page;
 pub use self::page::{ENTRY_BYTES, Entry, Span, landmark};
 pub(crate) use self::range::RangeRead;
@@ -50,9 +45,6 @@ pub(crate) struct Notes {
     /// The entries that it has inserted or removed, in any branch.
     pub edited: FxHashSet<Entry>,
     pub has_removed: bool,
-    /// Whether an earlier attempt lost one of the leaves that this one has edited. It is `None` unless an inbox
-    /// could have taken such an edit.
-    pub leaf_was_lost: Option<bool>,
     /// The [epochs](crate::epochs) that it has named, by their record tables.
     pub epochs: SmallMap<VarId, tessel_wire::Bounds>,
     /// The pages that it has fetched without relying on them.
@@ -61,13 +53,8 @@ pub(crate) struct Notes {
     decoded: Mutex<FxHashMap<Key, (Value, Arc<Page>)>>,
     /// What a host has said is in each inbox, by the inbox's label.
     listed: FxHashMap<Key, inbox::Listed>,
-    /// When a host has said that each of some labels and rooms last changed, and its clock at that answer.
-    versions: FxHashMap<Key, (Timestamp, Timestamp)>,
     /// How many numbers it has drawn for new pages and inboxes.
     drawn: u64,
-    /// How many [errands] it has waited for, and whether one was a rotation.
-    errands: u8,
-    has_rotated: bool,
-    /// The leaves whose edits it has counted in their trees' scores.
-    scored: Mutex<FxHashSet<Key>>,
+    /// Whether it has tried to rotate an inbox in a transaction apart.
+    has_run_errand: bool,
 }

@@ -5,9 +5,7 @@ use std::mem;
 use tessel_wire::{Key, Value};
 
 use super::access::{Pass, Pause, damaged, unless_waiting};
-use super::inbox::MAX_INBOXES;
 use super::page::{Entry, Page, ROOT, Span};
-use crate::rules;
 
 /// The most entries in a leaf, except among its inboxes. Each edit rewrites a leaf, so they are small.
 pub(super) const LEAF_ENTRIES: usize = 48;
@@ -22,9 +20,8 @@ impl Page {
         if self.level == 0 { LEAF_ENTRIES } else { CHILDREN }
     }
 
-    /// Whether it is sparse, if its inboxes have this many entries.
-    fn is_sparse(&self, posted: usize) -> bool {
-        self.entries.len() + posted < self.capacity() / 8
+    fn is_sparse(&self) -> bool {
+        self.entries.len() < self.capacity() / 8
     }
 
     /// The positions at which it should be split, in order. None is within an inbox's span.
@@ -121,9 +118,9 @@ impl Pass<'_> {
                     self.set_page(cell.var.at(only), None);
                     self.set_page(cell, Some(child));
                 }
-                _ if cell.index == ROOT || !page.is_sparse(0) => break,
-                // That sibling probably looks sparse only because its entries are in its inbox.
-                _ if has_merged && !page.inboxes.is_empty() && !page.entries.is_empty() => break,
+                _ if cell.index == ROOT || !page.is_sparse() => break,
+                // That sibling is sparse only because its entries are in its inbox.
+                _ if has_merged && !page.inboxes.is_empty() => break,
                 _ => match self.merge_with_sibling(cell, &page)? {
                     Some(merged) => (cell, has_merged) = (merged, true),
                     None => break,
@@ -134,24 +131,13 @@ impl Pass<'_> {
     }
 
     /// Moves a page's content into a sibling, if it has one, and returns that sibling.
-    ///
-    /// A leaf that its inboxes fill is merged only once it has no entry of its own, since no later removal would
-    /// look at it. Its inboxes may be busy, so they go to the sibling as they are.
     fn merge_with_sibling(&mut self, cell: Key, page: &Page) -> Result<Option<Key>, Pause> {
-        let is_filled = !page.is_sparse(self.sizes(cell.var, &page.inboxes)?.iter().sum());
-        let stays = !page.inboxes.is_empty() && !rules::LeavesWithInboxesAreMerged.kept();
-        if stays || (is_filled && !page.entries.is_empty()) {
-            return Ok(None);
-        }
         let (parent, at) = self.parent_of(cell, page)?;
         let beside = at.checked_sub(1).unwrap_or(1);
         let Some(&sibling) = self.firm_page(parent)?.children.get(beside) else { return Ok(None) };
         let sibling = cell.var.at(sibling);
         let other = self.firm_page(sibling)?;
-        self.drain(cell, |_| !is_filled)?;
-        if !rules::MergesKeepInboxes.kept() {
-            self.page_mut(cell).inboxes.clear();
-        }
+        self.drain(cell, |_| true)?;
         let own = self.firm_page(cell)?;
         let [mut first, second] =
             if beside < at { [other, own] } else { [own, other] }.map(|it| Page::clone(&it));
@@ -162,7 +148,6 @@ impl Pass<'_> {
         let parent = self.page_mut(parent);
         parent.entries.remove(at.max(beside));
         parent.children.remove(at);
-        self.trim(sibling, MAX_INBOXES)?;
         Ok(Some(sibling))
     }
 
