@@ -89,7 +89,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [`tessel set` overwrote a channel's link](set-overwrote-a-channels-link.md).
 - [`tessel set` of a reference overwrote the variable that an entry referred to](set-overwrote-a-referred-variable.md).
 - [`tessel set` turned a time to live into a date](set-turned-a-delay-into-a-date.md).
-- [An index on a status cut the rate of writes by 5 to 20 times](status-index-collapses.md).
+- [An index on a status cuts the rate of writes by 5 to 20 times](status-index-collapses.md). **Open.**
 - [A sum passed the range of its declared type](sum-passed-its-declared-type.md).
 - [`TooLarge` came from a value that was never committed](too-large-from-a-lost-write.md).
 - [TypeScript forgot which numbers were floats](typescript-forgot-whole-floats.md).
