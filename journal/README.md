@@ -149,5 +149,6 @@ figures are of the commit and the machine that it names. Older entries use older
 | [cores-of-a-node](cores-of-a-node.md) | three designs for a node on several cores, and a loop that does not spin beside a crowd | current |
 | [short-path-in-the-node](short-path-in-the-node.md) | fewer cache misses, allocations and turns in the event loop, and what each gained | current |
 | [counting-instructions](counting-instructions.md) | an exact measure of what a commit costs the nodes, prefetching for many inputs at once, and a codec that lost | current |
-| [figures-of-0.5](figures-of-0.5.md) | the runs of 0.5 on 32 cores, beside the limit, the peers and an earlier commit | current |
+| [figures-of-0.5](figures-of-0.5.md) | the runs of 0.5 on 32 cores, beside the limit, the peers and an earlier commit | history |
+| [figures-of-0.6](figures-of-0.6.md) | the runs of 0.6 on 32 cores, in turn with 0.5 and beside PostgreSQL | current |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size, beside the limit: each phase, each thread, and who is last | current |
