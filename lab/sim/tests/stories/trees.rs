@@ -130,7 +130,7 @@ fn known_issue_a_crowds_removals_in_order_leave_a_tree_no_larger() {
                 let listing = tx.list(tree, from).await?;
                 (cells, next) = (cells + listing.indexes.len(), listing.next);
             }
-            Ok(cells)
+            Ok::<_, tessel_worker::Stop>(cells)
         };
         let cells = async || worker.atomically(count_cells, std::future::pending()).await.result;
         edit(worker, tree, (0..2000).map(|it| (entry(0, it), false)).collect()).await;
