@@ -67,6 +67,8 @@ pub struct History {
     pub acceptances: FxHashMap<TxId, usize>,
     /// How many hosts have prepared each transaction.
     prepares: FxHashMap<TxId, usize>,
+    /// The commits on several hosts that write to no job.
+    pub(crate) jobless: FxHashSet<TxId>,
     /// When each fault that could end a snapshot began or ended.
     pub upsets: Vec<Time>,
     /// Which workers' clocks have leapt ahead, when, and how far.
@@ -363,6 +365,10 @@ impl History {
                     || self.has_errands()
                 {
                     self.note_own_call(worker, *priority);
+                }
+                let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
+                if parts.len() > 1 && !writes.any(|it| it.may_offer_job()) {
+                    self.jobless.insert(*id);
                 }
                 let hosts = parts.iter().map(|(host, _)| *host).collect();
                 let (attempt, sent) = (self.priorities[priority], self.now);

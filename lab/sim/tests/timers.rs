@@ -25,10 +25,12 @@ fn seeds_with_timers_and_leases_keep_every_promise() {
     };
     let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options(seed))).collect();
     let mut probes = Probes::default();
+    let mut failures = Vec::new();
     for (seed, report) in reports.into_iter().enumerate() {
-        report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        failures.extend(report.verdict.err().map(|violation| format!("seed {seed}: {violation}")));
         probes.merge(report.probes);
     }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
     for path in [
         "timer: cancelled",
         "timer: fired",

@@ -102,6 +102,7 @@ pub fn check_places(history: &History, events: &[CommittedEvent]) -> Verdict {
         let mut verdicts = event.commit.iter().flat_map(|id| &history.commits[id].verdicts);
         if verdicts.any(|&(_, told)| told.is_some_and(|it| it != event.timestamp))
             && !is_cancelled_at_once(events, at)
+            && !is_idle_reschedule(history, event)
         {
             return Promise::InOrder.broken(format!("{event:?} has two timestamps"));
         }
@@ -168,6 +169,14 @@ pub fn check_last_claims(events: &[CommittedEvent]) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether the event gave a job the schedule that it had, which writes nothing.
+fn is_idle_reschedule(history: &History, event: &CommittedEvent) -> bool {
+    matches!(
+        event.timer_event,
+        TimerEvent::Job(JobEvent::Changed { change: JobChange::Reschedule(_), .. })
+    ) && event.commit.is_some_and(|id| history.jobless.contains(&id))
 }
 
 /// Whether the same call went on to cancel the job of the event `at` this index. Its commit then gives that job no place.
