@@ -203,6 +203,6 @@ A model that wrote none of them read every line that tests lost from `7f84d3fe` 
 | The check of trees accepts a reader that saw the empty first state. | **Sound.** That state is legal, and stale reads are still caught. |
 | A Go test's second struct has another name for its field. | **It follows a declared change:** structs of one shape now share a loss. |
 | A commit that places a job may have two timestamps, if the same call cancels that job. | **The check was wrong.** Seed 295 of `--timers` put a job off and cancelled it, so its only write deleted the record, and no place rested on its timestamp. |
+| So may a commit whose reschedule of a job writes nothing. | **The check was wrong.** Seed 406 of `--timers --random-scheduler` made a ready job due at once, and its part for the queue had no write. That test now lists every seed that fails, since the first had hidden this one. A second reader expects false alarms still where such a reschedule shares its commit with the cancel of another job. |
 | A snapshot may be lost as a node is removed from the map, and not only as its process ends. | **The check was wrong.** In seed 217 of `--grow --deferred --kinds --snapshots`, a drained node had the image, and was removed 0.75 ms before the read. The manual says that a snapshot is then lost. |
 | The check for a spinning node counts the steps of a lowered allowance as progress, up to one shipped allowance between two inputs. | **The check was wrong for such seeds.** In seed 421 of `--trees`, a node took one step in each of over 100 turns, just after a failover. Seeds with the shipped allowance are checked as before. |
-| So may a commit whose reschedule of a job writes nothing. | **The check was wrong.** Seed 406 of `--timers --random-scheduler` made a ready job due at once, and its part for the queue had no write. That test now lists every seed that fails, since the first had hidden this one. |
